@@ -1,0 +1,65 @@
+//! The directory's word on the cluster.
+
+use std::collections::BTreeMap;
+
+use meridian_world::{RegionId, ServerId, World};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The servers of one region's replicas. The first should be its owner.
+pub type Servers = SmallVec<[ServerId; 3]>;
+
+/// What the cluster should look like.
+///
+/// A map is a wish, not a fact: each region's own log says where its replicas are. So a server
+/// with an old map, or with no directory to ask, is slower to heal but never wrong.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    /// Rises with every edit.
+    pub revision: u64,
+    /// Drawn at random when the world was created, to tell its disks and peers from any other's.
+    pub cluster: u64,
+    /// The world's config.
+    pub world: World,
+    /// Every server that belongs to the cluster, running or not.
+    pub members: BTreeMap<ServerId, Member>,
+    /// For each region in order, where its replicas belong.
+    pub placement: Vec<Servers>,
+    /// The very processes, by their random incarnation, that start the world with empty regions.
+    /// Any later process with an empty disk has lost its data, and must not do so.
+    pub founders: BTreeMap<ServerId, u64>,
+}
+
+/// One server, as the others know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// `host:port`, for other servers.
+    pub peer_address: String,
+    /// `ws://…` or `wss://…`, for clients.
+    pub client_url: String,
+    /// Servers that may fail together share a domain.
+    pub domain: String,
+    /// Whether it takes work.
+    pub standing: Standing,
+}
+
+/// Whether a server takes work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It takes its share of regions and viewers.
+    Serving,
+    /// It is handing its regions and viewers to others.
+    Draining,
+}
+
+impl Map {
+    /// Where `region`'s replicas belong.
+    pub fn servers_of(&self, region: RegionId) -> &[ServerId] {
+        &self.placement[region.index()]
+    }
+
+    /// The fewest copies that any region is meant to have.
+    pub fn copies(&self) -> usize {
+        self.placement.iter().map(Servers::len).min().unwrap_or(0)
+    }
+}

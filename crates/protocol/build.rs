@@ -1,0 +1,7 @@
+//! Compiles the schema in pure Rust, so that nobody has to install `protoc`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    prost_build::compile_fds(protox::compile(["meridian.proto"], ["proto"])?)?;
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! Between the world's types and the schema's.
+
+use meridian_world::{
+    Change, Edit, Land, Object, ObjectId, Outcome, Patch, Place, Pose, Refusal, Rotation, Version,
+    World,
+};
+
+use crate::{
+    Malformed,
+    wire::{self, change::Verb},
+};
+
+impl From<Place> for wire::Place {
+    fn from(Place { x, y, z }: Place) -> Self {
+        Self { x, y, z }
+    }
+}
+
+impl From<wire::Place> for Place {
+    fn from(wire::Place { x, y, z }: wire::Place) -> Self {
+        Self { x, y, z }
+    }
+}
+
+impl From<Rotation> for wire::Rotation {
+    fn from(Rotation { yaw, pitch, roll }: Rotation) -> Self {
+        Self { yaw: yaw.into(), pitch: pitch.into(), roll: roll.into() }
+    }
+}
+
+impl From<wire::Rotation> for Rotation {
+    fn from(wire::Rotation { yaw, pitch, roll }: wire::Rotation) -> Self {
+        Self { yaw: yaw as u16, pitch: pitch as u16, roll: roll as u16 }
+    }
+}
+
+impl From<&Object> for wire::Object {
+    fn from(object: &Object) -> Self {
+        Self {
+            id: object.id.0,
+            version: object.version.0,
+            place: Some(object.pose.place.into()),
+            size_mm: object.pose.size_mm,
+            rotation: Some(object.pose.rotation.into()),
+            data: object.data.to_vec(),
+        }
+    }
+}
+
+impl From<wire::Object> for Object {
+    fn from(object: wire::Object) -> Self {
+        let pose = Pose {
+            place: object.place.unwrap_or_default().into(),
+            size_mm: object.size_mm,
+            rotation: object.rotation.unwrap_or_default().into(),
+        };
+        let data = object.data.as_slice().into();
+        Self { id: ObjectId(object.id), version: Version(object.version), pose, data }
+    }
+}
+
+impl From<&World> for wire::World {
+    fn from(world: &World) -> Self {
+        let Land { columns, rows, region_side_mm } = world.land;
+        Self {
+            name: world.name.clone(),
+            columns,
+            rows,
+            region_side_mm,
+            threshold: world.threshold.to_string(),
+            avatar_grace_ms: world.avatar_grace_ms,
+        }
+    }
+}
+
+impl TryFrom<wire::World> for World {
+    type Error = Malformed;
+
+    fn try_from(world: wire::World) -> Result<Self, Malformed> {
+        let wire::World { name, columns, rows, region_side_mm, threshold, avatar_grace_ms } = world;
+        let threshold = threshold.parse().map_err(|_| "the world's threshold is no decimal")?;
+        Ok(Self { name, land: Land { columns, rows, region_side_mm }, threshold, avatar_grace_ms })
+    }
+}
+
+impl wire::Change {
+    /// `change`, as its session's `sequence`-th.
+    pub fn new(sequence: u64, change: &Change) -> Self {
+        let (verb, rotation) = match &change.edit {
+            Edit::Create(pose, _) => (Verb::Create, Some(pose.rotation)),
+            Edit::Login(pose, _) => (Verb::Login, Some(pose.rotation)),
+            Edit::Update(patch) => (Verb::Update, patch.rotation),
+            Edit::Delete => (Verb::Delete, None),
+        };
+        Self {
+            sequence,
+            id: change.id.0,
+            verb: verb.into(),
+            place: change.edit.place().map(Into::into),
+            size_mm: change.edit.size_mm(),
+            rotation: rotation.map(Into::into),
+            data: change.edit.data().map(|data| data.to_vec()),
+            expected_version: change.expected.map(|version| version.0),
+        }
+    }
+}
+
+impl TryFrom<wire::Change> for Change {
+    type Error = Malformed;
+
+    fn try_from(change: wire::Change) -> Result<Self, Malformed> {
+        let patch = Patch {
+            place: change.place.map(Into::into),
+            size_mm: change.size_mm,
+            rotation: change.rotation.map(Into::into),
+            data: change.data.as_deref().map(Into::into),
+        };
+        let whole = |patch: Patch, edit: fn(_, _) -> Edit| match (patch.place, patch.size_mm) {
+            (Some(_), Some(_)) => {
+                Ok(edit(patch.applied_to(Pose::default()), patch.data.unwrap_or_default()))
+            }
+            _ => Err("a creation or a login needs a place and a size"),
+        };
+        let edit = match Verb::try_from(change.verb).map_err(|_| "a change's verb is unknown")? {
+            Verb::Update => Edit::Update(patch),
+            Verb::Create => whole(patch, Edit::Create)?,
+            Verb::Login => whole(patch, Edit::Login)?,
+            Verb::Delete => Edit::Delete,
+        };
+        Ok(Self { id: ObjectId(change.id), edit, expected: change.expected_version.map(Version) })
+    }
+}
+
+/// Pairs each refusal with the code of the same name.
+macro_rules! refusal_codes {
+    ($($name:ident),*) => {
+        impl From<Refusal> for wire::Refusal {
+            fn from(refusal: Refusal) -> Self {
+                match refusal {
+                    $(Refusal::$name => Self::$name,)*
+                }
+            }
+        }
+
+        impl wire::Refusal {
+            /// The refusal that this code stands for, if it stands for one.
+            pub fn meaning(self) -> Option<Refusal> {
+                match self {
+                    Self::None => None,
+                    $(Self::$name => Some(Refusal::$name),)*
+                }
+            }
+        }
+    };
+}
+
+refusal_codes! {
+    BadId, OffLand, BadSize, DataTooLong, UnknownId, DuplicateId, WrongVersion, Superseded,
+    Unavailable, Forbidden, OverLimit, Forgotten
+}
+
+impl wire::Notice {
+    /// Adds the answer to one change.
+    pub fn push_answer(&mut self, sequence: u64, outcome: Outcome) {
+        self.answered.push(sequence);
+        self.outcomes.push(match outcome {
+            Ok(version) => version.0 as i64,
+            Err(refusal) => -(wire::Refusal::from(refusal) as i64),
+        });
+    }
+
+    /// Each answered change's sequence and outcome.
+    pub fn answers(&self) -> impl Iterator<Item = Result<(u64, Outcome), Malformed>> {
+        self.answered.iter().zip(&self.outcomes).map(|(&sequence, &outcome)| {
+            if outcome > 0 {
+                return Ok((sequence, Ok(Version(outcome as u64))));
+            }
+            let code = i32::try_from(outcome.unsigned_abs()).ok();
+            let refusal = code.and_then(|code| wire::Refusal::try_from(code).ok()?.meaning());
+            Ok((sequence, Err(refusal.ok_or("an answer has an unknown refusal code")?)))
+        })
+    }
+}

@@ -1,0 +1,15 @@
+//! What crosses the wire between a client and a server. `docs/protocol.md` is the specification.
+
+mod convert;
+mod message;
+
+pub use message::{Malformed, join_notice, split_message};
+
+/// The version of the protocol that this crate speaks.
+pub const PROTOCOL: u32 = 1;
+
+/// The Protobuf messages, generated from `proto/meridian.proto`.
+#[allow(missing_docs, clippy::all, reason = "generated")]
+pub mod wire {
+    include!(concat!(env!("OUT_DIR"), "/meridian.v1.rs"));
+}

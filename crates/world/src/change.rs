@@ -1,0 +1,133 @@
+//! What a writer may ask for, and what it is answered.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Data, Land, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Place, Pose, Rotation, Version};
+
+/// One request to alter one object.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Change {
+    /// The object.
+    pub id: ObjectId,
+    /// What to do to it.
+    pub edit: Edit,
+    /// Do it only if the object is at exactly this version.
+    pub expected: Option<Version>,
+}
+
+/// What a change does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Edit {
+    /// Makes an object whose id is not in use.
+    Create(Pose, Data),
+    /// Makes the writer's avatar, or takes it over from an earlier login.
+    Login(Pose, Data),
+    /// Sets some fields and keeps the rest.
+    Update(Patch),
+    /// Deletes an object, or logs an avatar out.
+    Delete,
+}
+
+/// The fields that an update sets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Patch {
+    /// A new place, near or far.
+    pub place: Option<Place>,
+    /// A new size.
+    pub size_mm: Option<u32>,
+    /// A new rotation.
+    pub rotation: Option<Rotation>,
+    /// New data.
+    pub data: Option<Data>,
+}
+
+impl Patch {
+    /// `pose` with this patch's fields set.
+    #[inline]
+    pub fn applied_to(&self, pose: Pose) -> Pose {
+        Pose {
+            place: self.place.unwrap_or(pose.place),
+            size_mm: self.size_mm.unwrap_or(pose.size_mm),
+            rotation: self.rotation.unwrap_or(pose.rotation),
+        }
+    }
+}
+
+impl Edit {
+    /// The place that this edit sets, if it sets one.
+    pub fn place(&self) -> Option<Place> {
+        match self {
+            Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.place),
+            Self::Update(patch) => patch.place,
+            Self::Delete => None,
+        }
+    }
+
+    /// The size that this edit sets, if it sets one.
+    pub fn size_mm(&self) -> Option<u32> {
+        match self {
+            Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.size_mm),
+            Self::Update(patch) => patch.size_mm,
+            Self::Delete => None,
+        }
+    }
+
+    /// The data that this edit sets, if it sets any.
+    pub fn data(&self) -> Option<&Data> {
+        match self {
+            Self::Create(_, data) | Self::Login(_, data) => Some(data),
+            Self::Update(patch) => patch.data.as_ref(),
+            Self::Delete => None,
+        }
+    }
+}
+
+impl Change {
+    /// Checks everything that can be checked without knowing the object.
+    pub fn validate(&self, land: &Land) -> Result<(), Refusal> {
+        if !(ObjectId(1)..=ObjectId::MAX).contains(&self.id) {
+            Err(Refusal::BadId)
+        } else if self.edit.place().is_some_and(|place| !land.contains(place)) {
+            Err(Refusal::OffLand)
+        } else if self.edit.size_mm().is_some_and(|size| !(1..=MAX_SIZE_MM).contains(&size)) {
+            Err(Refusal::BadSize)
+        } else if self.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
+            Err(Refusal::DataTooLong)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The version that a change made, or why it made none.
+pub type Outcome = Result<Version, Refusal>;
+
+/// Why a change was not made. Every one but [`Refusal::Forgotten`] means that it never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its own documentation")]
+pub enum Refusal {
+    #[error("ids run from 1 to 2^53 - 1")]
+    BadId,
+    #[error("the place is off the land, or higher than 4,096 m")]
+    OffLand,
+    #[error("sizes run from 1 mm to 500 m")]
+    BadSize,
+    #[error("an object carries at most 1,024 bytes of data")]
+    DataTooLong,
+    #[error("no object has this id; create it first")]
+    UnknownId,
+    #[error("an object already has this id; choose another, or change that one")]
+    DuplicateId,
+    #[error("the object is not at the expected version; read it and try again")]
+    WrongVersion,
+    #[error("a newer login has taken this avatar over")]
+    Superseded,
+    #[error("the object's region has no majority of its replicas; try again once they are back")]
+    Unavailable,
+    #[error("this login may not do that")]
+    Forbidden,
+    #[error("the change is beyond a limit that the operator has set for players")]
+    OverLimit,
+    #[error("the retry is too old to recognise, and may have taken effect; read the object")]
+    Forgotten,
+}

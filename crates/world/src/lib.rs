@@ -1,0 +1,41 @@
+//! The words that every other crate speaks: places, objects, changes, the land and the rule.
+//!
+//! Lengths are whole millimetres throughout, so that the rule has one exact answer.
+
+mod change;
+mod config;
+mod land;
+mod object;
+mod place;
+mod rule;
+mod time;
+
+pub use change::{Change, Edit, Outcome, Patch, Refusal};
+pub use config::{ConfigError, World};
+pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
+pub use object::{Data, MAX_DATA_BYTES, MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
+pub use place::{Area, Place};
+pub use rule::{Sight, Threshold, ThresholdError};
+pub use time::{Moment, Stamp};
+
+/// A fast hash map that iterates in the same order in every run, so that a seed replays.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// The set that goes with [`HashMap`].
+pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// Declares a number that can't be mixed up with any other kind of number.
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+pub(crate) use number;

@@ -1,0 +1,87 @@
+//! What an object is.
+
+use std::{ops::Deref, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Place, number};
+
+/// The largest legal size. The smallest is 1 mm.
+pub const MAX_SIZE_MM: u32 = 500_000;
+/// The most opaque data that one object may carry.
+pub const MAX_DATA_BYTES: usize = 1024;
+
+number! {
+    /// An object's name, chosen by the client that creates it.
+    ObjectId(u64)
+}
+
+impl ObjectId {
+    /// The highest legal id, which JavaScript can still hold exactly. The lowest is 1.
+    pub const MAX: Self = Self((1 << 53) - 1);
+}
+
+number! {
+    /// Counts an id's accepted changes from 1, through deletions and re-creations.
+    Version(u64)
+}
+
+impl Version {
+    /// The version that the next accepted change gets.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// Which way an object faces, in 65,536ths of a turn about each axis.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rotation {
+    /// About the vertical, from +x toward +y.
+    pub yaw: u16,
+    /// Nose up.
+    pub pitch: u16,
+    /// About the nose.
+    pub roll: u16,
+}
+
+/// The part of an object that changes often.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pose {
+    /// Where it is.
+    pub place: Place,
+    /// How big it is, which decides from how far it is seen.
+    pub size_mm: u32,
+    /// Which way it faces.
+    pub rotation: Rotation,
+}
+
+/// Bytes that mean something only to the game. Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Data(Arc<[u8]>);
+
+impl From<&[u8]> for Data {
+    fn from(bytes: &[u8]) -> Self {
+        Self(bytes.into())
+    }
+}
+
+impl Deref for Data {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// One version of one object.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Object {
+    /// Which object.
+    pub id: ObjectId,
+    /// Which version of it.
+    pub version: Version,
+    /// Its place, size and rotation.
+    pub pose: Pose,
+    /// Its opaque data.
+    pub data: Data,
+}
