@@ -1,0 +1,52 @@
+//! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
+
+mod config;
+
+use std::{io::IsTerminal, process::ExitCode};
+
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Tells every user of a shared 3D world what they can see, and streams its changes.
+#[derive(Parser)]
+#[command(name = "meridian", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Check a world's config file, and print it with its defaults filled in.
+    Config(config::Args),
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Config(args) => config::run(args),
+    }
+}
+
+fn main() -> ExitCode {
+    start_logging();
+    match run(Cli::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Logs go to stderr, filtered by `MERIDIAN_LOG`, so that stdout holds only a command's answer.
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("MERIDIAN_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("warn,meridian=info")))
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(std::io::stderr)
+        .init();
+}
