@@ -1,0 +1,196 @@
+//! From a track's keys to the changes that its player submits.
+
+use std::f64::consts::TAU;
+
+use meridian_world::{Change, Data, Edit, ObjectId, Patch, Place, Pose, Rotation};
+
+use crate::{Key, Kind, Step, Track};
+
+const SPAWN_DATA_BYTES: u16 = 24;
+
+/// A change, and when to submit it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Timed {
+    /// From the start of the run.
+    pub t_ms: u32,
+    /// It expects no version: see [`Kind::Rival`].
+    pub change: Change,
+}
+
+/// One track's changes, in strictly rising order of time. Made by [`Track::changes`].
+#[derive(Clone, Debug)]
+pub struct Changes {
+    track: Track,
+    keys_begun: u32,
+    // The leg under way is copied here, so that most changes touch no other memory.
+    from: Key,
+    to: Key,
+    rotation: Rotation,
+    count: u32,
+    done: u32,
+}
+
+impl Track {
+    /// All of this track's changes, including any past the script's end.
+    pub fn changes(&self) -> Changes {
+        let nowhere = Key { step: Step::Leave, t_ms: 0, place: Place::default(), size_mm: 0 };
+        let first = self.keys.first().copied().unwrap_or(nowhere);
+        let mut changes = Changes {
+            track: self.clone(),
+            keys_begun: 0,
+            from: first,
+            to: first,
+            rotation: Rotation::default(),
+            count: 0,
+            done: 0,
+        };
+        changes.seek();
+        changes
+    }
+}
+
+impl Changes {
+    /// When the next change is due, if there is one.
+    #[inline]
+    pub fn next_ms(&self) -> Option<u32> {
+        (self.done < self.count).then(|| self.next_of(self.from.t_ms, self.to.t_ms))
+    }
+
+    /// Goes on to the first leg that still has a change to give.
+    fn seek(&mut self) {
+        while self.done == self.count {
+            let Some(&to) = self.track.keys.get(self.keys_begun as usize) else { return };
+            let from = self.to;
+            self.count = match to.step {
+                Step::Glide { .. } if (from.place, from.size_mm) == (to.place, to.size_mm) => 0,
+                Step::Glide { hz } => {
+                    (u64::from(to.t_ms - from.t_ms) * u64::from(hz) / 1000).max(1) as u32
+                }
+                _ => 1,
+            };
+            self.rotation = match to.step {
+                Step::Spawn => Rotation::default(),
+                _ => facing(self.rotation, from.place, to.place),
+            };
+            (self.from, self.to, self.done) = (from, to, 0);
+            self.keys_begun += 1;
+        }
+    }
+
+    /// The next change's part of the way between two numbers, rounded toward minus infinity.
+    #[inline]
+    fn next_of(&self, from: u32, to: u32) -> u32 {
+        let (from, to) = (i64::from(from), i64::from(to));
+        (from + ((to - from) * i64::from(self.done + 1)).div_euclid(i64::from(self.count))) as u32
+    }
+
+    fn next_pose(&self) -> Pose {
+        let (from, to) = (self.from.place, self.to.place);
+        Pose {
+            place: Place {
+                x: self.next_of(from.x, to.x),
+                y: self.next_of(from.y, to.y),
+                z: self.next_of(from.z, to.z),
+            },
+            size_mm: self.next_of(self.from.size_mm, self.to.size_mm),
+            rotation: self.rotation,
+        }
+    }
+}
+
+impl Iterator for Changes {
+    type Item = Timed;
+
+    #[inline]
+    fn next(&mut self) -> Option<Timed> {
+        let t_ms = self.next_ms()?;
+        let (id, pose) = (self.track.id, self.next_pose());
+        let edit = match (self.to.step, self.track.kind) {
+            (Step::Spawn, Kind::Avatar) => Edit::Login(pose, data(id, 0, SPAWN_DATA_BYTES)),
+            (Step::Spawn, _) => Edit::Create(pose, data(id, 0, SPAWN_DATA_BYTES)),
+            (Step::Glide { .. } | Step::Jump, _) => Edit::Update(Patch {
+                place: Some(pose.place),
+                size_mm: Some(pose.size_mm),
+                rotation: Some(pose.rotation),
+                data: None,
+            }),
+            (Step::Rewrite { bytes }, _) => {
+                Edit::Update(Patch { data: Some(data(id, t_ms, bytes)), ..Patch::default() })
+            }
+            (Step::Leave, _) => Edit::Delete,
+        };
+        self.done += 1;
+        self.seek();
+        Some(Timed { t_ms, change: Change { id, edit, expected: None } })
+    }
+}
+
+/// Which way something faces after a move. What the move doesn't decide stays as it was.
+fn facing(before: Rotation, from: Place, to: Place) -> Rotation {
+    if from == to {
+        return before;
+    }
+    let angle = |radians: f64| (radians / TAU * 65_536.0).round() as i32 as u16;
+    let [dx, dy, dz] = [(from.x, to.x), (from.y, to.y), (from.z, to.z)]
+        .map(|(from, to)| f64::from(to) - f64::from(from));
+    let run = dx.hypot(dy);
+    let yaw = if run > 0.0 { angle(dy.atan2(dx)) } else { before.yaw };
+    Rotation { yaw, pitch: angle(dz.atan2(run)), roll: 0 }
+}
+
+/// Bytes that differ from id to id and don't compress: a SplitMix64 stream.
+fn data(id: ObjectId, salt: u32, bytes: u16) -> Data {
+    let seed = id.0 ^ u64::from(salt) << 32;
+    let words = (1..).map(|n: u64| {
+        let word = seed.wrapping_add(n.wrapping_mul(0x9E37_79B9_7F4A_7C15));
+        let word = (word ^ word >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        let word = (word ^ word >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+        word ^ word >> 31
+    });
+    let bytes: Vec<u8> = words.flat_map(u64::to_le_bytes).take(bytes.into()).collect();
+    Data::from(&bytes[..])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GLIDE: Step = Step::Glide { hz: 10 };
+
+    /// Plays keys of (step, time, x), giving each change's time and edit.
+    fn play(keys: &[(Step, u32, u32)]) -> Vec<(u32, Edit)> {
+        let key = |&(step, t_ms, x)| Key { step, t_ms, place: Place::new(x, 0, 0), size_mm: 5 };
+        let keys = keys.iter().map(key).collect();
+        let track = Track { id: ObjectId(1), kind: Kind::Object, keys };
+        track.changes().map(|timed| (timed.t_ms, timed.change.edit)).collect()
+    }
+
+    fn check(keys: &[(Step, u32, u32)], expected: &[(u32, u32)]) {
+        let moves = play(keys).into_iter().map(|(t_ms, edit)| (t_ms, edit.place().unwrap().x));
+        assert_eq!(moves.collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn a_glide_rounds_down_even_when_going_backward() {
+        check(&[(Step::Spawn, 0, 0), (GLIDE, 350, 10)], &[(0, 0), (116, 3), (233, 6), (350, 10)]);
+        check(&[(Step::Spawn, 0, 10), (GLIDE, 350, 0)], &[(0, 10), (116, 6), (233, 3), (350, 0)]);
+    }
+
+    #[test]
+    fn a_short_glide_still_arrives() {
+        check(&[(Step::Spawn, 7, 0), (GLIDE, 8, 10)], &[(7, 0), (8, 10)]);
+    }
+
+    #[test]
+    fn a_wait_submits_nothing_but_a_jump_on_the_spot_does() {
+        let keys = [(Step::Spawn, 0, 4), (GLIDE, 900, 4), (GLIDE, 1000, 5), (Step::Jump, 5000, 5)];
+        check(&keys, &[(0, 4), (1000, 5), (5000, 5)]);
+    }
+
+    #[test]
+    fn an_object_faces_the_way_it_last_moved() {
+        let played = play(&[(Step::Spawn, 0, 9), (GLIDE, 100, 0), (Step::Jump, 200, 0)]);
+        let Edit::Update(patch) = &played[2].1 else { panic!("a jump is an update") };
+        assert_eq!(patch.rotation, Some(Rotation { yaw: 32_768, pitch: 0, roll: 0 }));
+    }
+}

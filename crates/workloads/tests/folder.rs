@@ -1,0 +1,86 @@
+//! Script folders: read, played, written, and refused when wrong.
+
+use std::fs;
+
+use meridian_workloads::{Schedule, Script, ScriptError};
+use meridian_world::Edit;
+use tempfile::tempdir;
+
+const WORLD: &str = "name = \"lane\"
+regions = [2, 1]
+region_side_m = 100
+threshold = 0.05
+warmup_ms = 100
+duration_ms = 1000
+";
+
+const MOVES: &str = "id,kind,step,t_ms,x,y,z,size,hz
+3,avatar,spawn,0,1000,2000,30,1700,0
+3,avatar,glide,400,1400,2000,30,1700,5
+3,avatar,leave,700,1400,2000,30,1700,0
+8,object,spawn,300,199999,99999,40,250,0
+8,object,jump,500,5000,6000,40,260,0
+8,object,glide,2500,5400,6000,40,260,2
+";
+
+fn read(world: &str, moves: &str) -> Result<Script, ScriptError> {
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join("world.toml"), world).unwrap();
+    fs::write(folder.path().join("moves.csv"), moves).unwrap();
+    Script::read(folder.path())
+}
+
+#[test]
+fn tracks_are_played_together_until_the_script_ends() {
+    let script = read(WORLD, MOVES).unwrap();
+    let played = Schedule::new(&script, |_| true).map(|(track, timed)| {
+        let verb = match timed.change.edit {
+            Edit::Login(_, data) if data.len() == 24 => "login",
+            Edit::Create(_, data) if data.len() == 24 => "create",
+            Edit::Delete => "delete",
+            _ => "update",
+        };
+        format!("{} {verb} {}", timed.t_ms, script.tracks[track].id)
+    });
+    assert_eq!(
+        played.collect::<Vec<_>>().join(", "),
+        "0 login 3, 200 update 3, 300 create 8, 400 update 3, 500 update 8, 700 delete 3, \
+         1000 update 8"
+    );
+}
+
+#[test]
+fn what_was_read_is_written_back_to_the_byte() {
+    let folder = tempdir().unwrap();
+    read(WORLD, &MOVES.replace('\n', "\r\n")).unwrap().write(folder.path()).unwrap();
+    assert_eq!(fs::read_to_string(folder.path().join("world.toml")).unwrap(), WORLD);
+    assert_eq!(fs::read_to_string(folder.path().join("moves.csv")).unwrap(), MOVES);
+}
+
+#[test]
+fn a_mistake_is_named_with_its_file_and_line() {
+    for (good, bad, expected) in [
+        ("0.05", "0", "world.toml, line 4: the threshold"),
+        ("warmup_ms = 100", "warmup_ms = 1000", "world.toml, line 5: warmup_ms must be less"),
+        ("duration_ms = 1000\n", "", "world.toml, line 1: missing field `duration_ms`"),
+        ("size,hz", "hz,size", "moves.csv, line 1: the header"),
+        ("1700,5", "1700", "moves.csv, line 3: a row has 9 fields"),
+        ("1700,5", "1700,11", "line 3: a glide's hz must be a whole number from 1 to 10"),
+        ("260,0", "260,1", "line 6: hz must be 0 on a jump"),
+        ("199999", "200000", "line 5: x must be a whole number from 0 to 199999, not `200000`"),
+        (",99999", ",1.5", "line 5: y must be a whole number from 0 to 99999"),
+        ("250", "0", "line 5: size must be"),
+        ("3,avatar,spawn", "0,avatar,spawn", "line 2: id must be"),
+        ("jump", "hop", "line 6: step must be"),
+        ("8,object,spawn", "8,thing,spawn", "line 5: kind must be"),
+        ("8,object,spawn", "8,object,jump", "line 5: id 8: an id's first row must be a spawn"),
+        ("8,object,spawn", "2,object,spawn", "line 5: id 2: rows must be sorted"),
+        ("8,object,jump", "8,object,spawn", "line 6: id 8: an id is spawned only once"),
+        ("8,object,jump", "8,avatar,jump", "line 6: id 8: an id's kind may not change"),
+        ("8,object,jump", "8,object,leave", "line 7: id 8: no row may follow a leave"),
+        ("leave,700", "leave,400", "line 4: id 3: t_ms must rise"),
+    ] {
+        let error = read(&WORLD.replace(good, bad), &MOVES.replace(good, bad)).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
