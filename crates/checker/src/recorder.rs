@@ -1,0 +1,239 @@
+//! Writing a history, cheaply enough for bots that must keep a schedule.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use meridian_world::{Change, Edit, Moment, Object, ObjectId, Outcome, RegionId, Version};
+
+use crate::{History, HistoryError, Run, fingerprint, history::Log};
+
+/// Writes one part of a history: the logs of one process, all on one clock. Clones share the part.
+///
+/// Writing never fails on the spot. Drop every log, and then ask [`Recorder::finish`].
+#[derive(Clone)]
+pub struct Recorder {
+    folder: Arc<Path>,
+    is_in_memory: bool,
+    shared: Arc<Mutex<Shared>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    log_count: usize,
+    texts: BTreeMap<PathBuf, Vec<u8>>,
+    error: Option<HistoryError>,
+}
+
+impl Recorder {
+    /// Starts the part named `part` of the history in `folder`. It must be new.
+    pub fn create(folder: &Path, part: &str) -> Result<Self, HistoryError> {
+        let path = folder.join(part);
+        fs::create_dir_all(folder)
+            .and_then(|()| fs::create_dir(&path))
+            .map_err(HistoryError::at(&path))?;
+        Ok(Self { folder: path.into(), is_in_memory: false, shared: Arc::default() })
+    }
+
+    /// Starts a history of one part that stays in memory.
+    pub fn in_memory() -> Self {
+        Self { folder: Path::new("clients").into(), is_in_memory: true, shared: Arc::default() }
+    }
+
+    /// A log for any number of sessions' changes. Use one for each thread.
+    pub fn changes(&self) -> ChangeLog {
+        ChangeLog(self.text("writers.changes"))
+    }
+
+    /// A log of what one login of `avatar`, scheduled for `login_at`, is sent.
+    pub fn witness(&self, avatar: ObjectId, login_at: Moment) -> SightLog {
+        let mut text = self.text(&format!("avatar-{avatar}.sights"));
+        text.word("watch").number(login_at.0).number(avatar.0).end_line();
+        SightLog(text)
+    }
+
+    /// Notes what `region` stores, once changes and faults have stopped.
+    pub fn stored(&self, region: RegionId, owned: &[Object], departed: &[Object]) {
+        let mut text = self.text(&format!("region-{region}.stored"));
+        text.word("region").number(region.0.into()).end_line();
+        owned.iter().for_each(|object| text.word("owned").state(object).end_line());
+        departed.iter().for_each(|object| text.word("departed").state(object).end_line());
+    }
+
+    /// Says whether all the logs that were dropped so far were written in full.
+    pub fn finish(self) -> Result<(), HistoryError> {
+        self.shared().error.take().map_or(Ok(()), Err)
+    }
+
+    /// The history made of the logs that were kept in memory, and dropped since.
+    pub fn into_history(self, run: Run) -> History {
+        let texts = std::mem::take(&mut self.shared().texts).into_iter();
+        let logs = texts.map(|(path, text)| Log { path, offset_us: 0, text: Some(text) });
+        History { run, logs: logs.collect() }
+    }
+
+    fn text(&self, name: &str) -> Text {
+        let mut shared = self.shared();
+        shared.log_count += 1;
+        let path = self.folder.join(format!("{}-{name}", shared.log_count));
+        Text { recorder: self.clone(), path, buffer: Vec::new() }
+    }
+
+    /// Files are opened anew for each batch, so that thousands of witnesses hold none open.
+    fn append(&self, path: &Path, bytes: &[u8]) {
+        if self.is_in_memory {
+            self.shared().texts.entry(path.to_owned()).or_default().extend_from_slice(bytes);
+            return;
+        }
+        let file = fs::File::options().create(true).append(true).open(path);
+        if let Err(cause) = file.and_then(|mut file| file.write_all(bytes)) {
+            self.shared().error.get_or_insert(HistoryError::at(path)(cause));
+        }
+    }
+
+    fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().expect("no thread panics while it holds the recorder")
+    }
+}
+
+/// What writers submitted and were answered. A session is any number that is its own in this log.
+pub struct ChangeLog(Text);
+
+impl ChangeLog {
+    /// A session's next change, numbered from 1, at the time for which it was *scheduled*.
+    /// Retries are not recorded.
+    pub fn submit(&mut self, session: u64, sequence: u64, scheduled: Moment, change: &Change) {
+        let (verb, rotation) = match &change.edit {
+            Edit::Create(pose, _) => ("create", Some(pose.rotation)),
+            Edit::Login(pose, _) => ("login", Some(pose.rotation)),
+            Edit::Update(patch) => ("update", patch.rotation),
+            Edit::Delete => ("delete", None),
+        };
+        let data = change.edit.data();
+        (self.0.word(verb).number(scheduled.0).number(session).number(sequence))
+            .number(change.id.0)
+            .optional(change.edit.place().map(|place| [place.x, place.y, place.z]))
+            .optional(change.edit.size_mm().map(|size_mm| [size_mm]))
+            .optional(rotation.map(|turn| [turn.yaw, turn.pitch, turn.roll]))
+            .optional(data.map(|data| [data.len() as u32, fingerprint::crc(data)]))
+            .optional(change.expected.map(|version| [version.0]))
+            .end_line();
+    }
+
+    /// The answer to a change, at the time when it was read.
+    pub fn answer(&mut self, session: u64, sequence: u64, at: Moment, outcome: Outcome) {
+        let word = if outcome.is_ok() { "ok" } else { "no" };
+        let line = self.0.word(word).number(at.0).number(session).number(sequence);
+        match outcome {
+            Ok(version) => line.number(version.0).end_line(),
+            Err(refusal) => line.remark(&format!("{refusal:?}")).end_line(),
+        }
+    }
+
+    /// A session is over, and no fault of the cluster's: it logged out, was superseded, or
+    /// vanished on purpose. It is owed no more answers, and its avatar may expire.
+    pub fn quit(&mut self, session: u64, at: Moment) {
+        self.0.word("quit").number(at.0).number(session).end_line();
+    }
+
+    /// The cluster refused a session's login or closed it unasked. Follow with
+    /// [`ChangeLog::quit`] if the session doesn't try again.
+    pub fn turned_away(&mut self, session: u64, at: Moment, why: &str) {
+        self.0.word("turned-away").number(at.0).number(session).remark(why).end_line();
+    }
+}
+
+/// What one witness was sent, on all the connections of one session.
+///
+/// Unless it is stopped, the witness is held to the promises until the run's end.
+pub struct SightLog(Text);
+
+impl SightLog {
+    /// An object came into the set.
+    pub fn enter(&mut self, object: &Object) {
+        self.0.word("+").state(object).end_line();
+    }
+
+    /// An object in the set changed. `object` is its whole new state.
+    pub fn update(&mut self, object: &Object) {
+        self.0.word("=").state(object).end_line();
+    }
+
+    /// An object left the set.
+    pub fn leave(&mut self, id: ObjectId) {
+        self.0.word("-").number(id.0).end_line();
+    }
+
+    /// Follows a frame's events: when it was read, and the version of the avatar that it names.
+    pub fn frame(&mut self, at: Moment, avatar_version: Version) {
+        self.0.word("frame").number(at.0).number(avatar_version.0).end_line();
+    }
+
+    /// Takes the place of [`SightLog::frame`] for a frame that could not be decoded.
+    pub fn malformed(&mut self, at: Moment, why: &str) {
+        self.0.word("malformed").number(at.0).remark(why).end_line();
+    }
+
+    /// The witness asked for a budget. 0 means the default.
+    pub fn budget(&mut self, at: Moment, bytes_per_s: u32) {
+        self.0.word("budget").number(at.0).number(bytes_per_s.into()).end_line();
+    }
+
+    /// The session ended before the run did.
+    pub fn stop(mut self, at: Moment) {
+        self.0.word("stop").number(at.0).end_line();
+    }
+}
+
+/// The unwritten tail of one log.
+struct Text {
+    recorder: Recorder,
+    path: PathBuf,
+    buffer: Vec<u8>,
+}
+
+impl Text {
+    const BATCH_BYTES: usize = 1 << 16;
+
+    fn word(&mut self, word: &str) -> &mut Self {
+        self.buffer.extend_from_slice(word.as_bytes());
+        self
+    }
+
+    fn number(&mut self, number: u64) -> &mut Self {
+        self.word(" ").word(itoa::Buffer::new().format(number))
+    }
+
+    fn optional<const N: usize>(&mut self, numbers: Option<[impl Into<u64>; N]>) -> &mut Self {
+        match numbers {
+            Some(numbers) => numbers.into_iter().fold(self, |text, next| text.number(next.into())),
+            None => self.word(" -"),
+        }
+    }
+
+    fn state(&mut self, object: &Object) -> &mut Self {
+        self.number(object.id.0).number(object.version.0).number(fingerprint::of(object).into())
+    }
+
+    fn remark(&mut self, remark: &str) -> &mut Self {
+        self.word(" ").word(&remark.replace('\n', " "))
+    }
+
+    fn end_line(&mut self) {
+        self.buffer.push(b'\n');
+        if self.buffer.len() >= Self::BATCH_BYTES {
+            self.recorder.append(&self.path, &self.buffer);
+            self.buffer.clear();
+        }
+    }
+}
+
+impl Drop for Text {
+    fn drop(&mut self) {
+        self.recorder.append(&self.path, &self.buffer);
+    }
+}

@@ -1,0 +1,82 @@
+//! What the harness says about a run: its world, its times, and what it did to the cluster.
+
+use std::collections::BTreeMap;
+
+use meridian_world::{Moment, ObjectId, RegionId, World};
+use serde::{Deserialize, Serialize};
+
+/// The contents of `run.toml`. Times are on the run's clock, which may start anywhere.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Run {
+    /// The end of the warm-up. What comes before is checked for safety only.
+    pub timed_from: Moment,
+    /// Until when the witnesses read: long enough after the last change and fault for every set
+    /// to settle, and at least half a second after the stored world was read back.
+    pub end: Moment,
+    /// The budget of a viewer that has not lowered its own.
+    pub default_budget_bytes_per_s: u32,
+    /// By how much two parts' clocks may still differ once their offsets are added.
+    pub clock_error_us: u64,
+    /// What to add to each part's times to put them on the run's clock. Absent means nothing.
+    pub clock_offsets_us: BTreeMap<String, i64>,
+    /// The world that was played in.
+    pub world: World,
+    /// Every fault that was injected.
+    pub faults: Vec<Fault>,
+    /// What the plan excuses beyond the 5 s after each fault.
+    pub excuses: Vec<Excuse>,
+}
+
+/// The start of a failure. It excuses 5 s however long it lasts, and its healing excuses nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// When it was injected.
+    pub at: Moment,
+    /// For people, such as "kill server 3".
+    pub what: String,
+}
+
+/// Deliberate overload, a client's own slowness or isolation, or the loss of a majority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Excuse {
+    /// When it began.
+    pub from: Moment,
+    /// When it ended. The checker adds the 5 s.
+    pub until: Moment,
+    /// What it excuses.
+    pub scope: Scope,
+}
+
+/// What an [`Excuse`] covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Overload, or a blackout.
+    Everything,
+    /// A slow or isolated client: its avatar, and whatever else it writes.
+    Objects(Vec<ObjectId>),
+    /// Whatever depends on these regions, which have no majority.
+    Regions(Vec<RegionId>),
+}
+
+impl Run {
+    /// The default budget that Meridian promises.
+    pub const DEFAULT_BUDGET_BYTES_PER_S: u32 = 200_000;
+
+    /// A run on one clock, with no faults.
+    pub fn new(world: World, timed_from: Moment, end: Moment) -> Self {
+        Self {
+            timed_from,
+            end,
+            default_budget_bytes_per_s: Self::DEFAULT_BUDGET_BYTES_PER_S,
+            clock_error_us: 0,
+            clock_offsets_us: BTreeMap::new(),
+            world,
+            faults: Vec::new(),
+            excuses: Vec::new(),
+        }
+    }
+}
