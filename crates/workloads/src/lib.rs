@@ -1,14 +1,19 @@
 //! Scripts: what every avatar and object does during a run.
 //!
-//! A [`Script`] is read from a folder (docs/scripts.md), and a [`Schedule`] turns it into changes
-//! in order of time. Nothing here knows how a change reaches a server.
+//! A [`Script`] is read from a folder (docs/scripts.md) or generated from a [`Recipe`]
+//! (docs/workloads.md), and a [`Schedule`] turns it into changes in order of time. Nothing here
+//! knows how a change reaches a server.
 
+mod builtin;
 mod changes;
 mod folder;
 mod schedule;
 mod script;
+mod statistics;
 
+pub use builtin::{Recipe, RecipeError, Workload};
 pub use changes::{Changes, Timed};
 pub use folder::ScriptError;
 pub use schedule::Schedule;
 pub use script::{Key, Kind, Script, Step, Track};
+pub use statistics::Statistics;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use meridian_world::{ObjectId, Place, World};
+use meridian_world::{Edit, ObjectId, Place, World};
+use serde::{Deserialize, Serialize};
 
 /// Everything that happens in one run.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Script {
     /// Where it happens.
     pub world: World,
@@ -18,7 +19,7 @@ pub struct Script {
 }
 
 /// What one writer does to one id. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Track {
     /// The object.
     pub id: ObjectId,
@@ -29,7 +30,7 @@ pub struct Track {
 }
 
 /// Who plays a track.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// One session of a viewer, from its login on. Another login of the same avatar is another
     /// track. If that comes first it takes over, and the rest of this one is not played.
@@ -47,7 +48,7 @@ pub enum Kind {
 }
 
 /// A moment of a track, and how it is reached from the one before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Key {
     /// How it is reached.
     pub step: Step,
@@ -60,7 +61,7 @@ pub struct Key {
 }
 
 /// How a [`Key`] is reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// Creates the object, or logs the avatar in.
     Spawn,
@@ -81,6 +82,15 @@ pub enum Step {
 }
 
 impl Track {
+    /// Where this track's changes up to `t_ms` leave the object, if they leave it anywhere.
+    pub fn place_at(&self, t_ms: u32) -> Option<Place> {
+        let changes = self.changes().take_while(|timed| timed.t_ms <= t_ms);
+        changes.fold(None, |place, timed| match timed.change.edit {
+            Edit::Delete => None,
+            edit => edit.place().or(place),
+        })
+    }
+
     /// Which of `count` processes plays this track. All tracks of one id get the same answer.
     pub fn share(&self, count: usize) -> usize {
         (self.id.0 % count as u64) as usize

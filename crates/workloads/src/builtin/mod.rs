@@ -1,0 +1,151 @@
+//! The built-in workloads. docs/workloads.md describes each.
+//!
+//! Inside this module lengths are metres, as floats. They become millimetres as keys are made.
+
+mod churn;
+mod city;
+mod crowd;
+mod path;
+mod site;
+
+use std::{fmt, ops::Range};
+
+use clap::ValueEnum;
+use meridian_world::{Land, World};
+use serde::{Deserialize, Serialize};
+
+use self::{city::Pace, site::Site};
+use crate::Script;
+
+const REGION_M: f64 = 256.0;
+const THRESHOLD: &str = "0.02";
+const WARMUP_MS: u32 = 10_000;
+const FANS: f64 = 20_000.0;
+
+/// A built-in workload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+pub enum Workload {
+    /// A busy evening, with about a quarter of all objects moving.
+    City,
+    /// Every avatar and nine objects in ten move ten times a second.
+    Storm,
+    /// The city, and traffic that shuttles over borders and through corners.
+    Border,
+    /// The city, and 20,000 fans and 50,000 objects in one region.
+    Concert,
+    /// The city, and every awkward thing that clients may do.
+    Churn,
+    /// The concert, with all 70,000 moving ten times a second.
+    Stampede,
+    /// A city that becomes a storm with twice the avatars, and then calms down.
+    Surge,
+    /// Fans teleport into one region within ten seconds, and later leave as fast.
+    CrowdSudden,
+    /// Fans on both sides of a border.
+    CrowdBorder,
+    /// Fans around the point where four regions meet.
+    CrowdCorner,
+    /// Fans on the floors of one tower, a kilometre high.
+    CrowdStacked,
+    /// Fans within a metre of one spot.
+    CrowdSpot,
+    /// Fans in four crowds.
+    CrowdSeveral,
+}
+
+impl fmt::Display for Workload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("no workload is skipped").get_name())
+    }
+}
+
+/// All that decides a built-in script. The same recipe always gives the same script.
+#[derive(Clone, Copy, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The workload.
+    pub workload: Workload,
+    /// The land's side, in regions. Population follows area [default: 8 for city, otherwise 4]
+    #[arg(long, value_name = "N")]
+    pub side: Option<u32>,
+    /// Multiplies the population.
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    pub scale: f64,
+    /// Decides all chance.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// How long to run after the 10 s of warm-up [default: 150 for surge, otherwise 60]
+    #[arg(long, value_name = "N")]
+    pub seconds: Option<u32>,
+    /// The avatars in a concert or crowd, whatever the scale [default: 20,000 times the scale]
+    #[arg(long, value_name = "N")]
+    pub fans: Option<u32>,
+}
+
+/// What is wrong with a recipe.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct RecipeError(&'static str);
+
+impl Recipe {
+    /// The workload at full size, with seed 1.
+    pub fn new(workload: Workload) -> Self {
+        Self { workload, side: None, scale: 1.0, seed: 1, seconds: None, fans: None }
+    }
+
+    /// Makes the script.
+    pub fn generate(&self) -> Result<Script, RecipeError> {
+        self.validate()?;
+        let (side, duration_ms) = (self.side(), WARMUP_MS + self.timed_ms());
+        let mut site = Site::new(side, self.scale, duration_ms, self.seed);
+        self.populate(&mut site);
+        let world = World {
+            name: self.workload.to_string(),
+            land: Land { columns: side, rows: side, region_side_mm: REGION_M as u32 * 1000 },
+            threshold: THRESHOLD.parse().expect("the threshold is a plain decimal"),
+            avatar_grace_ms: World::DEFAULT_AVATAR_GRACE_MS,
+        };
+        Ok(Script { world, warmup_ms: WARMUP_MS, duration_ms, tracks: site.into_tracks() })
+    }
+
+    /// When `surge` is under its high load: all but the first and last tenth of the timed part.
+    pub fn surge_ms(&self) -> Option<Range<u32>> {
+        let tenth_ms = self.timed_ms() / 10;
+        (self.workload == Workload::Surge).then(|| WARMUP_MS + tenth_ms..WARMUP_MS + 9 * tenth_ms)
+    }
+
+    fn side(&self) -> u32 {
+        self.side.unwrap_or(if self.workload == Workload::City { 8 } else { 4 })
+    }
+
+    fn timed_ms(&self) -> u32 {
+        let usual = if self.workload == Workload::Surge { 150 } else { 60 };
+        self.seconds.unwrap_or(usual).saturating_mul(1000)
+    }
+
+    fn validate(&self) -> Result<(), RecipeError> {
+        let require = |holds: bool, problem| holds.then_some(()).ok_or(RecipeError(problem));
+        require((2..=32).contains(&self.side()), "--side runs from 2 to 32")?;
+        require(self.scale > 0.0 && self.scale <= 100.0, "--scale is above 0, and at most 100")?;
+        require((1..=86_400_000).contains(&self.timed_ms()), "--seconds runs from 1 to 86,400")?;
+        require(self.fans.is_none_or(|fans| fans <= 1_000_000), "--fans is at most 1,000,000")
+    }
+
+    fn populate(&self, site: &mut Site) {
+        let pace = if self.workload == Workload::Storm { Pace::STORM } else { Pace::EVENING };
+        city::populate(site, &Pace { surge_ms: self.surge_ms(), ..pace });
+        let fans = self.fans.unwrap_or(site.scaled(FANS));
+        match self.workload {
+            Workload::City | Workload::Storm | Workload::Surge => {}
+            Workload::Border => city::add_shuttles(site),
+            Workload::Churn => churn::add(site),
+            Workload::Concert => crowd::add_concert(site, fans, |gait| gait),
+            Workload::Stampede => crowd::add_concert(site, fans, path::Gait::hectic),
+            Workload::CrowdSudden => crowd::add_sudden(site, fans),
+            Workload::CrowdBorder => crowd::add_around(site, fans, [REGION_M, 1.5 * REGION_M]),
+            Workload::CrowdCorner => crowd::add_around(site, fans, [REGION_M, REGION_M]),
+            Workload::CrowdStacked => crowd::add_stacked(site, fans),
+            Workload::CrowdSpot => crowd::add_spot(site, fans),
+            Workload::CrowdSeveral => crowd::add_several(site, fans),
+        }
+    }
+}
