@@ -1,6 +1,7 @@
 //! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
 
 mod config;
+mod script;
 
 use std::{io::IsTerminal, process::ExitCode};
 
@@ -22,11 +23,14 @@ struct Cli {
 enum Command {
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
+    /// Generate or check a bot script.
+    Script(script::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Config(args) => config::run(args),
+        Command::Script(args) => script::run(args),
     }
 }
 

@@ -1,7 +1,8 @@
 //! How heavy a script is.
 
+use std::fmt;
+
 use meridian_world::{Edit, Place, Pose, Sight};
-use serde::Serialize;
 
 use crate::{Kind, Script, Track};
 
@@ -10,7 +11,7 @@ const INSTANTS: u32 = 6;
 const VIEWERS: usize = 300;
 
 /// A script's load, averaged over the part after the warm-up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Statistics {
     /// Avatars that exist at one time.
     pub avatars: f64,
@@ -24,6 +25,20 @@ pub struct Statistics {
     pub mean_set: f64,
     /// Updates to all viewers together, if nothing were rationed.
     pub updates_per_s: f64,
+}
+
+impl fmt::Display for Statistics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let lines = [
+            ("avatars", self.avatars),
+            ("objects", self.objects),
+            ("changes/s", self.changes_per_s),
+            ("crossings/s", self.crossings_per_s),
+            ("mean set", self.mean_set),
+            ("unthrottled updates/s", self.updates_per_s),
+        ];
+        lines.iter().try_for_each(|(name, figure)| writeln!(f, "{name:<22}{figure:>12.0}"))
+    }
 }
 
 /// One object at one sampled instant.
@@ -80,7 +95,6 @@ impl Script {
                     sum.crossings_per_s += f64::from(crosses);
                 }
             }
-            // A session with nothing left to do and no logout has been taken over, or is idle.
             let is_over = changes.next_ms().is_none() && self.is_taken_over(track, *instant_ms);
             samples.extend(pose.filter(|_| !is_over).map(|pose| Sample {
                 place: pose.place,
