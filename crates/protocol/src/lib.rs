@@ -1,6 +1,7 @@
 //! What crosses the wire between a client and a server. `docs/protocol.md` is the specification.
 
 mod convert;
+pub mod frame;
 mod message;
 
 pub use message::{Malformed, join_notice, split_message};

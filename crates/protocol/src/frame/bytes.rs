@@ -1,0 +1,132 @@
+//! The numbers and groups of numbers that frames are made of.
+
+use meridian_world::{MAX_DATA_BYTES, Place, Pose, Rotation, Version};
+
+/// What is wrong with a frame. It becomes a [`crate::Malformed`] off the hot path.
+pub(super) type Problem = &'static str;
+
+const CUT_SHORT: Problem = "a frame ends in mid-record";
+
+/// The part of a frame that has yet to be read.
+pub(super) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Problem> {
+        let (bytes, rest) = self.0.split_first_chunk().ok_or(CUT_SHORT)?;
+        self.0 = rest;
+        Ok(*bytes)
+    }
+
+    #[inline]
+    pub fn u8(&mut self) -> Result<u8, Problem> {
+        self.array().map(u8::from_le_bytes)
+    }
+
+    #[inline]
+    pub fn u16(&mut self) -> Result<u16, Problem> {
+        self.array().map(u16::from_le_bytes)
+    }
+
+    #[inline]
+    pub fn u24(&mut self) -> Result<u32, Problem> {
+        self.array().map(|[low, middle, high]| u32::from_le_bytes([low, middle, high, 0]))
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> Result<u64, Problem> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.u8()?;
+            value |= u64::from(byte & 0x7F) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err("a varint in a frame is over ten bytes long")
+    }
+
+    #[inline]
+    pub fn varint32(&mut self) -> Result<u32, Problem> {
+        u32::try_from(self.varint()?).map_err(|_| "a number in a frame is over 32 bits")
+    }
+
+    #[inline]
+    pub fn state(&mut self) -> Result<(Version, Pose), Problem> {
+        let version = Version(self.varint()?);
+        let place = Place::new(self.varint32()?, self.varint32()?, self.varint32()?);
+        let size_mm = self.varint32()?;
+        let rotation = Rotation { yaw: self.u16()?, pitch: self.u16()?, roll: self.u16()? };
+        Ok((version, Pose { place, size_mm, rotation }))
+    }
+
+    #[inline]
+    pub fn data(&mut self) -> Result<&'a [u8], Problem> {
+        let length = self.varint32()? as usize;
+        if length > MAX_DATA_BYTES {
+            return Err("an object in a frame has over 1,024 bytes of data");
+        }
+        self.0.split_off(..length).ok_or(CUT_SHORT)
+    }
+}
+
+/// One record's numbers, packed on the stack so that the frame grows once a record.
+pub(super) struct Packer {
+    pub bytes: [u8; Self::CAPACITY],
+    pub length: usize,
+}
+
+impl Packer {
+    /// The longest record without its data is an enter of 53 bytes.
+    const CAPACITY: usize = 64;
+
+    #[inline]
+    pub fn new() -> Self {
+        Self { bytes: [0; Self::CAPACITY], length: 0 }
+    }
+
+    /// Adds the low `length` bytes of `value`, which are at most four.
+    #[inline]
+    pub fn fixed(&mut self, value: impl Into<u32>, length: usize) {
+        self.bytes[self.length..][..4].copy_from_slice(&value.into().to_le_bytes());
+        self.length += length;
+    }
+
+    #[inline]
+    pub fn varint(&mut self, value: impl Into<u64>) {
+        let mut value = value.into();
+        while value >= 0x80 {
+            self.bytes[self.length] = value as u8 | 0x80;
+            self.length += 1;
+            value >>= 7;
+        }
+        self.bytes[self.length] = value as u8;
+        self.length += 1;
+    }
+
+    #[inline]
+    pub fn state(&mut self, version: Version, Pose { place, size_mm, rotation }: &Pose) {
+        self.varint(version.0);
+        for length_mm in [place.x, place.y, place.z, *size_mm] {
+            self.varint(length_mm);
+        }
+        for angle in [rotation.yaw, rotation.pitch, rotation.roll] {
+            self.fixed(angle, 2);
+        }
+    }
+
+    /// Appends the record to `frame`, ending it with `data` if there is any.
+    #[inline]
+    pub fn finish(mut self, data: Option<&[u8]>, frame: &mut Vec<u8>) {
+        if let Some(data) = data {
+            self.varint(data.len() as u64);
+        }
+        // A copy of fixed length needs no call to memcpy.
+        let end = frame.len() + self.length;
+        frame.extend_from_slice(&self.bytes);
+        frame.truncate(end);
+        if let Some(data) = data {
+            frame.extend_from_slice(data);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The objects that a client holds.
+
+use meridian_world::{HashMap, Object, ObjectId, Version};
+
+use super::{
+    Handle,
+    bytes::{Problem, Reader},
+    members::{Members, Move, read_moves},
+    update,
+};
+use crate::Malformed;
+
+/// One thing that a frame did to a set, as it was on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    /// An object came into view.
+    Enter(&'a Object),
+    /// An object in view changed.
+    Update(&'a Object),
+    /// An object went out of view, or was deleted.
+    Leave(ObjectId),
+}
+
+/// The objects that a viewer has been sent. It outlives connections.
+#[derive(Clone, Debug, Default)]
+pub struct Set {
+    members: Members<Member>,
+    names: HashMap<ObjectId, Name>,
+}
+
+#[derive(Clone, Debug)]
+struct Member {
+    object: Object,
+    /// Its version at its enter or rebind. A skimmer knows no other, and the two must look alike.
+    named: Version,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Name {
+    Handle(Handle),
+    Position(usize),
+}
+
+impl Set {
+    /// Applies one frame, and returns the version of the avatar that it was seen from.
+    ///
+    /// After an error the set may hold part of the frame, and must not be used again.
+    pub fn apply(
+        &mut self,
+        frame: &[u8],
+        mut on_event: impl FnMut(Event<'_>),
+    ) -> Result<Version, Malformed> {
+        let mut reader = Reader(frame);
+        let (avatar_version, updates) =
+            read_moves(&mut reader, |moved| self.apply_move(moved, &mut on_event))?;
+        for _ in 0..updates {
+            let held = &mut self.members.by_handle;
+            let object =
+                update::unpack(&mut reader, |handle| Some(&mut held.get_mut(&handle)?.object))?;
+            on_event(Event::Update(object));
+        }
+        if !reader.0.is_empty() {
+            return Err("a frame goes on after its last update".into());
+        }
+        Ok(avatar_version)
+    }
+
+    fn apply_move(
+        &mut self,
+        moved: Move,
+        on_event: &mut impl FnMut(Event<'_>),
+    ) -> Result<(), Problem> {
+        let gone = match moved {
+            Move::Drop { position } => self.members.take_position(position)?,
+            Move::Leave { handle } => self.members.take_handle(handle)?,
+            Move::Rebind { position, handle, state, data } => {
+                let member = self.members.take_position(position)?;
+                let Member { object, named } = self.members.bind(handle, member)?;
+                self.names.insert(object.id, Name::Handle(handle));
+                if let Some((version, pose)) = state {
+                    let data = data.map_or_else(|| object.data.clone(), Into::into);
+                    let sent = Object { id: object.id, version, pose, data };
+                    *named = version;
+                    if sent != *object {
+                        *object = sent;
+                        on_event(Event::Update(object));
+                    }
+                }
+                return Ok(());
+            }
+            Move::Enter { handle, id, state: (version, pose), data } => {
+                if self.names.contains_key(&id) {
+                    return Err("an object enters that is in the set already");
+                }
+                let object = Object { id, version, pose, data: data.into() };
+                let member = self.members.bind(handle, Member { object, named: version })?;
+                self.names.insert(id, Name::Handle(handle));
+                on_event(Event::Enter(&member.object));
+                return Ok(());
+            }
+        };
+        self.names.remove(&gone.object.id);
+        on_event(Event::Leave(gone.object.id));
+        Ok(())
+    }
+
+    /// Ends the old connection's handles, and gives `held_ids` and `held_versions` for a `Watch`.
+    pub fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
+        let (ids, versions) = self.members.resume(|member| (member.object.id, member.named));
+        let positions = ids.iter().enumerate();
+        self.names
+            .extend(positions.map(|(position, &id)| (ObjectId(id), Name::Position(position))));
+        (ids, versions)
+    }
+
+    /// The object with this id, if it is in the set.
+    pub fn get(&self, id: ObjectId) -> Option<&Object> {
+        let member = match *self.names.get(&id)? {
+            Name::Handle(handle) => self.members.by_handle.get(&handle)?,
+            Name::Position(position) => self.members.by_position.get(position)?.as_ref()?,
+        };
+        Some(&member.object)
+    }
+
+    /// Every object in the set, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &Object> {
+        self.members.iter().map(|member| &member.object)
+    }
+
+    /// How many objects are in the set.
+    pub fn len(&self) -> usize {
+        self.names.len()
+    }
+
+    /// Whether there are none, as before the first frame.
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+}

@@ -1,0 +1,121 @@
+//! Builds a frame, section by section.
+
+use meridian_world::{Object, Version};
+
+use super::{Drift, Handle, Record, bytes::Packer, update};
+
+/// Gives a handle to an object that the client brought from an earlier connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Rebind<'a> {
+    /// Where the object stands in the client's `Watch`.
+    pub position: u32,
+    /// Its name from now on.
+    pub handle: Handle,
+    /// Its newest state.
+    pub object: &'a Object,
+    /// How much of that the client lacks.
+    pub carry: Carry,
+}
+
+/// How much of an object a [`Rebind`] carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carry {
+    /// The client has this very version.
+    Nothing = 0,
+    /// Its version and pose.
+    State = 1,
+    /// Its data too.
+    StateAndData = 2,
+}
+
+/// Appends a frame to a buffer. Write all five sections, in the order of their methods.
+pub struct Writer<'a>(&'a mut Vec<u8>);
+
+impl<'a> Writer<'a> {
+    /// Starts a frame as seen from this version of the viewer's avatar.
+    pub fn new(out: &'a mut Vec<u8>, avatar_version: Version) -> Self {
+        let mut writer = Self(out);
+        writer.varint(avatar_version.0);
+        writer
+    }
+
+    /// Objects that leave without having been rebound, by their position in the `Watch`.
+    pub fn drops(self, positions: &[u32]) -> Self {
+        self.leaves(positions)
+    }
+
+    /// Objects that leave.
+    pub fn leaves(mut self, handles: &[Handle]) -> Self {
+        self.varint(handles.len() as u64);
+        for &handle in handles {
+            self.varint(handle.into());
+        }
+        self
+    }
+
+    /// Objects that stay from the earlier connection.
+    pub fn rebinds<'o>(mut self, rebinds: impl ExactSizeIterator<Item = Rebind<'o>>) -> Self {
+        self.varint(rebinds.len() as u64);
+        for Rebind { position, handle, object, carry } in rebinds {
+            let mut packer = Packer::new();
+            packer.varint(u64::from(position) << 2 | carry as u64);
+            packer.varint(handle);
+            if carry != Carry::Nothing {
+                packer.state(object.version, &object.pose);
+            }
+            packer.finish((carry == Carry::StateAndData).then_some(&object.data), self.0);
+        }
+        self
+    }
+
+    /// Objects that enter.
+    pub fn enters<'o>(
+        mut self,
+        enters: impl ExactSizeIterator<Item = (Handle, &'o Object)>,
+    ) -> Self {
+        self.varint(enters.len() as u64);
+        for (handle, object) in enters {
+            let mut packer = Packer::new();
+            packer.varint(handle);
+            packer.varint(object.id.0);
+            packer.state(object.version, &object.pose);
+            packer.finish(Some(&object.data), self.0);
+        }
+        self
+    }
+
+    /// Starts the last section. Exactly `count` updates must follow, by `shared` and `update`.
+    pub fn updates(mut self, count: usize) -> Self {
+        self.varint(count as u64);
+        self
+    }
+
+    /// Copies `records[handle]` for each of `handles`, and notes in `missed` those that are empty.
+    #[inline]
+    pub fn shared(&mut self, records: &[Record], handles: &[Handle], missed: &mut Vec<Handle>) {
+        let mut end = self.0.len();
+        self.0.resize(end + handles.len() * Record::BYTES, 0);
+        let frame = self.0.as_mut_slice();
+        for &handle in handles {
+            let record = &records[handle as usize];
+            // The next record overwrites this one's padding.
+            frame[end..end + Record::BYTES].copy_from_slice(&record.0);
+            end += record.len();
+            if record.is_empty() {
+                missed.push(handle);
+            }
+        }
+        self.0.truncate(end);
+    }
+
+    /// Writes one update for this viewer alone, whose state `drift` must cover.
+    pub fn update(&mut self, handle: Handle, object: &Object, drift: Drift, with_data: bool) {
+        let data = with_data.then_some(&*object.data);
+        update::pack(handle, object, drift, with_data).finish(data, self.0);
+    }
+
+    #[inline]
+    fn varint(&mut self, value: u64) {
+        prost::encoding::encode_varint(value, self.0);
+    }
+}
