@@ -1,0 +1,163 @@
+//! One end of a WebSocket that carries binary messages.
+
+use std::{
+    borrow::Cow,
+    io::{self, IoSlice},
+    net::ToSocketAddrs,
+};
+
+use mio::{Registry, Token, event::Event, net::TcpStream};
+use tungstenite::{
+    http::Uri,
+    protocol::frame::{
+        FrameHeader,
+        coding::{CloseCode, Control, Data, OpCode},
+    },
+};
+
+use crate::{
+    ClientTls, Ended, Inbox, ServerTls, Stream,
+    framing::{Decoder, apply_mask},
+    upgrade::Upgrade,
+};
+
+/// The longest message that a client takes: a scan of a very full region.
+const CLIENT_LIMIT_BYTES: usize = 1 << 30;
+/// Past this backlog pings go unanswered, or one who pings and never reads would fill the memory.
+const MAX_PONG_BACKLOG_BYTES: usize = 64 << 10;
+const MAX_HEADER_BYTES: usize = 14;
+
+/// A WebSocket. Dropping it closes the connection.
+pub struct Socket {
+    stream: Stream,
+    upgrade: Option<Box<Upgrade>>,
+    decoder: Decoder,
+    is_closed: bool,
+}
+
+impl Socket {
+    /// The server's end of a connection just accepted, taking messages of up to `limit_bytes`.
+    pub fn accept(tcp: TcpStream, tls: Option<&ServerTls>, limit_bytes: usize) -> io::Result<Self> {
+        let tls = tls.map(ServerTls::accept).transpose()?.map(Into::into);
+        Ok(Self::new(Stream::new(tcp, tls)?, Upgrade::default(), Decoder::new(true, limit_bytes)))
+    }
+
+    /// Begins to connect to `ws://…`, or with `tls` to `wss://…`. Blocks only to look up a name.
+    pub fn connect(url: &str, tls: Option<&ClientTls>) -> io::Result<Self> {
+        let invalid =
+            |problem| io::Error::new(io::ErrorKind::InvalidInput, format!("{url} {problem}"));
+        let uri: Uri = url.parse().map_err(|_| invalid("is not a URL"))?;
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        let (tls, usual_port) = match (uri.scheme_str(), tls) {
+            (Some("ws"), _) => (None, 80),
+            (Some("wss"), Some(tls)) => (Some(tls.connect(host)?.into()), 443),
+            (Some("wss"), None) => return Err(invalid("needs a certificate to trust")),
+            _ => return Err(invalid("must begin with ws:// or wss://")),
+        };
+        let mut addresses = (host, uri.port_u16().unwrap_or(usual_port)).to_socket_addrs()?;
+        let address = addresses.next().ok_or_else(|| invalid("has no address"))?;
+        let mut stream = Stream::new(TcpStream::connect(address)?, tls)?;
+        let upgrade = Upgrade::request(uri, &mut stream)?;
+        Ok(Self::new(stream, upgrade, Decoder::new(false, CLIENT_LIMIT_BYTES)))
+    }
+
+    fn new(stream: Stream, upgrade: Upgrade, decoder: Decoder) -> Self {
+        Self { stream, upgrade: Some(Box::new(upgrade)), decoder, is_closed: false }
+    }
+
+    /// Has `registry` report this socket's events, each of which goes to [`Self::handle_event`].
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.stream.register(registry, token)
+    }
+
+    /// Undoes [`Self::register`]. Dropping the socket does so too.
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.stream.deregister(registry)
+    }
+
+    /// Notes what there is to receive, and sends what was waiting for room.
+    pub fn handle_event(&mut self, event: &Event) {
+        self.stream.handle_event(event);
+    }
+
+    /// Whether [`Self::receive`] has something to say. No further event comes until it has said it.
+    pub fn is_readable(&self) -> bool {
+        self.stream.is_readable()
+    }
+
+    /// Whether both ends have agreed on WebSocket.
+    pub fn is_open(&self) -> bool {
+        self.upgrade.is_none()
+    }
+
+    /// Changes the length of the longest message that may be received.
+    pub fn set_limit(&mut self, limit_bytes: usize) {
+        self.decoder.limit_bytes = limit_bytes;
+    }
+
+    /// Reads once, and replaces what `inbox` holds with the messages that this completes.
+    /// There may be some even with an error: those that came before it.
+    pub fn receive(&mut self, inbox: &mut Inbox) -> Result<(), Ended> {
+        inbox.messages.clear();
+        let mut read = self.stream.read(&mut inbox.buffer)?;
+        if self.is_closed {
+            return Ok(());
+        }
+        if let Some(upgrade) = &mut self.upgrade {
+            let Some(rest) = upgrade.handle_bytes(read, &mut self.stream)? else { return Ok(()) };
+            self.stream.send(&[IoSlice::new(&upgrade.unsent)]);
+            self.upgrade = None;
+            self.decoder.start_with(rest);
+            read = &mut [];
+        }
+        let decoded = self.decoder.decode(read, &mut inbox.messages);
+        if let Some(ping) = self.decoder.ping.take()
+            && self.backlog_bytes() < MAX_PONG_BACKLOG_BYTES
+        {
+            self.send_fragment(OpCode::Control(Control::Pong), &ping);
+        }
+        decoded
+    }
+
+    /// Sends one message, or keeps it until it can be sent. A failure shows at the next receive.
+    pub fn send(&mut self, message: &[u8]) {
+        self.send_fragment(OpCode::Data(Data::Binary), message);
+    }
+
+    /// How much has been sent that the kernel has yet to take.
+    pub fn backlog_bytes(&self) -> usize {
+        self.stream.backlog_bytes()
+    }
+
+    /// Says goodbye, after all that was sent before. Whatever is received from now on is discarded.
+    ///
+    /// Go on receiving until that fails: to drop a socket with bytes unread resets the connection,
+    /// and the other end may then lose the last messages.
+    pub fn close(&mut self) {
+        if self.is_open() {
+            let code = u16::from(CloseCode::Normal).to_be_bytes();
+            self.send_fragment(OpCode::Control(Control::Close), &code);
+        }
+        self.is_closed = true;
+        self.stream.finish();
+    }
+
+    fn send_fragment(&mut self, opcode: OpCode, payload: &[u8]) {
+        if self.is_closed {
+            return;
+        }
+        let mask = (!self.decoder.expects_masks).then(rand::random);
+        let mut payload = Cow::from(payload);
+        if let Some(mask) = mask {
+            apply_mask(payload.to_mut(), mask);
+        }
+        let (header, length) = (FrameHeader { opcode, mask, ..Default::default() }, payload.len());
+        let mut head = [0; MAX_HEADER_BYTES];
+        header.format(length as u64, &mut &mut head[..]).expect("room for the longest header");
+        let head = &head[..header.len(length as u64)];
+        match &mut self.upgrade {
+            Some(upgrade) => upgrade.unsent.extend(head.iter().chain(&*payload)),
+            None => self.stream.send(&[IoSlice::new(head), IoSlice::new(&payload)]),
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! A byte stream, plain or encrypted, whose writes never block and never fail.
+
+use std::{
+    io::{self, ErrorKind, IoSlice, Read, Write},
+    net::Shutdown,
+};
+
+use bytes::{Buf, BytesMut};
+use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+
+use crate::Ended;
+
+/// Room for one read. A thread needs only one, however many streams it has.
+pub struct Buffer {
+    received: Box<[u8]>,
+    decrypted: Vec<u8>,
+    is_decrypted: bool,
+}
+
+impl Default for Buffer {
+    fn default() -> Self {
+        Self { received: vec![0; 128 << 10].into(), decrypted: Vec::new(), is_decrypted: false }
+    }
+}
+
+impl Buffer {
+    /// Begins with what the last read returned.
+    pub(crate) fn last_read(&self) -> &[u8] {
+        if self.is_decrypted { &self.decrypted } else { &self.received }
+    }
+}
+
+/// A TCP connection, perhaps under TLS.
+pub struct Stream {
+    wire: Wire,
+    tls: Option<Box<rustls::Connection>>,
+    is_readable: bool,
+    /// The end of the stream is waiting behind whatever is unread.
+    is_ending: bool,
+}
+
+impl Stream {
+    /// Wraps a connection that was just accepted, or is still being made.
+    pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        tcp.set_nodelay(true)?;
+        let wire = Wire { tcp, unsent: BytesMut::new(), is_writable: false, failure: None };
+        let mut stream =
+            Self { wire, tls: tls.map(Box::new), is_readable: false, is_ending: false };
+        if let Some(tls) = &mut stream.tls {
+            // The caller bounds the backlog, and knows what to do when it is full.
+            tls.set_buffer_limit(None);
+            stream.wire.take_records(tls);
+        }
+        Ok(stream)
+    }
+
+    /// Has `registry` report this stream's events, each of which goes to [`Self::handle_event`].
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.wire.tcp, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Undoes [`Self::register`]. Dropping the stream does so too.
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.wire.tcp)
+    }
+
+    /// Notes what there is to read, and sends what was waiting for room.
+    pub fn handle_event(&mut self, event: &Event) {
+        self.is_ending |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_ending;
+        if event.is_writable() {
+            self.wire.is_writable = true;
+            self.wire.flush();
+        }
+    }
+
+    /// Whether [`Self::read`] has something to say. No further event comes until it has said it.
+    pub fn is_readable(&self) -> bool {
+        self.is_readable || self.wire.failure.is_some()
+    }
+
+    /// Reads once. The bytes may be none.
+    pub fn read<'b>(&mut self, buffer: &'b mut Buffer) -> Result<&'b mut [u8], Ended> {
+        let count = match self.wire.tcp.read(&mut buffer.received) {
+            Ok(0) => {
+                return Err(self.wire.failure.map_or(Ended::Closed, |kind| Ended::Io(kind.into())));
+            }
+            Ok(count) => count,
+            // What the other end said before a write failed has been read by now.
+            Err(error) if error.kind() == ErrorKind::WouldBlock => match self.wire.failure {
+                Some(kind) => return Err(Ended::Io(kind.into())),
+                None => 0,
+            },
+            Err(error) => return Err(error.into()),
+        };
+        // A short read has emptied the socket, so there is no need to ask again and be refused.
+        self.is_readable = count == buffer.received.len() || (self.is_ending && count > 0);
+        buffer.is_decrypted = self.tls.is_some();
+        let Some(tls) = &mut self.tls else { return Ok(&mut buffer.received[..count]) };
+        let decrypted = decrypt(tls, &buffer.received[..count], &mut buffer.decrypted);
+        // Even after a failure, since an alert tells the other end why.
+        self.wire.take_records(tls);
+        decrypted.map(|()| &mut buffer.decrypted[..])
+    }
+
+    /// Sends `parts` with one system call, and keeps whatever the kernel has no room for.
+    /// A failure shows at the next read.
+    pub fn send(&mut self, parts: &[IoSlice<'_>]) {
+        let Some(tls) = &mut self.tls else { return self.wire.send(parts) };
+        if let Err(error) = tls.writer().write_vectored(parts) {
+            self.wire.failure = Some(error.kind());
+        }
+        self.wire.take_records(tls);
+    }
+
+    /// How much has been sent that the kernel has yet to take.
+    pub fn backlog_bytes(&self) -> usize {
+        self.wire.unsent.len()
+    }
+
+    /// Tells the other end that nothing more will come, unless there is still a backlog.
+    pub fn finish(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+            self.wire.take_records(tls);
+        }
+        if self.wire.unsent.is_empty() {
+            // It fails only if the connection has already ended.
+            _ = self.wire.tcp.shutdown(Shutdown::Write);
+        }
+    }
+}
+
+fn decrypt(
+    tls: &mut rustls::Connection,
+    mut records: &[u8],
+    plain: &mut Vec<u8>,
+) -> Result<(), Ended> {
+    plain.clear();
+    while !records.is_empty() && tls.read_tls(&mut records)? > 0 {
+        let start = plain.len();
+        plain.resize(start + tls.process_new_packets()?.plaintext_bytes_to_read(), 0);
+        tls.reader().read_exact(&mut plain[start..])?;
+    }
+    Ok(())
+}
+
+/// The socket, with what it has had no room for.
+struct Wire {
+    tcp: TcpStream,
+    unsent: BytesMut,
+    is_writable: bool,
+    failure: Option<ErrorKind>,
+}
+
+impl Wire {
+    fn send(&mut self, parts: &[IoSlice<'_>]) {
+        let mut taken = 0;
+        if self.is_writable && self.unsent.is_empty() {
+            // An error comes again in the flush below.
+            taken = self.tcp.write_vectored(parts).unwrap_or(0);
+        }
+        for part in parts {
+            let skipped = taken.min(part.len());
+            self.unsent.extend_from_slice(&part[skipped..]);
+            taken -= skipped;
+        }
+        self.flush();
+    }
+
+    fn flush(&mut self) {
+        while self.is_writable && !self.unsent.is_empty() {
+            match self.tcp.write(&self.unsent) {
+                Ok(count) if count < self.unsent.len() => self.unsent.advance(count),
+                Ok(_) => self.unsent = BytesMut::new(),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
+                Err(error) => {
+                    self.failure = Some(error.kind());
+                    self.is_writable = false;
+                }
+            }
+        }
+    }
+
+    fn take_records(&mut self, tls: &mut rustls::Connection) {
+        while tls.wants_write() && tls.write_tls(self).is_ok() {}
+    }
+}
+
+impl Write for Wire {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.send(parts);
+        Ok(parts.iter().map(|part| part.len()).sum())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! Who each end of a connection is, and whom it trusts.
+
+use std::{io, sync::Arc};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair,
+    PKCS_ECDSA_P256_SHA256,
+};
+use ring::hmac;
+use rustls::{
+    ClientConfig, ClientConnection, ConfigBuilder, RootCertStore, ServerConfig, ServerConnection,
+    WantsVerifier,
+    crypto::CryptoProvider,
+    pki_types::{
+        CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName,
+        pem::{self, PemObject},
+    },
+    server::{VerifierBuilderError, WebPkiClientVerifier},
+};
+
+/// Why a certificate or a key can't be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its own documentation")]
+pub enum TlsError {
+    #[error("not a PEM certificate or key: {0}")]
+    Pem(#[from] pem::Error),
+    #[error("a certificate could not be made: {0}")]
+    Issue(#[from] rcgen::Error),
+    #[error("the certificate or its key is unusable: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("the authority is unusable: {0}")]
+    Authority(#[from] VerifierBuilderError),
+}
+
+/// What the end that listens needs for TLS. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct ServerTls(pub Arc<ServerConfig>);
+
+impl ServerTls {
+    /// Shows a chain of certificates, with the first one's key, and asks clients for none.
+    pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, TlsError> {
+        let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(key)?;
+        Ok(Self::new(server_config()?.with_no_client_auth().with_single_cert(chain, key)?))
+    }
+
+    fn new(mut config: ServerConfig) -> Self {
+        // A client's next connection is to another server, which could not resume this one.
+        config.send_tls13_tickets = 0;
+        Self(Arc::new(config))
+    }
+
+    /// Begins this end of one connection.
+    pub fn accept(&self) -> io::Result<ServerConnection> {
+        ServerConnection::new(self.0.clone()).map_err(io::Error::other)
+    }
+}
+
+/// What the end that dials needs for TLS. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct ClientTls(pub Arc<ClientConfig>);
+
+impl ClientTls {
+    /// Trusts the servers that these authorities vouch for, and no others.
+    pub fn from_pem(authorities: &[u8]) -> Result<Self, TlsError> {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(authorities) {
+            roots.add(certificate?)?;
+        }
+        if roots.is_empty() {
+            return Err(pem::Error::NoItemsFound.into());
+        }
+        let config = client_config()?.with_root_certificates(roots).with_no_client_auth();
+        Ok(Self(Arc::new(config)))
+    }
+
+    /// Begins this end of one connection, to a server that must prove to be `host`.
+    pub fn connect(&self, host: &str) -> io::Result<ClientConnection> {
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        ClientConnection::new(self.0.clone(), name).map_err(io::Error::other)
+    }
+}
+
+/// A certificate authority whose key follows from a secret.
+///
+/// Everyone who holds the secret arrives at the same authority, and issues their own certificate
+/// as they start. So there are no certificates to hand out, and none expire.
+pub struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    /// The name in every certificate of [`Self::mutual`].
+    pub const MEMBER: &str = "member.meridian.invalid";
+
+    /// The authority for one `purpose`. Those for others have nothing in common with it.
+    pub fn derive(secret: &[u8; 32], purpose: &str) -> Result<Self, TlsError> {
+        /// How PKCS #8 introduces the 32 bytes of an Ed25519 key (RFC 8410).
+        const ED25519: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+        let name = format!("Meridian authority for {purpose}");
+        let seed = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), name.as_bytes());
+        let key = KeyPair::try_from([ED25519, seed.as_ref()].concat())?;
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.distinguished_name.push(DnType::CommonName, name);
+        Ok(Self(CertifiedIssuer::self_signed(params, key)?))
+    }
+
+    /// The certificate to give to those who should trust this authority. It is no secret.
+    pub fn to_pem(&self) -> String {
+        self.0.pem()
+    }
+
+    /// Proves to be `host` to anyone who trusts this authority.
+    pub fn server(&self, host: &str) -> Result<ServerTls, TlsError> {
+        let (chain, key) = self.issue(host)?;
+        let config = server_config()?.with_no_client_auth().with_single_cert(chain, key)?;
+        Ok(ServerTls::new(config))
+    }
+
+    /// Both ends of connections on which each proves to the other that it holds the secret.
+    pub fn mutual(&self) -> Result<(ServerTls, ClientTls), TlsError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(self.0.der().clone())?;
+        let roots = Arc::new(roots);
+        let (chain, key) = self.issue(Self::MEMBER)?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+        let server = server_config()?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let client =
+            client_config()?.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
+        Ok((ServerTls::new(server), ClientTls(Arc::new(client))))
+    }
+
+    fn issue(
+        &self,
+        host: &str,
+    ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), TlsError> {
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+        let certificate = CertificateParams::new([host.to_owned()])?.signed_by(&key, &self.0)?;
+        Ok((vec![certificate.into()], PrivatePkcs8KeyDer::from(key.serialize_der()).into()))
+    }
+}
+
+#[expect(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but builds anywhere, and fast"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn server_config() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>, rustls::Error> {
+    ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()
+}
+
+fn client_config() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>, rustls::Error> {
+    ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()
+}

@@ -1,0 +1,83 @@
+//! The HTTP exchange that opens a WebSocket.
+
+use std::io::{self, IoSlice};
+
+use tungstenite::{
+    client::IntoClientRequest,
+    handshake::{client, derive_accept_key, machine::TryParse, server},
+    http::{StatusCode, Uri, header::SEC_WEBSOCKET_ACCEPT},
+};
+
+use crate::{Ended, Stream};
+
+const MAX_HEAD_BYTES: usize = 16 << 10;
+
+/// An exchange that is under way.
+#[derive(Default)]
+pub(crate) struct Upgrade {
+    /// On a client, what the server must answer.
+    accept_key: Option<String>,
+    received: Vec<u8>,
+    /// Fragments that must wait until it is over.
+    pub unsent: Vec<u8>,
+}
+
+impl Upgrade {
+    /// Begins a client's side.
+    pub fn request(url: Uri, stream: &mut Stream) -> io::Result<Self> {
+        let request = url.into_client_request().and_then(client::generate_request);
+        let (request, key) = request.map_err(io::Error::other)?;
+        stream.send(&[IoSlice::new(&request)]);
+        Ok(Self { accept_key: Some(derive_accept_key(key.as_bytes())), ..Self::default() })
+    }
+
+    /// Once the exchange is over, returns the bytes that followed it.
+    pub fn handle_bytes(
+        &mut self,
+        bytes: &[u8],
+        stream: &mut Stream,
+    ) -> Result<Option<Vec<u8>>, Ended> {
+        self.received.extend_from_slice(bytes);
+        let head_bytes = match &self.accept_key {
+            Some(key) => check_response(&self.received, key)?,
+            None => {
+                answer_request(&self.received, stream).map_err(|error| refuse(&error, stream))?
+            }
+        };
+        if head_bytes.unwrap_or(self.received.len()) > MAX_HEAD_BYTES {
+            return Err(Ended::TooLong { limit_bytes: MAX_HEAD_BYTES });
+        }
+        Ok(head_bytes.map(|length| self.received.split_off(length)))
+    }
+}
+
+fn check_response(received: &[u8], accept_key: &str) -> Result<Option<usize>, Ended> {
+    let parsed = client::Response::try_parse(received).map_err(Ended::malformed)?;
+    let Some((length, response)) = parsed else { return Ok(None) };
+    let status = response.status();
+    let is_accepted = status == StatusCode::SWITCHING_PROTOCOLS
+        && response.headers().get(SEC_WEBSOCKET_ACCEPT).is_some_and(|key| key == accept_key);
+    if !is_accepted {
+        return Err(Ended::Malformed(format!("the server did not upgrade, and answered {status}")));
+    }
+    Ok(Some(length))
+}
+
+fn answer_request(received: &[u8], stream: &mut Stream) -> tungstenite::Result<Option<usize>> {
+    let Some((length, request)) = server::Request::try_parse(received)? else { return Ok(None) };
+    let mut response = Vec::new();
+    server::write_response(&mut response, &server::create_response(&request)?)?;
+    stream.send(&[IoSlice::new(&response)]);
+    Ok(Some(length))
+}
+
+fn refuse(error: &tungstenite::Error, stream: &mut Stream) -> Ended {
+    let body = format!("This port speaks only WebSocket. {error}\n");
+    let response = format!(
+        "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\
+         Connection: close\r\n\r\n{body}",
+        body.len()
+    );
+    stream.send(&[IoSlice::new(response.as_bytes())]);
+    Ended::malformed(error)
+}
