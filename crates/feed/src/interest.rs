@@ -1,0 +1,92 @@
+//! Where a server's viewers stand, and which objects can be seen from there.
+
+use meridian_world::{Area, Pose, Threshold};
+use serde::{Deserialize, Serialize};
+
+/// The land on which a server is ready to have viewers, at any height.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interest(Vec<Area>);
+
+impl Interest {
+    /// The union of `areas`. Neighbours that make a rectangle together are joined, since every
+    /// change is tested against every rectangle.
+    pub fn new(areas: impl IntoIterator<Item = Area>) -> Self {
+        Self(join_along(1, join_along(0, areas.into_iter().collect())))
+    }
+
+    /// The squared distance from `area` to the nearest part of this interest.
+    #[inline]
+    pub(crate) fn gap_squared(&self, area: Area) -> u64 {
+        self.0.iter().map(|mine| mine.gap_squared(area)).min().unwrap_or(u64::MAX)
+    }
+
+    #[inline]
+    pub(crate) fn is_reached_by(&self, reach: Option<Reach>) -> bool {
+        reach.is_some_and(|r| self.0.iter().any(|area| area.gap_squared(r.from) <= r.squared))
+    }
+}
+
+fn join_along(axis: usize, mut areas: Vec<Area>) -> Vec<Area> {
+    let across = |area: &Area| (area.min[1 - axis], area.max[1 - axis]);
+    areas.sort_unstable_by_key(|area| (across(area), area.min[axis]));
+    areas.dedup_by(|next, run| {
+        let joins =
+            across(next) == across(run) && next.min[axis] <= run.max[axis].saturating_add(1);
+        if joins {
+            run.max[axis] = run.max[axis].max(next.max[axis]);
+        }
+        joins
+    });
+    areas
+}
+
+/// A circle on the land that holds every place from which an object is visible.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reach {
+    from: Area,
+    pub squared: u64,
+}
+
+/// Turns sizes into reaches by one multiplication. It errs only toward sending too much.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ruler {
+    squared_per_mm: u64,
+}
+
+impl Ruler {
+    pub fn new(threshold: Threshold) -> Self {
+        Self { squared_per_mm: threshold.sight(1).0.saturating_add(1) }
+    }
+
+    #[inline]
+    pub fn reach(self, pose: Pose) -> Reach {
+        let squared = u64::from(pose.size_mm).pow(2).saturating_mul(self.squared_per_mm);
+        Reach { from: Area::under(pose.place), squared }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Land, RegionId};
+
+    use super::*;
+
+    #[test]
+    fn a_block_of_regions_is_one_rectangle() {
+        let land = Land { columns: 4, rows: 4, region_side_mm: 1000 };
+        let areas = [5, 10, 6, 9, 15].map(|region| land.area_of(RegionId(region)).widened(100));
+        let block = Area { min: [900, 900], max: [3099, 3099] };
+        assert_eq!(Interest::new(areas).0, [block, areas[4]]);
+    }
+
+    #[test]
+    fn a_reach_is_never_shorter_than_the_sight() {
+        for threshold in ["0.02", "0.7", "0.333333", "3", "0.000000000001"] {
+            let threshold: Threshold = threshold.parse().unwrap();
+            for size_mm in [1, 2, 7, 1800, 499_999, 500_000] {
+                let reach = Ruler::new(threshold).reach(Pose { size_mm, ..Pose::default() });
+                assert!(reach.squared >= threshold.sight(size_mm).0);
+            }
+        }
+    }
+}

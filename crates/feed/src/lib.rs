@@ -1,0 +1,20 @@
+//! Committed changes on their way from regions to view servers.
+//!
+//! A [`Publisher`] on each server sends what its regions commit to every server whose [`Interest`]
+//! the change reaches. A [`Mirror`] on each server merges those feeds into one copy of its part of
+//! the world, in which no object ever goes back to an older version, however the feeds lag.
+//!
+//! Any message here may be lost or repeated. The cure for every doubt is a new snapshot.
+
+mod interest;
+mod merge;
+mod message;
+mod mirror;
+mod publisher;
+mod stream;
+
+pub use interest::Interest;
+pub use merge::{Scene, Source};
+pub use message::{Ask, Delivery, ToPublisher};
+pub use mirror::Mirror;
+pub use publisher::{Edition, Publisher};

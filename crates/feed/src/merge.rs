@@ -1,0 +1,256 @@
+//! Many regions' pages, merged so that no object ever goes backward.
+//!
+//! An object's events carry rising stamps from region to region, so the newest wins whichever feed
+//! brings it. That needs a memory of each object, and memory must end. What takes its place is the
+//! *floor*: a stamp above everything that has been forgotten. A stranger from a feed that is still
+//! below the floor may be a ghost, and is withheld until its feed catches up.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use meridian_region::Departure;
+use meridian_world::{Data, HashMap, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version};
+
+use crate::{
+    Ask,
+    message::{Event, Page, PageKind},
+};
+
+/// Long enough that a healthy feed is never below the floor.
+const GRAVE_LIFE: Duration = Duration::from_secs(5);
+/// A handoff that takes longer is asked about.
+const HANDOFF_PATIENCE: Duration = Duration::from_millis(100);
+
+/// Where a mirror puts what it learns.
+pub trait Scene {
+    /// The scene's name for an object.
+    type Key: Copy;
+
+    /// An object can be seen from the interest.
+    fn insert(&mut self, object: Object, source: Source) -> Self::Key;
+    /// It has the same version or a newer one. Without `data`, that is unchanged.
+    fn update(&mut self, key: Self::Key, to: Version, pose: Pose, data: Option<Data>, from: Source);
+    /// It was deleted, or is out of reach.
+    fn remove(&mut self, key: Self::Key);
+    /// The scene has everything that `region` did up to `stamp`.
+    fn set_passed(&mut self, region: RegionId, stamp: Stamp);
+}
+
+/// How far an object is known to be current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Source {
+    /// The owner whose feed would tell of a newer version. In mid-handoff there is none.
+    pub region: Option<RegionId>,
+    /// Any newer version has a higher stamp than this.
+    pub stamp: Stamp,
+}
+
+#[derive(Debug)]
+pub(crate) struct Merge<K> {
+    objects: HashMap<ObjectId, Mirrored<K>>,
+    regions: Vec<Progress>,
+    /// When objects that are gone were last heard of.
+    graves: HashMap<ObjectId, Stamp>,
+    grave_order: VecDeque<(Moment, ObjectId, Stamp)>,
+    floor: Stamp,
+    /// The highest stamp of any page so far.
+    pub horizon: Stamp,
+    /// Strangers from below the floor, each with the floor as it was when they came.
+    withheld: BTreeMap<ObjectId, (Object, Stamp)>,
+    /// Objects whose target has not been heard to admit them, and since when.
+    handoffs: BTreeMap<ObjectId, (Departure, Moment)>,
+}
+
+#[derive(Debug)]
+struct Mirrored<K> {
+    /// `None` while it is withheld.
+    key: Option<K>,
+    /// The region that last told of it.
+    teller: RegionId,
+    stamp: Stamp,
+    /// Which of the teller's snapshots it is known to belong to.
+    snapshot: u32,
+    is_departing: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Progress {
+    passed: Stamp,
+    snapshots: u32,
+    /// Spares a search for what a snapshot left out, where there can be nothing.
+    has_told: bool,
+}
+
+impl<K: Copy> Merge<K> {
+    pub fn new(region_count: usize) -> Self {
+        let (objects, graves, grave_order, floor, horizon, withheld, handoffs) = Default::default();
+        let regions = vec![Progress::default(); region_count];
+        Self { objects, regions, graves, grave_order, floor, horizon, withheld, handoffs }
+    }
+
+    pub fn passed(&self, region: RegionId) -> Stamp {
+        self.regions[region.index()].passed
+    }
+
+    pub fn len(&self) -> usize {
+        self.objects.len()
+    }
+
+    /// Takes in a snapshot, or the page that follows the region's last one.
+    pub fn apply(
+        &mut self,
+        now: Moment,
+        page: &Page,
+        scene: &mut impl Scene<Key = K>,
+    ) -> postcard::Result<()> {
+        self.horizon = self.horizon.max(page.stamp);
+        let is_snapshot = page.kind == PageKind::Snapshot;
+        let progress = &mut self.regions[page.region.index()];
+        let had_told = progress.has_told;
+        progress.has_told |= !page.events.is_empty();
+        progress.snapshots += u32::from(is_snapshot);
+        for event in page.events() {
+            self.take_event(now, page, event?, scene);
+        }
+        if is_snapshot && had_told {
+            self.drop_what_was_left_out(page, scene);
+        }
+        self.drop_what_was_admitted_unseen(page, scene);
+        self.regions[page.region.index()].passed = page.stamp;
+        self.release(page, scene);
+        scene.set_passed(page.region, page.stamp);
+        Ok(())
+    }
+
+    fn take_event(&mut self, now: Moment, page: &Page, e: Event, scene: &mut impl Scene<Key = K>) {
+        let (id, version, pose, data, departure) = match e {
+            Event::Gone(id) => return self.bury(now, id, page.stamp, scene),
+            Event::Present { id, version, pose, data, departure } => {
+                (id, version, pose, data, departure)
+            }
+        };
+        let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
+        let source = Source { region: departure.is_none().then_some(page.region), stamp };
+        let mut told = Mirrored {
+            key: None,
+            teller: page.region,
+            stamp,
+            snapshot: self.regions[page.region.index()].snapshots,
+            is_departing: departure.is_some(),
+        };
+        if let Some(known) = self.objects.get_mut(&id) {
+            // An event without data builds on an earlier one of its feed, which must have counted.
+            if stamp < known.stamp || (data.is_none() && known.teller != page.region) {
+                return;
+            }
+            let data = data.map(Data::from);
+            if let Some(key) = known.key {
+                scene.update(key, version, pose, data, source);
+            } else if let Some((object, _)) = self.withheld.get_mut(&id) {
+                *object = Object { id, version, pose, data: data.unwrap_or(object.data.clone()) };
+            }
+            if known.is_departing {
+                self.handoffs.remove(&id);
+            }
+            *known = Mirrored { key: known.key, ..told };
+        } else {
+            let Some(data) = data else { return };
+            if self.graves.get(&id).is_some_and(|&grave| stamp < grave) {
+                return;
+            }
+            let object = Object { id, version, pose, data: data.into() };
+            if stamp >= self.floor {
+                told.key = Some(scene.insert(object, source));
+            } else {
+                self.withheld.insert(id, (object, self.floor));
+            }
+            self.objects.insert(id, told);
+        }
+        if let Some(departure) = departure {
+            self.handoffs.insert(id, (departure, now));
+        }
+    }
+
+    fn bury(&mut self, now: Moment, id: ObjectId, stamp: Stamp, scene: &mut impl Scene<Key = K>) {
+        if self.objects.get(&id).is_some_and(|known| known.stamp <= stamp) {
+            self.remove(id, scene);
+            self.graves.insert(id, stamp);
+            self.grave_order.push_back((now, id, stamp));
+        }
+    }
+
+    fn drop_what_was_left_out(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
+        let snapshot = self.regions[page.region.index()].snapshots;
+        let left_out = self.objects.iter().filter(|(_, known)| {
+            known.teller == page.region && known.snapshot != snapshot && !known.is_departing
+        });
+        let ids = left_out.map(|(id, _)| *id).collect();
+        self.forget(ids, page.stamp, scene);
+    }
+
+    /// A target that has admitted an object and told nothing of it has nothing to show: the object
+    /// has since been deleted, or has gone out of reach.
+    fn drop_what_was_admitted_unseen(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
+        for &(source, admitted) in &page.admitted {
+            let settled = self.handoffs.iter().filter(|(id, (departure, _))| {
+                departure.target == page.region
+                    && departure.sequence < admitted
+                    && self.objects[*id].teller == source
+            });
+            let ids = settled.map(|(id, _)| *id).collect();
+            self.forget(ids, page.stamp, scene);
+        }
+    }
+
+    /// Removes objects that were gone by `stamp`. They get no grave, since each may live on in a
+    /// region whose feed has yet to say so.
+    fn forget(&mut self, ids: Vec<ObjectId>, stamp: Stamp, scene: &mut impl Scene<Key = K>) {
+        for id in ids {
+            self.remove(id, scene);
+            self.floor = self.floor.max(stamp);
+        }
+    }
+
+    fn remove(&mut self, id: ObjectId, scene: &mut impl Scene<Key = K>) {
+        self.withheld.remove(&id);
+        self.handoffs.remove(&id);
+        if let Some(key) = self.objects.remove(&id).and_then(|known| known.key) {
+            scene.remove(key);
+        }
+    }
+
+    fn release(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
+        let is_current = |known: &Mirrored<K>, floor: Stamp| {
+            known.teller == page.region && !known.is_departing && page.stamp >= floor
+        };
+        let current = |id: &_, (_, floor): &mut (_, _)| is_current(&self.objects[id], *floor);
+        let released: Vec<_> = self.withheld.extract_if(.., current).collect();
+        for (id, (object, _)) in released {
+            let key = scene.insert(object, Source { region: Some(page.region), stamp: page.stamp });
+            self.objects.entry(id).and_modify(|known| known.key = Some(key));
+        }
+    }
+
+    pub fn forget_old_graves(&mut self, now: Moment) {
+        while let Some((_, id, stamp)) = self.grave_order.pop_front_if(|g| now - g.0 > GRAVE_LIFE) {
+            self.floor = self.floor.max(stamp);
+            if self.graves.get(&id) == Some(&stamp) {
+                self.graves.remove(&id);
+            }
+        }
+    }
+
+    /// What regions must say before withheld objects and slow handoffs are settled.
+    pub fn questions(&self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
+        let floors = self.withheld.iter().filter_map(|(id, &(_, past))| {
+            let known = &self.objects[id];
+            (!known.is_departing).then(|| (known.teller, Ask { past, sources: Vec::new() }))
+        });
+        let slow = self.handoffs.iter().filter(move |(_, (_, at))| now - *at > HANDOFF_PATIENCE);
+        floors.chain(slow.map(|(id, (departure, _))| {
+            (departure.target, Ask { past: Stamp(0), sources: vec![self.objects[id].teller] })
+        }))
+    }
+}

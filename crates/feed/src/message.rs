@@ -1,0 +1,126 @@
+//! What mirrors and publishers say to each other.
+
+use bytes::Bytes;
+use meridian_region::{Departure, Transition};
+use meridian_world::{ObjectId, Pose, RegionId, Stamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Interest;
+
+/// From a mirror to a publisher.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToPublisher {
+    /// Feed me from every region that you own, now or later.
+    Subscribe {
+        /// A new one starts again from snapshots.
+        subscription: u64,
+        /// Rises when the interest changes. Only the difference is then sent.
+        revision: u64,
+        /// Where my viewers stand.
+        interest: Interest,
+    },
+    /// Send a page of each of these regions, even an empty one.
+    Ask(Vec<(RegionId, Ask)>),
+}
+
+/// What a mirror needs to hear from one region.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    /// A stamp to pass, by committing an empty entry if need be.
+    pub past: Stamp,
+    /// Regions whose admitted parcels to count.
+    pub sources: Vec<RegionId>,
+}
+
+impl Ask {
+    pub(crate) fn include(&mut self, other: Self) {
+        self.past = self.past.max(other.past);
+        self.sources.extend(other.sources);
+        self.sources.sort_unstable();
+        self.sources.dedup();
+    }
+}
+
+/// From a publisher to a mirror: the next pages of its regions. An empty one shows that none was lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub(crate) subscription: u64,
+    /// Tells this run of deliveries from any other for the same subscription.
+    pub(crate) stream: u64,
+    pub(crate) number: u64,
+    /// With this delivery, the mirror has everything for this revision of its interest.
+    pub(crate) revision: u64,
+    pub(crate) pages: Vec<Page>,
+}
+
+/// What one region has to tell one mirror, up to and including `stamp`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub region: RegionId,
+    pub stamp: Stamp,
+    pub kind: PageKind,
+    /// Encoded one by one, so that a change bound for many servers is encoded once.
+    pub events: Bytes,
+    /// For each source asked about, how many of its parcels have been admitted.
+    pub admitted: Vec<(RegionId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PageKind {
+    /// All that reaches the interest. The sender is the region's owner from here on.
+    Snapshot,
+    /// What happened since the last page.
+    Changes,
+    /// The sender no longer owns the region.
+    Resigned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Event<'a> {
+    Present {
+        id: ObjectId,
+        version: Version,
+        pose: Pose,
+        /// Left out if this region's feed has already carried it.
+        data: Option<&'a [u8]>,
+        departure: Option<Departure>,
+    },
+    /// Deleted, or out of reach.
+    Gone(ObjectId),
+}
+
+impl<'a> Event<'a> {
+    /// How `transition` looks to a mirror that it reached before, or reaches now, or both.
+    pub fn of(transition: &Transition<'a>, reached: bool, reaches: bool) -> Self {
+        let Transition { id, version, after, sets_data, departure, .. } = *transition;
+        match after.filter(|_| reaches) {
+            None => Self::Gone(id),
+            Some((pose, data)) => {
+                let data = (sets_data || !reached).then_some(&**data);
+                Self::Present { id, version, pose, data, departure }
+            }
+        }
+    }
+
+    pub fn append_to(&self, events: &mut Vec<u8>) {
+        postcard::to_io(self, events).expect("a Vec has room for anything");
+    }
+}
+
+impl Page {
+    pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: Vec<u8>) -> Self {
+        Self { region, stamp, kind, events: events.into(), admitted: Vec::new() }
+    }
+
+    /// The events in order. An error ends them.
+    pub fn events(&self) -> impl Iterator<Item = postcard::Result<Event<'_>>> {
+        let mut rest = &self.events[..];
+        std::iter::from_fn(move || {
+            let unread = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
+            Some(postcard::take_from_bytes(unread).map(|(event, after)| {
+                rest = after;
+                event
+            }))
+        })
+    }
+}

@@ -1,0 +1,241 @@
+//! The sending end: each committed change goes to the servers that it reaches, and to no other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_region::{Region, Transition};
+use meridian_world::{HashMap, Land, RegionId, ServerId, World};
+
+use crate::{
+    Ask, Delivery, Interest,
+    interest::Ruler,
+    message::{Event, Page, PageKind},
+};
+
+/// The feeds of all the regions that one server owns.
+#[derive(Debug)]
+pub struct Publisher {
+    land: Land,
+    ruler: Ruler,
+    next_stream: u64,
+    subscribers: Vec<Subscriber>,
+    /// For each region, every subscriber's squared distance and position, nearest first. A cup's
+    /// change looks at the first one or two, however large the cluster.
+    audiences: HashMap<RegionId, Vec<(u64, usize)>>,
+    asks: BTreeMap<RegionId, BTreeMap<ServerId, Ask>>,
+    /// Subscribers that are owed a delivery.
+    owed: BTreeSet<ServerId>,
+}
+
+#[derive(Debug)]
+struct Subscriber {
+    server: ServerId,
+    interest: Interest,
+    /// The events of the entry being applied.
+    events: Vec<u8>,
+    next: Delivery,
+}
+
+impl Publisher {
+    /// `seed` is random for each process.
+    pub fn new(world: &World, seed: u64) -> Self {
+        let (subscribers, audiences, asks, owed) = Default::default();
+        let (land, ruler) = (world.land, Ruler::new(world.threshold));
+        Self { land, ruler, next_stream: seed, subscribers, audiences, asks, owed }
+    }
+
+    /// Starts or revises `server`'s subscription to the regions that this server owns.
+    pub fn subscribe<'a>(
+        &mut self,
+        server: ServerId,
+        (subscription, revision, interest): (u64, u64, Interest),
+        owned: impl Iterator<Item = &'a Region>,
+    ) {
+        let ruler = self.ruler;
+        match self.subscriber(server).filter(|old| old.next.subscription == subscription) {
+            Some(same) if same.next.revision >= revision => {}
+            Some(same) => {
+                let pages =
+                    owned.map(|region| difference(region, ruler, &same.interest, &interest));
+                same.next.pages.extend(pages.filter(|page| !page.events.is_empty()));
+                (same.next.revision, same.interest) = (revision, interest);
+                self.audiences.clear();
+            }
+            None => {
+                self.unsubscribe(server);
+                self.next_stream = self.next_stream.wrapping_add(1);
+                let pages = owned.map(|region| snapshot(region, ruler, &interest)).collect();
+                let stream = self.next_stream;
+                let next = Delivery { subscription, stream, number: 0, revision, pages };
+                let at = self.subscribers.partition_point(|other| other.server < server);
+                self.subscribers.insert(at, Subscriber { server, interest, events: vec![], next });
+            }
+        }
+        self.owed.insert(server);
+    }
+
+    /// Stops feeding `server`. It will notice the silence, and subscribe again if it can.
+    pub fn unsubscribe(&mut self, server: ServerId) {
+        self.subscribers.retain(|subscriber| subscriber.server != server);
+        self.audiences.clear();
+    }
+
+    /// This server has become `region`'s owner, and has committed a stamp of its own there.
+    pub fn open(&mut self, region: &Region) {
+        let ruler = self.ruler;
+        self.tell_all(|interest| snapshot(region, ruler, interest));
+    }
+
+    /// This server is no longer `region`'s owner.
+    pub fn close(&mut self, region: &Region) {
+        self.asks.remove(&region.id());
+        self.tell_all(|_| Page::new(region.id(), region.stamp(), PageKind::Resigned, Vec::new()));
+    }
+
+    /// Starts on the events of one committed entry of an open region.
+    pub fn edition(&mut self, region: RegionId) -> Edition<'_> {
+        self.audiences.entry(region).or_insert_with(|| {
+            let area = self.land.area_of(region);
+            let gaps = self.subscribers.iter().map(|them| them.interest.gap_squared(area));
+            let mut audience: Vec<_> = gaps.zip(0..).collect();
+            audience.sort_unstable();
+            audience
+        });
+        let (audience, subscribers) = (&self.audiences[&region], &mut self.subscribers[..]);
+        Edition { ruler: self.ruler, audience, subscribers, encoded: Vec::new(), reached: 0 }
+    }
+
+    /// Turns the events of an edition into pages. `reached` is what [`Edition::finish`] returned.
+    pub fn publish(&mut self, region: &Region, reached: usize) {
+        for &(_, at) in &self.audiences[&region.id()][..reached] {
+            let subscriber = &mut self.subscribers[at];
+            if !subscriber.events.is_empty() {
+                let events = subscriber.events.to_vec();
+                subscriber.events.clear();
+                let page = Page::new(region.id(), region.stamp(), PageKind::Changes, events);
+                subscriber.next.pages.push(page);
+                self.owed.insert(subscriber.server);
+            }
+        }
+        self.answer_asks(region);
+    }
+
+    /// Takes `server`'s question to an open region. Returns whether the region must first commit
+    /// an entry stamped [`Ask::past`] or higher.
+    pub fn ask(&mut self, server: ServerId, region: &Region, ask: Ask) -> bool {
+        let must_commit = ask.past > region.stamp();
+        self.asks.entry(region.id()).or_default().entry(server).or_default().include(ask);
+        self.answer_asks(region);
+        must_commit
+    }
+
+    /// Owes every subscriber a delivery, so that a quiet feed can be told from a broken one.
+    pub fn keep_alive(&mut self) {
+        self.owed.extend(self.subscribers.iter().map(|subscriber| subscriber.server));
+    }
+
+    /// The next delivery to send.
+    pub fn poll_delivery(&mut self) -> Option<(ServerId, Delivery)> {
+        loop {
+            let server = self.owed.pop_first()?;
+            let Some(Subscriber { next, .. }) = self.subscriber(server) else { continue };
+            let delivery = Delivery { pages: std::mem::take(&mut next.pages), ..*next };
+            next.number += 1;
+            return Some((server, delivery));
+        }
+    }
+
+    fn answer_asks(&mut self, region: &Region) {
+        let Some(asks) = self.asks.get_mut(&region.id()) else { return };
+        let answerable: Vec<_> = asks.extract_if(.., |_, ask| ask.past <= region.stamp()).collect();
+        for (server, ask) in answerable {
+            let Some(subscriber) = self.subscriber(server) else { continue };
+            let admitted = ask.sources.iter().map(|&from| (from, region.admitted(from))).collect();
+            let empty = Page::new(region.id(), region.stamp(), PageKind::Changes, Vec::new());
+            subscriber.next.pages.push(Page { admitted, ..empty });
+            self.owed.insert(server);
+        }
+    }
+
+    fn tell_all(&mut self, page: impl Fn(&Interest) -> Page) {
+        self.subscribers.iter_mut().for_each(|them| them.next.pages.push(page(&them.interest)));
+        self.keep_alive();
+    }
+
+    fn subscriber(&mut self, server: ServerId) -> Option<&mut Subscriber> {
+        let at = self.subscribers.binary_search_by_key(&server, |them| them.server).ok()?;
+        Some(&mut self.subscribers[at])
+    }
+}
+
+/// The events of one entry, being sorted out to subscribers.
+#[derive(Debug)]
+pub struct Edition<'a> {
+    ruler: Ruler,
+    audience: &'a [(u64, usize)],
+    subscribers: &'a mut [Subscriber],
+    encoded: Vec<u8>,
+    reached: usize,
+}
+
+impl Edition<'_> {
+    /// Sends `transition` to each subscriber that the object reaches now, or reached before.
+    pub fn add(&mut self, transition: &Transition<'_>) {
+        let before = transition.before.map(|pose| self.ruler.reach(pose));
+        let after = transition.after.map(|(pose, _)| self.ruler.reach(pose));
+        // The audience is ordered by distance from the region, and a departing object isn't in it.
+        let farthest = match transition.departure {
+            Some(_) => u64::MAX,
+            None => before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0),
+        };
+        self.encoded.clear();
+        let near = self.audience.iter().take_while(|(gap_squared, _)| *gap_squared <= farthest);
+        for (rank, &(_, at)) in near.enumerate() {
+            let Subscriber { interest, events, .. } = &mut self.subscribers[at];
+            match (interest.is_reached_by(before), interest.is_reached_by(after)) {
+                (false, false) => continue,
+                (true, true) => {
+                    if self.encoded.is_empty() {
+                        Event::of(transition, true, true).append_to(&mut self.encoded);
+                    }
+                    events.extend_from_slice(&self.encoded);
+                }
+                (reached, reaches) => Event::of(transition, reached, reaches).append_to(events),
+            }
+            self.reached = self.reached.max(rank + 1);
+        }
+    }
+
+    /// How far into the audience the entry reached, for [`Publisher::publish`].
+    pub fn finish(self) -> usize {
+        self.reached
+    }
+}
+
+/// Includes the outbox, so that an object in mid-handoff doesn't flicker.
+fn snapshot(region: &Region, ruler: Ruler, interest: &Interest) -> Page {
+    let events = events_between(region.owned().chain(region.departed()), ruler, None, interest);
+    Page::new(region.id(), region.stamp(), PageKind::Snapshot, events)
+}
+
+fn difference(region: &Region, ruler: Ruler, old: &Interest, new: &Interest) -> Page {
+    let events = events_between(region.owned(), ruler, Some(old), new);
+    Page::new(region.id(), region.stamp(), PageKind::Changes, events)
+}
+
+/// What turns a mirror of `old` into a mirror of `new`.
+fn events_between<'a>(
+    objects: impl Iterator<Item = Transition<'a>>,
+    ruler: Ruler,
+    old: Option<&Interest>,
+    new: &Interest,
+) -> Vec<u8> {
+    let mut events = Vec::new();
+    for object in objects {
+        let reach = object.after.map(|(pose, _)| ruler.reach(pose));
+        let reached = old.is_some_and(|old| old.is_reached_by(reach));
+        if reached != new.is_reached_by(reach) {
+            Event::of(&object, reached, !reached).append_to(&mut events);
+        }
+    }
+    events
+}

@@ -1,0 +1,142 @@
+//! What a region's log holds, and what a region answers.
+
+use meridian_world::{
+    Change, Object, ObjectId, Outcome, Place, Refusal, RegionId, ServerId, Stamp,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Shipment;
+
+/// One client's session, through all its connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
+
+/// One log entry: a stamp, and all the commands of one slot.
+///
+/// Commands stay as their senders encoded them, so an owner proposes without reading them.
+#[derive(Debug)]
+pub struct Entry;
+
+impl Entry {
+    /// The entry of `commands`, which are [`Command::encode`]d and joined.
+    ///
+    /// `stamp` must be above the clock of every server that sent one of them.
+    pub fn encode(stamp: Stamp, commands: &[u8]) -> Vec<u8> {
+        [&stamp.0.to_le_bytes(), commands].concat()
+    }
+
+    /// Panics on anything else than an entry: a broken log must stop the process.
+    pub(crate) fn decode(entry: &[u8]) -> (Stamp, impl Iterator<Item = Command>) {
+        let (stamp, mut rest) = entry.split_first_chunk().expect("an entry starts with its stamp");
+        let commands = std::iter::from_fn(move || {
+            if rest.is_empty() {
+                return None;
+            }
+            let command;
+            (command, rest) = postcard::take_from_bytes(rest).expect("an entry holds commands");
+            Some(command)
+        });
+        (Stamp(u64::from_le_bytes(*stamp)), commands)
+    }
+}
+
+/// One thing for a region to do. Any of them may be done twice, or late, without harm.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    /// Serve a gateway's requests.
+    Serve(Batch),
+    /// Take over what another region has given up.
+    Admit(Shipment),
+    /// Forget parcels that their target has admitted.
+    Confirm {
+        /// The target.
+        target: RegionId,
+        /// How many parcels it has ever admitted from here.
+        admitted: u64,
+    },
+    /// Tell homes where their objects went.
+    Report,
+    /// Count one more round of silence against each avatar, and remove those past their grace.
+    Sweep,
+}
+
+impl Command {
+    /// This command as a part of an [`Entry`].
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a command can be encoded")
+    }
+}
+
+/// Requests from one gateway, served back to back and answered together.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Batch {
+    /// Where the answers go.
+    pub gateway: ServerId,
+    /// The gateway's name for this batch.
+    pub number: u64,
+    /// The gateway's clock when it sent the batch.
+    pub sent: Stamp,
+    /// A writer's changes to one object start with its oldest unanswered one, and are in order.
+    pub requests: Vec<Request>,
+}
+
+/// One errand of one writer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    /// Who asks.
+    pub writer: WriterId,
+    /// For what.
+    pub errand: Errand,
+}
+
+/// What a writer can want of a region.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Errand {
+    /// Make a change, unless it was made before.
+    Change {
+        /// The change.
+        change: Change,
+        /// Its number among the writer's changes. A retry has the same.
+        sequence: u64,
+        /// The writer may still retry changes to this object from this many numbers back.
+        retry_depth: u64,
+        /// No copy of this change left any gateway longer than this before [`Batch::sent`].
+        age_ms: u64,
+        /// The writer takes the object for its own avatar.
+        as_avatar: bool,
+    },
+    /// Note that this avatar's client is still there.
+    Touch(ObjectId),
+    /// Read one object.
+    Read(ObjectId),
+    /// Read the whole region.
+    Scan,
+}
+
+/// A region's reply to one [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The change's one and only outcome, and the region that has the object now.
+    Changed(Outcome, RegionId),
+    /// Where the avatar is, or why it is no longer this writer's.
+    Touched(Result<Place, Refusal>),
+    /// The object, if there is one.
+    Read(Option<Box<Object>>),
+    /// All that the region holds.
+    Scanned(Box<Contents>),
+    /// Nothing was done, since the record isn't here. Try this region next.
+    Elsewhere(RegionId),
+}
+
+/// All that a region holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// The objects that it owns.
+    pub owned: Vec<Object>,
+    /// The objects in its outbox.
+    pub departed: Vec<Object>,
+    /// Ids whose home it is, and whose records are elsewhere.
+    pub away: Vec<ObjectId>,
+    /// Which of the owned and departed objects are avatars.
+    pub avatars: Vec<ObjectId>,
+}

@@ -1,0 +1,144 @@
+//! The numbered channels through which records move between regions.
+//!
+//! Ownership moves at the one moment when the source commits a parcel to its outbox. All the rest
+//! is delivery: the source's owner, whoever that is, resends until the target says that it has
+//! admitted the parcel, and the target admits each number once. There is no abort.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_world::{ObjectId, RegionId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Departure, record::Record, whereabouts::Hint};
+
+/// Keeps a backlog from becoming one huge log entry at the target.
+const MAX_SHIPMENT_PARCELS: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Parcel {
+    Record { id: ObjectId, record: Box<Record>, departed: Stamp },
+    Hints(Vec<(ObjectId, Hint)>),
+}
+
+/// A run of parcels from one outbox.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shipment {
+    pub(crate) source: RegionId,
+    /// How many parcels the source has already forgotten.
+    confirmed: u64,
+    first: u64,
+    parcels: Vec<Parcel>,
+}
+
+impl Shipment {
+    /// The sequence number after this shipment's last.
+    pub fn end(&self) -> u64 {
+        self.first + self.parcels.len() as u64
+    }
+}
+
+/// What became of a shipment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// At least one parcel was new.
+    Admitted,
+    /// It had all come before. A new owner resends its whole outbox, so this is harmless.
+    Repeat,
+    /// An earlier parcel is still missing, so nothing was admitted.
+    Gap,
+}
+
+/// Parcels that their targets have not yet confirmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    /// How many parcels each target has confirmed.
+    confirmed: BTreeMap<RegionId, u64>,
+    /// Only targets with something waiting have a queue.
+    waiting: BTreeMap<RegionId, VecDeque<Parcel>>,
+}
+
+impl Outbox {
+    pub fn confirmed(&self, target: RegionId) -> u64 {
+        self.confirmed.get(&target).copied().unwrap_or(0)
+    }
+
+    /// The number that the next parcel for `target` will get.
+    pub fn next_sequence(&self, target: RegionId) -> u64 {
+        self.confirmed(target) + self.waiting.get(&target).map_or(0, VecDeque::len) as u64
+    }
+
+    pub fn post(&mut self, target: RegionId, parcel: Parcel) {
+        self.waiting.entry(target).or_default().push_back(parcel);
+    }
+
+    /// Removes and returns the parcels numbered below `admitted`.
+    pub fn confirm(&mut self, target: RegionId, admitted: u64) -> Vec<Parcel> {
+        let confirmed = self.confirmed.entry(target).or_default();
+        let count = admitted.saturating_sub(*confirmed) as usize;
+        *confirmed += count as u64;
+        let Some(queue) = self.waiting.get_mut(&target) else { return Vec::new() };
+        let done = queue.drain(..count.min(queue.len())).collect();
+        if queue.is_empty() {
+            self.waiting.remove(&target);
+        }
+        done
+    }
+
+    pub fn targets(&self) -> impl Iterator<Item = RegionId> {
+        self.waiting.keys().copied()
+    }
+
+    pub fn has_hints_for(&self, target: RegionId) -> bool {
+        self.waiting.get(&target).into_iter().flatten().any(|p| matches!(p, Parcel::Hints(_)))
+    }
+
+    /// The waiting parcels for `target` from number `from` on, if there are any.
+    pub fn ship(&self, source: RegionId, target: RegionId, from: u64) -> Option<Shipment> {
+        let confirmed = self.confirmed(target);
+        let first = from.max(confirmed);
+        let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
+        let parcels: Vec<_> = waiting.take(MAX_SHIPMENT_PARCELS).cloned().collect();
+        (!parcels.is_empty()).then_some(Shipment { source, confirmed, first, parcels })
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = (ObjectId, &Record, Departure)> {
+        self.waiting.iter().flat_map(|(&target, queue)| {
+            queue.iter().zip(self.confirmed(target)..).filter_map(move |(parcel, sequence)| {
+                let Parcel::Record { id, record, departed } = parcel else { return None };
+                Some((*id, &**record, Departure { target, sequence, stamp: *departed }))
+            })
+        })
+    }
+}
+
+/// How many parcels have been admitted from each source.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Inbox(BTreeMap<RegionId, u64>);
+
+impl Inbox {
+    pub fn admitted(&self, source: RegionId) -> u64 {
+        self.0.get(&source).copied().unwrap_or(0)
+    }
+
+    /// Counts and returns the parcels of `shipment` that are next in line.
+    pub fn admit(&mut self, mut shipment: Shipment) -> (Admission, Vec<Parcel>) {
+        let admitted = self.0.entry(shipment.source).or_default();
+        // The source is ahead only if a forced recovery has cost this region some of its past.
+        // Those parcels are gone, and waiting for them would block the channel for ever.
+        let expected = shipment.confirmed.max(*admitted);
+        if shipment.first > expected {
+            (Admission::Gap, Vec::new())
+        } else if shipment.end() <= expected {
+            (Admission::Repeat, Vec::new())
+        } else {
+            *admitted = shipment.end();
+            (Admission::Admitted, shipment.parcels.split_off((expected - shipment.first) as usize))
+        }
+    }
+
+    /// The planted bug: the last parcel from `source` can be admitted again.
+    #[cfg(feature = "planted-bugs")]
+    pub fn forget_last(&mut self, source: RegionId) {
+        self.0.entry(source).and_modify(|admitted| *admitted = admitted.saturating_sub(1));
+    }
+}

@@ -1,0 +1,22 @@
+//! One region's state machine. Every replica applies the same entries and ends up the same.
+//!
+//! Each id that was ever used has one *record*, which lives in exactly one region: the one under
+//! the object, or the id's home once the object is deleted. A change is made wherever the record
+//! is, and if the record then belongs elsewhere it is handed off. So creation, login, crossing a
+//! border and deletion are one mechanism, and the receipts that recognise a retry are always where
+//! the retry will arrive.
+//!
+//! This crate knows nothing of Raft, servers' sockets or viewers.
+
+mod command;
+mod effects;
+mod handoff;
+mod receipts;
+mod record;
+mod region;
+mod whereabouts;
+
+pub use command::{Answer, Batch, Command, Contents, Entry, Errand, Request, WriterId};
+pub use effects::{Departure, Effects, Transition, Unheard};
+pub use handoff::{Admission, Shipment};
+pub use region::{Region, SWEEPS_PER_GRACE};

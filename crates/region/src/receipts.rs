@@ -1,0 +1,116 @@
+//! What lets a retried change take effect once.
+
+use meridian_world::{Outcome, Refusal, Stamp};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::WriterId;
+
+/// Past this many writers, an object forgets those that have been quiet for [`QUIET_US`].
+const USUAL_WRITERS: usize = 8;
+/// Past this many, it forgets the quietest whatever its age.
+const MAX_WRITERS: usize = 1024;
+const QUIET_US: u64 = 10 * 60 * 1_000_000;
+
+/// The outcomes of the changes to one object that their writers may yet retry.
+///
+/// Each writer's newest receipt is always kept, so that a stray old copy is known as old. Writers
+/// come and go without end, so in time whole writers are forgotten. Clocks only choose whom:
+/// a change old enough to have been forgotten is refused, never made twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Receipts {
+    /// Oldest first.
+    kept: SmallVec<[Receipt; 2]>,
+    /// The highest stamp of any receipt of a forgotten writer.
+    forgotten: Option<Stamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub writer: WriterId,
+    pub sequence: u64,
+    pub outcome: Outcome,
+    pub stamp: Stamp,
+}
+
+impl Receipts {
+    /// The answer to a change that must not be made now, or `None` for a new change.
+    ///
+    /// If any copy of the change was ever applied, that was at a stamp above `born`.
+    pub fn recall(&self, writer: WriterId, sequence: u64, born: Stamp) -> Option<Outcome> {
+        let mut newest_first = self.kept.iter().rev().filter(|r| r.writer == writer).peekable();
+        match newest_first.peek() {
+            None => (Some(born) < self.forgotten).then_some(Err(Refusal::Forgotten)),
+            Some(newest) if sequence > newest.sequence => None,
+            Some(_) => {
+                let same = newest_first.find(|receipt| receipt.sequence == sequence);
+                Some(same.map_or(Err(Refusal::Forgotten), |receipt| receipt.outcome))
+            }
+        }
+    }
+
+    /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
+    pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
+        if !self.kept.iter().any(|kept| kept.writer == receipt.writer) {
+            self.make_room_for_a_writer(receipt.stamp);
+        }
+        self.kept.retain(|kept| kept.writer != receipt.writer || kept.sequence >= oldest_retry);
+        self.kept.push(receipt);
+    }
+
+    fn make_room_for_a_writer(&mut self, now: Stamp) {
+        if self.kept.len() < USUAL_WRITERS {
+            return;
+        }
+        let mut seen = meridian_world::HashSet::default();
+        let newest_of_each = self.kept.iter().rev().filter(|receipt| seen.insert(receipt.writer));
+        let doomed: Vec<Receipt> = newest_of_each
+            .enumerate()
+            .skip(USUAL_WRITERS - 1)
+            .filter(|(rank, r)| rank + 1 >= MAX_WRITERS || r.stamp.0 + QUIET_US < now.0)
+            .map(|(_, receipt)| *receipt)
+            .collect();
+        for newest in doomed {
+            self.forgotten = self.forgotten.max(Some(newest.stamp));
+            self.kept.retain(|kept| kept.writer != newest.writer);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::Version;
+
+    use super::*;
+
+    fn receipt(writer: u64, sequence: u64, stamp: u64) -> Receipt {
+        let outcome = Ok(Version(sequence));
+        Receipt { writer: WriterId(writer), sequence, outcome, stamp: Stamp(stamp) }
+    }
+
+    #[test]
+    fn a_writer_keeps_only_what_it_may_retry() {
+        let mut receipts = Receipts::default();
+        (1..=100).for_each(|n| receipts.keep(receipt(7, n, n), n.saturating_sub(1)));
+        assert_eq!(receipts.kept.len(), 2);
+        assert_eq!(receipts.recall(WriterId(7), 99, Stamp(0)), Some(Ok(Version(99))));
+        assert_eq!(receipts.recall(WriterId(7), 5, Stamp(0)), Some(Err(Refusal::Forgotten)));
+        assert_eq!(receipts.recall(WriterId(7), 101, Stamp(0)), None);
+    }
+
+    #[test]
+    fn a_clock_that_jumps_makes_old_retries_fail_rather_than_repeat() {
+        let mut receipts = Receipts::default();
+        (1..=20).for_each(|writer| receipts.keep(receipt(writer, 1, writer * QUIET_US), 1));
+        assert_eq!(receipts.kept.len(), USUAL_WRITERS);
+        assert_eq!(receipts.recall(WriterId(1), 1, Stamp(5)), Some(Err(Refusal::Forgotten)));
+        assert_eq!(receipts.recall(WriterId(1), 2, Stamp(20 * QUIET_US)), None);
+    }
+
+    #[test]
+    fn a_rush_of_writers_costs_bounded_memory() {
+        let mut receipts = Receipts::default();
+        (1..=2000).for_each(|writer| receipts.keep(receipt(writer, 1, writer), 1));
+        assert_eq!(receipts.kept.len(), MAX_WRITERS);
+    }
+}

@@ -1,0 +1,101 @@
+//! All that is known of one id, and how a change alters it.
+
+use meridian_world::{
+    Change, Data, Edit, Land, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId, Version,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Departure, Transition, WriterId, receipts::Receipts};
+
+/// An id's object, or what remains of it after a deletion.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub version: Version,
+    pub body: Option<Body>,
+    pub receipts: Receipts,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Body {
+    pub pose: Pose,
+    pub data: Data,
+    /// Present if the object is an avatar.
+    pub login: Option<Login>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Login {
+    pub writer: WriterId,
+    pub silent_sweeps: u8,
+}
+
+impl Record {
+    /// The region in which this record belongs.
+    pub fn residence(&self, id: ObjectId, land: &Land) -> RegionId {
+        self.pose().map_or_else(|| land.home_of(id), |pose| land.region_at(pose.place))
+    }
+
+    pub fn pose(&self) -> Option<Pose> {
+        self.body.as_ref().map(|body| body.pose)
+    }
+
+    pub fn object(&self, id: ObjectId) -> Option<Object> {
+        let Body { pose, data, .. } = self.body.as_ref()?;
+        Some(Object { id, version: self.version, pose: *pose, data: data.clone() })
+    }
+
+    pub fn is_avatar(&self) -> bool {
+        self.body.as_ref().is_some_and(|body| body.login.is_some())
+    }
+
+    /// The step that brought the record to its present state, as if it had just arrived.
+    pub fn arrival(&self, id: ObjectId, departure: Option<Departure>) -> Transition<'_> {
+        let after = self.body.as_ref().map(|body| (body.pose, &body.data));
+        Transition { id, version: self.version, before: None, after, sets_data: true, departure }
+    }
+
+    /// Makes `change` whole, or refuses it and changes nothing.
+    pub fn change(&mut self, change: Change, writer: WriterId, as_avatar: bool) -> Outcome {
+        if matches!(change.edit, Edit::Update(_) | Edit::Delete) {
+            self.body.as_ref().ok_or(Refusal::UnknownId)?;
+            if as_avatar {
+                self.touch(writer)?;
+            }
+        }
+        if change.expected.is_some_and(|expected| expected != self.version) {
+            return Err(Refusal::WrongVersion);
+        }
+        match (change.edit, &mut self.body) {
+            (Edit::Create(pose, data), None) => self.body = Some(Body { pose, data, login: None }),
+            (Edit::Login(pose, data), None | Some(Body { login: Some(_), .. })) => {
+                let login = Some(Login { writer, silent_sweeps: 0 });
+                self.body = Some(Body { pose, data, login });
+            }
+            (Edit::Create(..) | Edit::Login(..), Some(_)) => return Err(Refusal::DuplicateId),
+            (Edit::Update(patch), Some(body)) => {
+                body.pose = patch.applied_to(body.pose);
+                if let Some(data) = patch.data {
+                    body.data = data;
+                }
+            }
+            (Edit::Update(_) | Edit::Delete, _) => self.body = None,
+        }
+        self.version = self.version.next();
+        Ok(self.version)
+    }
+
+    /// Notes that `writer` is still there, if this is still its avatar.
+    pub fn touch(&mut self, writer: WriterId) -> Result<Place, Refusal> {
+        let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
+        let login = body.login.as_mut().filter(|login| login.writer == writer);
+        login.ok_or(Refusal::Superseded)?.silent_sweeps = 0;
+        Ok(body.pose.place)
+    }
+
+    /// Counts one more silent sweep against an avatar, and returns the count.
+    pub fn count_silence(&mut self) -> Option<u8> {
+        let login = self.body.as_mut()?.login.as_mut()?;
+        login.silent_sweeps += 1;
+        Some(login.silent_sweeps)
+    }
+}

@@ -1,0 +1,275 @@
+//! The region itself: applying entries, and what its owner reads from it.
+
+use meridian_world::{HashMap, Land, ObjectId, Pose, Refusal, RegionId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Answer, Batch, Command, Contents, Departure, Effects, Entry, Errand, Request, Shipment,
+    Transition,
+    handoff::{Inbox, Outbox, Parcel},
+    receipts::Receipt,
+    record::Record,
+    whereabouts::{Hint, Whereabouts},
+};
+
+/// An owner sweeps this often in each grace period. Counting sweeps rather than reading a clock
+/// means that an outage doesn't use the grace up.
+pub const SWEEPS_PER_GRACE: u8 = 4;
+
+/// One replica's copy of one region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region {
+    id: RegionId,
+    land: Land,
+    stamp: Stamp,
+    records: HashMap<ObjectId, Record>,
+    outbox: Outbox,
+    inbox: Inbox,
+    whereabouts: Whereabouts,
+}
+
+impl Region {
+    /// A region in which nothing has happened yet.
+    pub fn new(id: RegionId, land: Land) -> Self {
+        let (stamp, records, outbox, inbox, whereabouts) = Default::default();
+        Self { id, land, stamp, records, outbox, inbox, whereabouts }
+    }
+
+    /// The whole state, for [`Region::restore`].
+    pub fn snapshot(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a region can be encoded")
+    }
+
+    /// Panics on anything else than a snapshot: broken storage must stop the process.
+    pub fn restore(snapshot: &[u8]) -> Self {
+        postcard::from_bytes(snapshot).expect("a snapshot holds a region")
+    }
+
+    /// Applies one committed [`Entry`].
+    pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
+        let (proposed, commands) = Entry::decode(entry);
+        self.stamp = proposed.max(self.stamp.next());
+        for command in commands {
+            match command {
+                Command::Serve(batch) => self.serve(batch, effects),
+                Command::Admit(shipment) => self.admit(shipment, effects),
+                Command::Confirm { target, admitted } => self.confirm(target, admitted),
+                Command::Report => self.report(),
+                Command::Sweep => self.sweep(effects),
+            }
+        }
+    }
+
+    fn serve<E: Effects>(&mut self, batch: Batch, effects: &mut E) {
+        let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
+        for request in batch.requests {
+            if E::HEARD {
+                answers.push(self.answer(request, batch.sent, effects));
+            } else if request.errand != Errand::Scan {
+                self.answer(request, batch.sent, effects);
+            }
+        }
+        effects.answered(batch.gateway, batch.number, answers);
+    }
+
+    fn answer(&mut self, request: Request, sent: Stamp, effects: &mut impl Effects) -> Answer {
+        let Request { writer, errand } = request;
+        let id = match &errand {
+            Errand::Scan => return Answer::Scanned(Box::new(self.contents())),
+            Errand::Change { change, .. } => change.id,
+            Errand::Touch(id) | Errand::Read(id) => *id,
+        };
+        let record = self.records.get_mut(&id);
+        if record.is_none() {
+            let next = self.whereabouts.of(id).unwrap_or_else(|| self.land.home_of(id));
+            if next != self.id {
+                return Answer::Elsewhere(next);
+            }
+        }
+        let Errand::Change { change, sequence, retry_depth, age_ms, as_avatar } = errand else {
+            return match errand {
+                Errand::Touch(_) => {
+                    Answer::Touched(record.map_or(Err(Refusal::UnknownId), |r| r.touch(writer)))
+                }
+                _ => Answer::Read(record.and_then(|record| record.object(id)).map(Box::new)),
+            };
+        };
+        // Even a refusal needs a record, for its receipt: a late copy must be refused too.
+        let record = match record {
+            Some(record) => record,
+            None => self.records.entry(id).or_default(),
+        };
+        let born = Stamp(sent.0.saturating_sub(age_ms.saturating_mul(1000)));
+        if let Some(outcome) = record.receipts.recall(writer, sequence, born) {
+            return Answer::Changed(outcome, self.id);
+        }
+        let (before, sets_data) = (record.pose(), change.edit.data().is_some());
+        let outcome = record.change(change, writer, as_avatar);
+        let receipt = Receipt { writer, sequence, outcome, stamp: self.stamp };
+        record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
+        match outcome {
+            Ok(_) => Answer::Changed(outcome, self.settle(id, before, sets_data, effects)),
+            Err(_) => Answer::Changed(outcome, self.id),
+        }
+    }
+
+    /// Tells of a change just made, and hands the record off if it now belongs elsewhere.
+    fn settle(
+        &mut self,
+        id: ObjectId,
+        before: Option<Pose>,
+        sets_data: bool,
+        effects: &mut impl Effects,
+    ) -> RegionId {
+        let record = &self.records[&id];
+        let target = record.residence(id, &self.land);
+        let departure = (target != self.id).then(|| Departure {
+            target,
+            sequence: self.outbox.next_sequence(target),
+            stamp: self.stamp,
+        });
+        effects.changed(Transition { before, sets_data, ..record.arrival(id, departure) });
+        if departure.is_some() {
+            self.depart(id, target);
+        }
+        target
+    }
+
+    /// The one moment at which ownership moves.
+    fn depart(&mut self, id: ObjectId, target: RegionId) {
+        let record = Box::new(self.records.remove(&id).expect("only an owner hands off"));
+        let home = Some(self.land.home_of(id)).filter(|&home| home != self.id);
+        self.whereabouts.departed(id, Hint { region: target, version: record.version }, home);
+        self.outbox.post(target, Parcel::Record { id, record, departed: self.stamp });
+    }
+
+    fn admit(&mut self, shipment: Shipment, effects: &mut impl Effects) {
+        let source = shipment.source;
+        let (admission, parcels) = self.inbox.admit(shipment);
+        for parcel in parcels {
+            match parcel {
+                Parcel::Record { id, record, .. } => self.take_ownership(id, *record, effects),
+                Parcel::Hints(hints) => {
+                    hints.into_iter().for_each(|(id, hint)| self.whereabouts.hear(id, hint));
+                }
+            }
+        }
+        effects.received(source, admission);
+    }
+
+    fn take_ownership(&mut self, id: ObjectId, record: Record, effects: &mut impl Effects) {
+        // Only a forced recovery can leave two records of one id. The newer one lives on.
+        let rival = self.records.get(&id);
+        if rival.is_some_and(|rival| rival.version > record.version) {
+            return;
+        }
+        let before = rival.and_then(Record::pose);
+        effects.changed(Transition { before, ..record.arrival(id, None) });
+        self.whereabouts.arrived(id);
+        self.records.insert(id, record);
+    }
+
+    fn confirm(&mut self, target: RegionId, admitted: u64) {
+        for parcel in self.outbox.confirm(target, admitted) {
+            if let Parcel::Hints(hints) = parcel {
+                hints.into_iter().for_each(|(id, hint)| self.whereabouts.reported(id, hint));
+            }
+        }
+    }
+
+    fn report(&mut self) {
+        for home in self.homes_to_report_to().collect::<Vec<_>>() {
+            let hints = self.whereabouts.take_report(home);
+            if !hints.is_empty() {
+                self.outbox.post(home, Parcel::Hints(hints));
+            }
+        }
+    }
+
+    /// One report at a time goes to each home, so a home that is down costs bounded memory.
+    fn homes_to_report_to(&self) -> impl Iterator<Item = RegionId> {
+        self.whereabouts.homes_to_tell().filter(|&home| !self.outbox.has_hints_for(home))
+    }
+
+    fn sweep(&mut self, effects: &mut impl Effects) {
+        let silences =
+            self.records.iter_mut().filter_map(|(id, r)| Some((*id, r.count_silence()?)));
+        let mut vanished: Vec<_> = silences.filter(|(_, n)| *n > SWEEPS_PER_GRACE).collect();
+        // Replicas' tables differ in order, and their outboxes must not.
+        vanished.sort_unstable();
+        for (id, _) in vanished {
+            let record = self.records.get_mut(&id).expect("it was just counted");
+            let before = record.body.take().map(|body| body.pose);
+            record.version = record.version.next();
+            self.settle(id, before, false, effects);
+        }
+    }
+
+    fn contents(&self) -> Contents {
+        let mut contents = Contents::default();
+        let owned = self.records.iter().map(|(id, record)| (*id, record, None));
+        let departed = self.outbox.records().map(|(id, record, how)| (id, record, Some(how)));
+        for (id, record, departure) in owned.chain(departed) {
+            let list =
+                if departure.is_some() { &mut contents.departed } else { &mut contents.owned };
+            list.extend(record.object(id));
+            contents.avatars.extend(record.is_avatar().then_some(id));
+        }
+        contents.away.extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.id));
+        contents
+    }
+}
+
+/// What an owner reads, to feed view servers and to keep handoffs moving.
+impl Region {
+    /// Which region this is.
+    pub fn id(&self) -> RegionId {
+        self.id
+    }
+
+    /// The stamp of the last entry applied. It rises with every entry.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// Every object that the region owns, as if it had just arrived.
+    pub fn owned(&self) -> impl Iterator<Item = Transition<'_>> {
+        self.records.iter().map(|(id, record)| record.arrival(*id, None))
+    }
+
+    /// Every object in the outbox, as it was when it departed.
+    pub fn departed(&self) -> impl Iterator<Item = Transition<'_>> {
+        self.outbox.records().map(|(id, record, departure)| record.arrival(id, Some(departure)))
+    }
+
+    /// The regions for which parcels are waiting, each with how many it has confirmed so far.
+    pub fn targets(&self) -> impl Iterator<Item = (RegionId, u64)> {
+        self.outbox.targets().map(|target| (target, self.outbox.confirmed(target)))
+    }
+
+    /// The parcels waiting for `target`, from number `from` on.
+    pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
+        self.outbox.ship(self.id, target, from)
+    }
+
+    /// How many parcels have ever been admitted from `source`.
+    pub fn admitted(&self, source: RegionId) -> u64 {
+        self.inbox.admitted(source)
+    }
+
+    /// Whether a [`Command::Report`] would do anything.
+    pub fn wants_report(&self) -> bool {
+        self.homes_to_report_to().next().is_some()
+    }
+
+    /// Whether a [`Command::Sweep`] would do anything.
+    pub fn wants_sweep(&self) -> bool {
+        self.records.values().any(Record::is_avatar)
+    }
+
+    /// Plants a bug: the last parcel from `source` will be admitted again if it comes again.
+    #[cfg(feature = "planted-bugs")]
+    pub fn forget_last_admission(&mut self, source: RegionId) {
+        self.inbox.forget_last(source);
+    }
+}

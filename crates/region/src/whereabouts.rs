@@ -1,0 +1,69 @@
+//! How a record is found again after it has moved.
+//!
+//! A region remembers where each record went until the id's home has been told. A home remembers
+//! for good. So the pointers from a home always lead to the record, and ordinary moves never wait
+//! for the home.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_world::{HashMap, ObjectId, RegionId, Version};
+use serde::{Deserialize, Serialize};
+
+/// The record went to `region`, at `version`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub region: RegionId,
+    pub version: Version,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Whereabouts {
+    away: HashMap<ObjectId, Hint>,
+    /// By home. An object that crosses many times between two reports is reported once.
+    unreported: BTreeMap<RegionId, BTreeSet<ObjectId>>,
+}
+
+impl Whereabouts {
+    pub fn of(&self, id: ObjectId) -> Option<RegionId> {
+        self.away.get(&id).map(|hint| hint.region)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = ObjectId> {
+        self.away.keys().copied()
+    }
+
+    /// `home` is `None` at the home itself.
+    pub fn departed(&mut self, id: ObjectId, hint: Hint, home: Option<RegionId>) {
+        self.away.insert(id, hint);
+        if let Some(home) = home {
+            self.unreported.entry(home).or_default().insert(id);
+        }
+    }
+
+    pub fn arrived(&mut self, id: ObjectId) {
+        self.away.remove(&id);
+    }
+
+    pub fn homes_to_tell(&self) -> impl Iterator<Item = RegionId> {
+        self.unreported.keys().copied()
+    }
+
+    pub fn take_report(&mut self, home: RegionId) -> Vec<(ObjectId, Hint)> {
+        let ids = self.unreported.remove(&home).unwrap_or_default();
+        ids.into_iter().filter_map(|id| Some((id, *self.away.get(&id)?))).collect()
+    }
+
+    /// At the home: reports from different regions come in any order.
+    pub fn hear(&mut self, id: ObjectId, hint: Hint) {
+        if let Some(known) = self.away.get_mut(&id).filter(|known| known.version < hint.version) {
+            *known = hint;
+        }
+    }
+
+    /// The home has heard `hint`, so it can go, unless the record has since been here and left again.
+    pub fn reported(&mut self, id: ObjectId, hint: Hint) {
+        if self.away.get(&id) == Some(&hint) {
+            self.away.remove(&id);
+        }
+    }
+}
