@@ -1,0 +1,39 @@
+//! What a client is told before it starts.
+
+use std::time::Duration;
+
+use meridian_world::{ObjectId, Place};
+
+/// Where to connect, and as whom.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Addresses such as `ws://127.0.0.1:7400`, tried in order. One is enough: it names others.
+    pub servers: Vec<String>,
+    /// The login token, where the cluster asks for one.
+    pub token: String,
+    /// For `wss://`: the certificates to trust, as PEM, in place of the system's.
+    pub trusted_pem: Option<String>,
+    /// The avatar to view from, and where it is about to log in. `None` only writes and reads.
+    pub avatar: Option<(ObjectId, Place)>,
+    /// The most that this viewer wants to be sent. 0 means the server's default.
+    pub budget_bytes_per_s: u32,
+    /// How long to look for a server before ending with [`Error::Unreachable`](crate::Error).
+    pub patience: Duration,
+    /// The most changes, reads and scans that may be waiting for their answers.
+    pub max_unanswered: usize,
+}
+
+impl Config {
+    /// A client of these servers that has no token and no avatar.
+    pub fn new(servers: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            servers: servers.into_iter().map(Into::into).collect(),
+            token: String::new(),
+            trusted_pem: None,
+            avatar: None,
+            budget_bytes_per_s: 0,
+            patience: Duration::from_secs(30),
+            max_unanswered: 1 << 20,
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Everything that can go wrong.
+
+use meridian_protocol::Malformed;
+pub use meridian_protocol::wire::close::Reason as CloseReason;
+use meridian_world::Refusal;
+
+/// Why a request failed, or why a session ended.
+///
+/// A change that was unanswered when its session ended may or may not have taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The cluster refused this one request. The session goes on.
+    #[error("refused: {0}")]
+    Refused(#[from] Refusal),
+    /// This one request was not taken. The session goes on.
+    #[error("too many requests are waiting for their answers; let some finish first")]
+    Full,
+    /// A server ended the session, and no other would decide differently.
+    #[error("the server ended the session ({}): {message}", reason.as_str_name())]
+    Closed {
+        /// The code, for a program.
+        reason: CloseReason,
+        /// What happened and what to do, for a person.
+        message: String,
+    },
+    /// No server welcomed the client within [`Config::patience`](crate::Config::patience).
+    #[error("no server could be reached, so check the address and the cluster ({last_problem})")]
+    Unreachable {
+        /// What went wrong last, and with which server.
+        last_problem: String,
+    },
+    /// A server broke the protocol, so the set can no longer be trusted.
+    #[error("the server sent a {0}")]
+    Malformed(#[from] Malformed),
+    /// The client itself ended the session.
+    #[error("the session was ended by its own client")]
+    Stopped,
+}

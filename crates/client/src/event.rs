@@ -1,0 +1,118 @@
+//! What a session tells its user, and what it asks of its shell.
+
+use std::time::Duration;
+
+use meridian_protocol::wire;
+use meridian_world::{Object, ObjectId, Outcome, Refusal, RegionId};
+
+use crate::{CloseReason, Error};
+
+/// One of a session's connections. A session never uses an id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u32);
+
+/// What the shell must do to its sockets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Open a WebSocket to this address, and report it opened or closed.
+    Open(ConnectionId, String),
+    /// Send one binary message.
+    Send(ConnectionId, Vec<u8>),
+    /// Close it, even if it is still opening. Whatever is still reported about it is ignored.
+    Close(ConnectionId),
+}
+
+/// News other than frames.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// A change has its final answer.
+    Answered {
+        /// What [`Session::submit`](crate::Session::submit) returned.
+        sequence: u64,
+        /// The object that it was for.
+        id: ObjectId,
+        /// The version that it made, or why it made none.
+        outcome: Outcome,
+    },
+    /// A read has its answer.
+    Read {
+        /// What [`Session::read`](crate::Session::read) returned.
+        request: u64,
+        /// The object.
+        result: Result<Object, Refusal>,
+    },
+    /// A scan has its answer.
+    Scanned {
+        /// What [`Session::scan`](crate::Session::scan) returned.
+        request: u64,
+        /// What the region stores.
+        result: Result<Box<Scan>, Refusal>,
+    },
+    /// Something changed about the service.
+    Status(Status),
+    /// The session is over. This is its last event.
+    Ended(Error),
+}
+
+/// How the session is being served. None of these needs a reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// A server took the session: at first, after a redirect, or after a loss.
+    Connected {
+        /// Its address.
+        url: String,
+    },
+    /// The server is gone or silent. The set is kept, and grows old until the next `Connected`.
+    Lost,
+    /// A server would not serve the session for now. Others are being tried.
+    TurnedAway {
+        /// Why not.
+        reason: CloseReason,
+        /// How long that server will be left alone.
+        retry_after: Duration,
+    },
+    /// Whether distant objects are being slowed to fit the budget.
+    Throttled(bool),
+    /// Whether the server has stopped reading this session's changes for now.
+    PushedBack(bool),
+    /// Changes are waiting for these regions, which have lost their majority.
+    RegionsStopped(Vec<RegionId>),
+}
+
+/// All that one region stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Scan {
+    /// The objects that it owns.
+    pub owned: Vec<Object>,
+    /// Objects that it has handed off, and that their new owner has yet to confirm.
+    pub departed: Vec<Object>,
+    /// Ids whose home it is, and that were last heard of in another region.
+    pub away: Vec<ObjectId>,
+    /// Which of the owned and departed objects are avatars.
+    pub avatars: Vec<ObjectId>,
+}
+
+impl From<wire::Reading> for Event {
+    fn from(reading: wire::Reading) -> Self {
+        let result = match reading.refusal().meaning() {
+            Some(refusal) => Err(refusal),
+            None => reading.object.map(Into::into).ok_or(Refusal::UnknownId),
+        };
+        Self::Read { request: reading.request, result }
+    }
+}
+
+impl From<wire::Scanned> for Event {
+    fn from(scanned: wire::Scanned) -> Self {
+        let result = match scanned.refusal().meaning() {
+            Some(refusal) => Err(refusal),
+            None => Ok(Box::new(Scan {
+                owned: scanned.owned.into_iter().map(Into::into).collect(),
+                departed: scanned.departed.into_iter().map(Into::into).collect(),
+                away: scanned.away.into_iter().map(ObjectId).collect(),
+                avatars: scanned.avatars.into_iter().map(ObjectId).collect(),
+            })),
+        };
+        Self::Scanned { request: scanned.request, result }
+    }
+}

@@ -1,0 +1,85 @@
+//! The servers that a client knows of, and which of them to try next.
+
+use std::time::Duration;
+
+use meridian_world::Moment;
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+
+/// A server that failed is left alone this long, doubled for each further failure in a row.
+const FIRST_REST: Duration = Duration::from_millis(100);
+/// Short, so that a cluster that comes back has its clients back within a second.
+const LONGEST_REST: Duration = Duration::from_millis(600);
+/// For this long after a server fails, the others may still be sending clients to it.
+const SUSPICION: Duration = Duration::from_secs(2);
+/// The most servers that are remembered from a notice, and the most failures.
+const MAX_REMEMBERED: usize = 64;
+
+/// Addresses, and what went wrong with them lately.
+#[derive(Debug)]
+pub(crate) struct Roster {
+    configured: Vec<String>,
+    learned: Vec<String>,
+    /// Oldest first.
+    failures: Vec<Failure>,
+    random: SmallRng,
+}
+
+#[derive(Debug)]
+struct Failure {
+    url: String,
+    at: Moment,
+    rests_until: Moment,
+    in_a_row: u32,
+}
+
+impl Roster {
+    pub fn new(configured: Vec<String>, seed: u64) -> Self {
+        let random = SmallRng::seed_from_u64(seed);
+        Self { configured, learned: Vec::new(), failures: Vec::new(), random }
+    }
+
+    /// Takes a server's list of others, shuffled so that its clients scatter if it dies.
+    pub fn learn(&mut self, mut servers: Vec<String>) {
+        servers.shuffle(&mut self.random);
+        servers.truncate(MAX_REMEMBERED);
+        self.learned = servers;
+    }
+
+    /// Notes a failure. The server is left alone for at least `retry_after`.
+    pub fn blame(&mut self, now: Moment, url: &str, retry_after: Duration) {
+        let in_a_row = self.failure_of(url).map_or(0, |failure| failure.in_a_row.saturating_add(1));
+        let rest = (FIRST_REST * (1 << in_a_row.min(8))).min(LONGEST_REST).max(retry_after);
+        let rests_until = now + self.jittered(rest);
+        self.forgive(url);
+        if self.failures.len() == MAX_REMEMBERED {
+            self.failures.remove(0);
+        }
+        self.failures.push(Failure { url: url.to_owned(), at: now, rests_until, in_a_row });
+    }
+
+    pub fn forgive(&mut self, url: &str) {
+        self.failures.retain(|failure| failure.url != url);
+    }
+
+    pub fn is_suspect(&self, now: Moment, url: &str) -> bool {
+        self.failure_of(url).is_some_and(|it| now < it.rests_until.max(it.at + SUSPICION))
+    }
+
+    /// The server that has gone longest without failing, of those that are rested and `is_free`.
+    pub fn choose(&self, now: Moment, is_free: impl Fn(&str) -> bool) -> Option<String> {
+        (self.learned.iter().chain(&self.configured))
+            .map(|url| (url, self.failure_of(url)))
+            .filter(|(url, failure)| is_free(url) && failure.is_none_or(|it| it.rests_until <= now))
+            .min_by_key(|(_, failure)| failure.map(|it| it.at))
+            .map(|(url, _)| url.clone())
+    }
+
+    /// Up to half as long again, so that clients who failed together don't return together.
+    pub fn jittered(&mut self, span: Duration) -> Duration {
+        span.mul_f64(self.random.random_range(1.0..1.5))
+    }
+
+    fn failure_of(&self, url: &str) -> Option<&Failure> {
+        self.failures.iter().find(|failure| failure.url == url)
+    }
+}

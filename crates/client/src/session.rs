@@ -1,0 +1,412 @@
+//! One writer and its set, carried from connection to connection.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use meridian_protocol::{
+    Malformed, PROTOCOL,
+    frame::{Set, Skimmer},
+    split_message,
+    wire::{self, request::Kind},
+};
+use meridian_world::{Change, Moment, ObjectId, RegionId, World};
+use prost::Message;
+
+use crate::{
+    Action, CloseReason, Config, ConnectionId, Error, Event, Status, dialer::Dialer,
+    outbox::Outbox, roster::Roster,
+};
+
+/// A server speaks every 250 ms. After this long without a word, others are tried.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// Close codes from this one up are about one server. Those below it are final.
+const FIRST_PASSING_CODE: i32 = 20;
+
+/// What keeps a viewer's set between frames.
+pub trait Holder: Default {
+    /// The ids and versions to claim on a new connection.
+    fn resume(&mut self) -> (Vec<u64>, Vec<u64>);
+}
+
+impl Holder for Set {
+    fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
+        self.resume()
+    }
+}
+
+impl Holder for Skimmer {
+    fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
+        self.resume()
+    }
+}
+
+/// A client's logic, with no sockets, clock or threads.
+///
+/// After any call that takes `&mut self`, or a batch of them, the shell drains
+/// [`poll_action`](Self::poll_action) and [`poll_event`](Self::poll_event). Changes that were
+/// submitted since the last drain share a message.
+///
+/// A viewer logs in by submitting an [`Edit::Login`](meridian_world::Edit) of its avatar, which it
+/// may do at once, and logs out by deleting it.
+pub struct Session<S = Set> {
+    config: Config,
+    set: S,
+    floor: Vec<u8>,
+    ticket: Vec<u8>,
+    world: Option<World>,
+    copies: u32,
+    current: Option<Current>,
+    dialer: Dialer,
+    outbox: Outbox,
+    events: VecDeque<Event>,
+    is_throttled: bool,
+    is_pushed_back: bool,
+    end: Option<Error>,
+}
+
+/// The one connection that is read.
+struct Current {
+    id: ConnectionId,
+    url: String,
+    heard: Moment,
+}
+
+impl<S: Holder> Session<S> {
+    /// Starts to connect. `seed` only spreads retries, and should differ between clients.
+    pub fn new(mut config: Config, seed: u64, now: Moment) -> Self {
+        let roster = Roster::new(mem::take(&mut config.servers), seed);
+        let mut session = Self {
+            dialer: Dialer::new(roster, config.patience),
+            config,
+            set: S::default(),
+            floor: Vec::new(),
+            ticket: Vec::new(),
+            world: None,
+            copies: 0,
+            current: None,
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+            is_throttled: false,
+            is_pushed_back: false,
+            end: None,
+        };
+        session.dialer.search(now);
+        session.handle_timeout(now);
+        session
+    }
+
+    /// What the viewer sees.
+    pub fn set(&self) -> &S {
+        &self.set
+    }
+
+    /// The world, once a server has described it.
+    pub fn world(&self) -> Option<&World> {
+        self.world.as_ref()
+    }
+
+    /// How many copies the cluster keeps of each change, or 0 until a server has said.
+    pub fn copies(&self) -> u32 {
+        self.copies
+    }
+
+    /// The address of the server that is being read.
+    pub fn url(&self) -> Option<&str> {
+        self.current.as_ref().map(|current| current.url.as_str())
+    }
+
+    /// How many changes, reads and scans have no answer yet.
+    pub fn unanswered(&self) -> usize {
+        self.outbox.len()
+    }
+
+    /// Why the session is over, if it is.
+    pub fn end(&self) -> Option<&Error> {
+        self.end.as_ref()
+    }
+
+    /// Queues a change, and returns its sequence number. They count from 1.
+    pub fn submit(&mut self, change: Change) -> Result<u64, Error> {
+        self.check_room()?;
+        if let Some((avatar, near)) = &mut self.config.avatar
+            && *avatar == change.id
+            && let Some(place) = change.edit.place()
+            && self.world.as_ref().is_none_or(|world| world.land.contains(place))
+        {
+            *near = place;
+        }
+        Ok(self.outbox.push_change(change))
+    }
+
+    /// Queues a read of one object, and returns its request number.
+    pub fn read(&mut self, id: ObjectId) -> Result<u64, Error> {
+        self.check_room()?;
+        Ok(self.outbox.push_query(|request| Kind::Read(wire::Read { request, id: id.0 })))
+    }
+
+    /// Queues a read of all that one region stores, and returns its request number.
+    pub fn scan(&mut self, RegionId(region): RegionId) -> Result<u64, Error> {
+        self.check_room()?;
+        Ok(self.outbox.push_query(|request| Kind::Scan(wire::Scan { request, region })))
+    }
+
+    /// Changes the most that this viewer wants to be sent. 0 means the server's default.
+    pub fn set_budget(&mut self, bytes_per_s: u32) {
+        self.config.budget_bytes_per_s = bytes_per_s;
+        if let Some(id) = self.current_id() {
+            self.dialer
+                .actions
+                .push_back(send(id, Kind::SetBudget(wire::SetBudget { bytes_per_s })));
+        }
+    }
+
+    /// Replaces the token for later connections, as a client must before the old one expires.
+    pub fn set_token(&mut self, token: String) {
+        self.config.token = token;
+    }
+
+    /// Closes every connection without logging out. The avatar stays for the grace period.
+    pub fn stop(&mut self) {
+        self.finish(Error::Stopped);
+    }
+
+    /// A connection's WebSocket handshake is done.
+    pub fn handle_opened(&mut self, id: ConnectionId) {
+        let Some(way_here) = self.dialer.hello(id) else { return };
+        let hello = wire::Hello {
+            protocol: PROTOCOL,
+            token: self.config.token.clone(),
+            ticket: self.ticket.clone(),
+            avatar: self.config.avatar.map_or(0, |(avatar, _)| avatar.0),
+            near: self.config.avatar.map(|(_, near)| near.into()),
+            next_sequence: self.outbox.next_sequence(),
+            ..way_here
+        };
+        self.dialer.actions.push_back(send(id, Kind::Hello(hello)));
+    }
+
+    /// A connection broke, or could not be opened. `problem` may end up in an error message.
+    pub fn handle_closed(&mut self, now: Moment, id: ConnectionId, problem: &str) {
+        self.drop_connection(now, id, problem, Duration::ZERO);
+        self.handle_timeout(now);
+    }
+
+    /// Takes one message from a server. If it has a frame that belongs in the set, `on_frame` must
+    /// apply it, as in `|set, frame| set.apply(frame, on_event)`, and its result is returned.
+    pub fn handle_message<T>(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        message: &[u8],
+        on_frame: impl FnOnce(&mut S, &[u8]) -> Result<T, Malformed>,
+    ) -> Option<T> {
+        if self.current_id() != Some(id) && !self.dialer.has(id) {
+            return None;
+        }
+        self.take_message(now, id, message, on_frame).unwrap_or_else(|malformed| {
+            self.finish(malformed.into());
+            None
+        })
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next needed. `None` once it has ended.
+    pub fn next_timeout(&self) -> Option<Moment> {
+        self.silence_deadline().into_iter().chain(self.dialer.next_timeout()).min()
+    }
+
+    /// Lets time pass. It is cheap, and may be called early.
+    pub fn handle_timeout(&mut self, now: Moment) {
+        if self.silence_deadline().is_some_and(|deadline| deadline <= now)
+            && let Some(current) = &self.current
+        {
+            self.dialer.blame(now, &current.url, "it fell silent", Duration::ZERO);
+            self.search(now);
+        }
+        if let Err(error) = self.dialer.handle_timeout(now) {
+            self.finish(error);
+        }
+    }
+
+    /// The next thing to do to a socket.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        let action = self.dialer.actions.pop_front();
+        action.or_else(|| Some(send(self.current_id()?, self.outbox.poll_request()?)))
+    }
+
+    /// The next piece of news.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn take_message<T>(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        message: &[u8],
+        on_frame: impl FnOnce(&mut S, &[u8]) -> Result<T, Malformed>,
+    ) -> Result<Option<T>, Malformed> {
+        let (mut notice, frame) = split_message(message)?;
+        if !notice.servers.is_empty() {
+            self.dialer.roster.learn(mem::take(&mut notice.servers));
+        }
+        if let Some(welcome) = notice.welcome.take() {
+            self.switch_to(now, id, welcome)?;
+        }
+        let (redirect, close) = (notice.redirect.take(), notice.close.take());
+        let mut applied = None;
+        if self.current_id() == Some(id) {
+            self.hear(now);
+            self.take_news(notice)?;
+            if !frame.is_empty() {
+                applied = Some(on_frame(&mut self.set, frame)?);
+            }
+            if let Some(redirect) = redirect {
+                self.dialer.start_move(now, redirect);
+            }
+        } else if let Some(redirect) = redirect {
+            self.dialer.handle_redirect(now, id, redirect);
+        }
+        if let Some(close) = close {
+            self.take_close(now, id, close);
+        }
+        Ok(applied)
+    }
+
+    /// The one moment at which reading moves to another connection. The floor and the set that
+    /// the Watch carries are final only because the old connection is never read again.
+    fn switch_to(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        welcome: wire::Welcome,
+    ) -> Result<(), Malformed> {
+        self.world = Some(welcome.world.ok_or("a welcome names no world")?.try_into()?);
+        let url = self.dialer.handle_welcome(id).ok_or("a connection was welcomed twice")?;
+        let old = self.current.replace(Current { id, url: url.clone(), heard: now });
+        self.dialer.actions.extend(old.map(|old| Action::Close(old.id)));
+        self.ticket = welcome.ticket;
+        self.copies = welcome.copies;
+        self.outbox.rewind(welcome.window);
+
+        let (held_ids, held_versions) = self.set.resume();
+        let watch = wire::Watch {
+            floor: self.floor.clone(),
+            held_ids,
+            held_versions,
+            budget_bytes_per_s: self.config.budget_bytes_per_s,
+            next_sequence: self.outbox.next_sequence(),
+        };
+        self.dialer.actions.push_back(send(id, Kind::Watch(watch)));
+        self.tell(Status::Connected { url });
+        self.take_flags(Some(false), Some(false));
+        Ok(())
+    }
+
+    /// Notes a sign of life. A server that had fallen silent is kept after all.
+    fn hear(&mut self, now: Moment) {
+        let Some(current) = &mut self.current else { return };
+        current.heard = now;
+        if self.dialer.is_searching() {
+            self.dialer.stop();
+            self.dialer.roster.forgive(&current.url);
+            let url = current.url.clone();
+            self.tell(Status::Connected { url });
+        }
+    }
+
+    fn take_news(&mut self, notice: wire::Notice) -> Result<(), Malformed> {
+        for answer in notice.answers() {
+            let (sequence, outcome) = answer?;
+            let id = self.outbox.answer_change(sequence)?;
+            self.events.push_back(Event::Answered { sequence, id, outcome });
+        }
+        for reading in notice.readings {
+            self.outbox.answer_query(reading.request)?;
+            self.events.push_back(reading.into());
+        }
+        for scanned in notice.scans {
+            self.outbox.answer_query(scanned.request)?;
+            self.events.push_back(scanned.into());
+        }
+        if !notice.floor.is_empty() {
+            self.floor = notice.floor;
+        }
+        if !notice.stopped_regions.is_empty() {
+            let regions = notice.stopped_regions.into_iter().map(RegionId).collect();
+            self.tell(Status::RegionsStopped(regions));
+        }
+        self.take_flags(notice.throttled, notice.pushed_back);
+        Ok(())
+    }
+
+    fn take_flags(&mut self, throttled: Option<bool>, pushed_back: Option<bool>) {
+        if throttled == Some(!self.is_throttled) {
+            self.is_throttled = !self.is_throttled;
+            self.tell(Status::Throttled(self.is_throttled));
+        }
+        if pushed_back == Some(!self.is_pushed_back) {
+            self.is_pushed_back = !self.is_pushed_back;
+            self.tell(Status::PushedBack(self.is_pushed_back));
+        }
+    }
+
+    fn take_close(&mut self, now: Moment, id: ConnectionId, close: wire::Close) {
+        let reason: CloseReason = close.reason();
+        if close.reason < FIRST_PASSING_CODE {
+            return self.finish(Error::Closed { reason, message: close.message });
+        }
+        let retry_after = Duration::from_millis(close.retry_after_ms.into());
+        self.tell(Status::TurnedAway { reason, retry_after });
+        self.drop_connection(now, id, &close.message, retry_after);
+        self.handle_timeout(now);
+    }
+
+    fn drop_connection(&mut self, now: Moment, id: ConnectionId, problem: &str, rest: Duration) {
+        let Some(current) = self.current.take_if(|current| current.id == id) else {
+            return self.dialer.fail(now, id, problem, rest);
+        };
+        self.dialer.actions.push_back(Action::Close(id));
+        self.dialer.blame(now, &current.url, problem, rest);
+        self.search(now);
+    }
+
+    fn search(&mut self, now: Moment) {
+        if !self.dialer.is_searching() {
+            self.tell(Status::Lost);
+            self.dialer.search(now);
+        }
+    }
+
+    fn finish(&mut self, error: Error) {
+        if self.end.is_none() {
+            self.dialer.stop();
+            self.dialer.actions.extend(self.current.take().map(|it| Action::Close(it.id)));
+            self.events.push_back(Event::Ended(error.clone()));
+            self.end = Some(error);
+        }
+    }
+
+    fn tell(&mut self, status: Status) {
+        self.events.push_back(Event::Status(status));
+    }
+
+    fn check_room(&self) -> Result<(), Error> {
+        match &self.end {
+            Some(error) => Err(error.clone()),
+            None if self.outbox.len() >= self.config.max_unanswered => Err(Error::Full),
+            None => Ok(()),
+        }
+    }
+
+    fn current_id(&self) -> Option<ConnectionId> {
+        self.current.as_ref().map(|current| current.id)
+    }
+
+    fn silence_deadline(&self) -> Option<Moment> {
+        let current = self.current.as_ref().filter(|_| !self.dialer.is_searching())?;
+        Some(current.heard + SILENCE)
+    }
+}
+
+fn send(id: ConnectionId, kind: Kind) -> Action {
+    Action::Send(id, wire::Request { kind: Some(kind) }.encode_to_vec())
+}
