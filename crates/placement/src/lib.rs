@@ -1,5 +1,12 @@
 //! Who is in the cluster, and where each region's replicas belong.
+//!
+//! [`plan`] is a pure function. It first gives every server a compact block of regions to own,
+//! and then places each region's other copies.
 
+mod blocks;
+mod copies;
 mod map;
+mod planner;
 
 pub use map::{Map, Member, Servers, Standing};
+pub use planner::{COPIES, Site, plan};

@@ -6,6 +6,8 @@ use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::{Site, plan};
+
 /// The servers of one region's replicas. The first should be its owner.
 pub type Servers = SmallVec<[ServerId; 3]>;
 
@@ -53,6 +55,21 @@ pub enum Standing {
 }
 
 impl Map {
+    /// The first map of a new world, spread evenly over `members`.
+    pub fn found(
+        cluster: u64,
+        world: World,
+        members: BTreeMap<ServerId, Member>,
+        founders: BTreeMap<ServerId, u64>,
+    ) -> Self {
+        let sites: Vec<_> = members
+            .iter()
+            .map(|(&id, member)| Site { id, domain: &member.domain, is_available: true })
+            .collect();
+        let placement = plan(world.land, &sites, &vec![1; world.land.region_count()], &[]);
+        Self { revision: 1, cluster, world, members, placement, founders }
+    }
+
     /// Where `region`'s replicas belong.
     pub fn servers_of(&self, region: RegionId) -> &[ServerId] {
         &self.placement[region.index()]
