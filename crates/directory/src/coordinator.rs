@@ -1,0 +1,194 @@
+//! Turns the servers' reports into edits of the ledger. It has no clock and does no I/O.
+
+mod balance;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use balance::Balance;
+use meridian_placement::Servers;
+use meridian_world::{Moment, ServerId};
+
+use crate::{Ledger, Phase, Report, store::Revision};
+
+/// A server that has reported this lately is alive.
+const ALIVE_WITHIN: Duration = Duration::from_secs(4);
+/// Long enough for a restart, and short enough to have three copies again within a minute.
+const LOST_AFTER: Duration = Duration::from_secs(30);
+/// A server that isn't ready by now is probably waiting for a stopped region, as are all others.
+const READY_WITHIN_MS: u64 = 15_000;
+
+/// What one coordinator has learned during its time in office.
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    reviewed_at: Option<Moment>,
+    pulses: BTreeMap<String, Pulse>,
+    balance: Balance,
+}
+
+/// When a server's report last changed.
+struct Pulse {
+    revision: Revision,
+    since: Moment,
+    /// False for a report that was there at the first review, and may be of any age.
+    has_beaten: bool,
+}
+
+/// What is known in one review.
+struct Survey<'a> {
+    alive: BTreeMap<&'a str, &'a Report>,
+    /// For each region, who votes in it, if a live server owns it.
+    voters: Vec<Option<&'a Servers>>,
+}
+
+impl Coordinator {
+    /// The next ledger, if there is any reason for one.
+    pub fn review(
+        &mut self,
+        now: Moment,
+        ledger: &Ledger,
+        reports: &[(Report, Revision)],
+    ) -> Option<Ledger> {
+        self.take_pulses(now, ledger, reports);
+        let survey = self.survey(now, ledger, reports);
+        self.balance.measure(ledger, survey.alive.values().flat_map(|report| &report.health.owned));
+
+        let mut next = ledger.clone();
+        Self::admit(&mut next, &survey);
+        self.advance_phases(now, &mut next, &survey);
+        if next.is_plan_outdated() {
+            next.replan(&self.balance.loads());
+        }
+        self.forget_drained(now, &mut next, &survey);
+        let is_calm = next == *ledger && survey.is_settled(ledger);
+        self.balance.review(now, &mut next, is_calm);
+        (next != *ledger).then(|| {
+            next.revision += 1;
+            next
+        })
+    }
+
+    /// Reports that neither a seat nor a live process stands behind.
+    pub fn litter(&self, now: Moment, ledger: &Ledger) -> Vec<(&str, Revision)> {
+        let is_litter =
+            |name: &str| self.silence(now, name) >= LOST_AFTER && ledger.id_of(name).is_none();
+        let pulses = self.pulses.iter().map(|(name, pulse)| (name.as_str(), pulse.revision));
+        pulses.filter(|(name, _)| is_litter(name)).collect()
+    }
+
+    fn take_pulses(&mut self, now: Moment, ledger: &Ledger, reports: &[(Report, Revision)]) {
+        // While the directory was down no server could report, so that silence counts for nothing.
+        let is_unbroken = self.reviewed_at.is_some_and(|last| now - last < ALIVE_WITHIN);
+        self.reviewed_at = Some(now);
+        let mut revisions: BTreeMap<_, _> =
+            ledger.seats.values().map(|seat| (&seat.profile.name, Revision::ABSENT)).collect();
+        revisions
+            .extend(reports.iter().map(|(report, revision)| (&report.profile.name, *revision)));
+        let mut old = std::mem::take(&mut self.pulses);
+        for (name, revision) in revisions {
+            let unchanged = old.remove(name).filter(|old| is_unbroken && old.revision == revision);
+            let pulse =
+                unchanged.unwrap_or(Pulse { revision, since: now, has_beaten: is_unbroken });
+            self.pulses.insert(name.clone(), pulse);
+        }
+    }
+
+    fn silence(&self, now: Moment, name: &str) -> Duration {
+        self.pulses.get(name).map_or(Duration::ZERO, |pulse| now - pulse.since)
+    }
+
+    fn survey<'a>(
+        &self,
+        now: Moment,
+        ledger: &Ledger,
+        reports: &'a [(Report, Revision)],
+    ) -> Survey<'a> {
+        let mut survey = Survey { alive: BTreeMap::new(), voters: vec![None; ledger.plan().len()] };
+        for (report, _) in reports {
+            let name = report.profile.name.as_str();
+            let is_ours = report.belongs_to.is_none_or(|(cluster, _)| cluster == ledger.cluster);
+            if is_ours && self.pulses[name].has_beaten && self.silence(now, name) < ALIVE_WITHIN {
+                survey.alive.insert(name, report);
+                for owned in &report.health.owned {
+                    if let Some(voters) = survey.voters.get_mut(owned.region.index()) {
+                        *voters = Some(&owned.voters);
+                    }
+                }
+            }
+        }
+        survey
+    }
+
+    /// Seats newcomers, and takes in new addresses.
+    fn admit(ledger: &mut Ledger, survey: &Survey) {
+        for (name, Report { profile, belongs_to, .. }) in &survey.alive {
+            if let Some(id) = ledger.id_of(name) {
+                ledger.seats.entry(id).and_modify(|seat| seat.profile.clone_from(profile));
+            } else {
+                ledger.admit(profile.clone(), belongs_to.map(|(_, id)| id), Phase::Joining);
+            }
+        }
+    }
+
+    fn advance_phases(&self, now: Moment, ledger: &mut Ledger, survey: &Survey) {
+        let is_overdue = |report: &Report| report.uptime_ms >= READY_WITHIN_MS;
+        let seats = || ledger.seats.values();
+        // Servers that start together get their shares in one plan.
+        let awaits_others = seats()
+            .filter(|seat| seat.phase == Phase::Joining)
+            .filter_map(|seat| survey.alive.get(seat.profile.name.as_str()))
+            .any(|report| !report.health.is_ready && !is_overdue(report));
+        // When most are silent, the likelier fault is the way to the directory.
+        let silent = seats()
+            .filter(|seat| seat.phase == Phase::Serving)
+            .filter(|seat| !survey.alive.contains_key(seat.profile.name.as_str()));
+        let trusts_silence = silent.count() < survey.alive.len();
+
+        for seat in ledger.seats.values_mut() {
+            let name = seat.profile.name.as_str();
+            seat.phase = match (seat.phase, survey.alive.get(name)) {
+                (Phase::Draining, _) => Phase::Draining,
+                (_, None) if trusts_silence && self.silence(now, name) >= LOST_AFTER => Phase::Lost,
+                (Phase::Serving, Some(report)) if report.is_leaving => Phase::Restarting,
+                (phase, Some(report)) if report.is_leaving => phase,
+                (Phase::Lost, Some(_)) => Phase::Joining,
+                (_, Some(report)) if is_overdue(report) => Phase::Serving,
+                (Phase::Joining, Some(_)) if !awaits_others => Phase::Serving,
+                (Phase::Restarting, Some(report)) if report.health.is_ready => Phase::Serving,
+                (phase, _) => phase,
+            };
+        }
+    }
+
+    /// A server's address is kept for as long as any region might need its vote.
+    fn forget_drained(&self, now: Moment, ledger: &mut Ledger, survey: &Survey) {
+        let is_needed = |id: &ServerId| {
+            ledger.plan().iter().any(|servers| servers.contains(id))
+                || survey.voters.iter().any(|voters| voters.is_none_or(|known| known.contains(id)))
+        };
+        let gone: Vec<ServerId> = (ledger.seats.iter())
+            .filter(|(_, seat)| seat.phase == Phase::Draining)
+            .filter(|(id, seat)| {
+                self.silence(now, &seat.profile.name) >= LOST_AFTER && !is_needed(id)
+            })
+            .map(|(&id, _)| id)
+            .collect();
+        ledger.seats.retain(|id, _| !gone.contains(id));
+    }
+}
+
+impl Survey<'_> {
+    /// Whether every region's copies are where the plan wants them, on servers that run.
+    fn is_settled(&self, ledger: &Ledger) -> bool {
+        let is_at_work = |id: &ServerId| {
+            let seat = &ledger.seats[id];
+            seat.phase == Phase::Serving && self.alive.contains_key(seat.profile.name.as_str())
+        };
+        ledger.plan().iter().zip(&self.voters).all(|(planned, voters)| {
+            voters.is_some_and(|voters| {
+                planned.iter().all(|id| voters.contains(id) && is_at_work(id))
+            })
+        })
+    }
+}

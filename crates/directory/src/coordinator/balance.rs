@@ -1,0 +1,69 @@
+//! Following the load, reluctantly: each move costs a region's viewers a change of server.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_world::Moment;
+
+use crate::{Ledger, Owned};
+
+/// What any region weighs, so that a quiet world is spread evenly too.
+const IDLE_LOAD: f64 = 1000.0;
+/// How much of each measurement enters the average. At two a second it remembers about 10 s.
+const SMOOTHING: f64 = 0.05;
+/// The busiest server must be this far above the mean…
+const TOLERANCE: f64 = 1.25;
+/// …for this long…
+const PATIENCE: Duration = Duration::from_secs(30);
+/// …and a new plan must bring the highest load down to this part of it.
+const WORTHWHILE: f64 = 0.9;
+
+#[derive(Default)]
+pub(super) struct Balance {
+    /// Each region's average load.
+    averages: Vec<Option<f64>>,
+    uneven_since: Option<Moment>,
+}
+
+impl Balance {
+    pub fn measure<'a>(&mut self, ledger: &Ledger, owned: impl Iterator<Item = &'a Owned>) {
+        self.averages.resize(ledger.plan().len(), None);
+        for &Owned { region, load, .. } in owned {
+            if let Some(average) = self.averages.get_mut(region.index()) {
+                let average = average.get_or_insert(load as f64);
+                *average += SMOOTHING * (load as f64 - *average);
+            }
+        }
+    }
+
+    /// Each region's load. One that nobody has measured is taken to be typical.
+    pub fn loads(&self) -> Vec<u64> {
+        let known = || self.averages.iter().flatten();
+        let typical = known().sum::<f64>() / known().count().max(1) as f64;
+        self.averages.iter().map(|load| (load.unwrap_or(typical) + IDLE_LOAD) as u64).collect()
+    }
+
+    /// Plans again if the load has been uneven for long, while nothing else was going on.
+    pub fn review(&mut self, now: Moment, ledger: &mut Ledger, is_calm: bool) {
+        let loads = self.loads();
+        let mean = loads.iter().sum::<u64>() as f64 / ledger.available().count() as f64;
+        let highest = highest_load(ledger, &loads);
+        if !is_calm || highest <= TOLERANCE * mean {
+            self.uneven_since = None;
+        } else if now - *self.uneven_since.get_or_insert(now) >= PATIENCE {
+            self.uneven_since = None;
+            let mut evened = ledger.clone();
+            evened.replan(&loads);
+            if highest_load(&evened, &loads) <= WORTHWHILE * highest {
+                *ledger = evened;
+            }
+        }
+    }
+}
+
+fn highest_load(ledger: &Ledger, loads: &[u64]) -> f64 {
+    let mut by_owner = BTreeMap::<_, u64>::new();
+    for (servers, load) in ledger.plan().iter().zip(loads) {
+        *by_owner.entry(servers.first()).or_default() += load;
+    }
+    by_owner.into_values().max().unwrap_or(0) as f64
+}

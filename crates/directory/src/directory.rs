@@ -1,0 +1,167 @@
+//! The directory's keys, and what operators do with them.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use meridian_world::World;
+
+use crate::{
+    Error, EtcdTls, Ledger, Report, document,
+    store::{Commit, Entry, Etcd, Remote, Revision, Store},
+};
+
+pub(crate) const LEDGER: &str = "ledger";
+pub(crate) const COORDINATOR: &str = "coordinator";
+const REPORTS: &str = "reports/";
+
+const POLL: Duration = Duration::from_millis(100);
+
+/// A handle on the directory. It connects when it is used.
+#[derive(Clone)]
+pub struct Directory {
+    pub(crate) store: Arc<dyn Store>,
+}
+
+impl Directory {
+    /// The embedded directory at `HOST:PORT`, or etcd at `etcd://HOST:PORT,HOST:PORT/NAME`.
+    pub fn at(address: &str, tls: Option<&EtcdTls>) -> Result<Self, Error> {
+        let has_port = |member: &str| {
+            member.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
+        let store: Arc<dyn Store> = match address.split_once("://") {
+            None if has_port(address) => Arc::new(Remote::new(address)),
+            Some(("etcd", rest)) if rest.split('/').take(1).all(|m| m.split(',').all(has_port)) => {
+                Arc::new(Etcd::new(rest, tls)?)
+            }
+            _ => return Err(Error::BadAddress(address.to_owned())),
+        };
+        Ok(Self { store })
+    }
+
+    /// The world and its servers.
+    pub fn ledger(&self) -> Result<Ledger, Error> {
+        Ok(self.read_ledger()?.ok_or(Error::NoWorld)?.0)
+    }
+
+    /// Edits the ledger for an operator, starting over if someone else edited it meanwhile.
+    pub fn edit(&self, edit: impl Fn(&mut Ledger) -> Result<(), Error>) -> Result<Ledger, Error> {
+        loop {
+            let (mut ledger, read_at) = self.read_ledger()?.ok_or(Error::NoWorld)?;
+            edit(&mut ledger)?;
+            ledger.revision += 1;
+            if self.write_ledger(&ledger, read_at, None)? {
+                return Ok(ledger);
+            }
+        }
+    }
+
+    /// Creates a world on the servers that wait for one, once there are at least `servers`.
+    pub fn create(&self, world: &World, servers: usize, wait: Duration) -> Result<Ledger, Error> {
+        let refuse_if_taken = || match self.read_ledger()? {
+            Some((ledger, _)) => Err(Error::WorldExists(ledger.world.name)),
+            None => Ok(()),
+        };
+        refuse_if_taken()?;
+        let is_blank = |report: &&Report| report.belongs_to.is_none();
+        let live =
+            self.live_reports(wait, |live| live.values().filter(is_blank).count() >= servers)?;
+        refuse_if_taken()?;
+        let mut founders: Vec<_> = live.values().filter(is_blank).cloned().collect();
+        if founders.len() < servers.max(1) {
+            return Err(Error::TooFewFounders { found: founders.len(), wanted: servers });
+        }
+        // The names are in order already. This puts `server-10` after `server-9`.
+        founders.sort_by_key(|founder| founder.profile.name.len());
+        let ledger = Ledger::found(rand::random(), world.clone(), &founders);
+        self.write_ledger(&ledger, Revision::ABSENT, None)?;
+        match self.ledger()? {
+            stored if stored.cluster == ledger.cluster => Ok(stored),
+            other => Err(Error::WorldExists(other.world.name)),
+        }
+    }
+
+    /// Gathers reports by name until they are `enough`, or for `wait` at most.
+    ///
+    /// Only those written since the call count, so they come from processes that are alive.
+    pub fn live_reports(
+        &self,
+        wait: Duration,
+        enough: impl Fn(&BTreeMap<String, Report>) -> bool,
+    ) -> Result<BTreeMap<String, Report>, Error> {
+        let deadline = Instant::now() + wait;
+        let by_name = |(report, revision): (Report, Revision)| (report.profile.name, revision);
+        let before: BTreeMap<_, _> = self.read_reports()?.into_iter().map(by_name).collect();
+        let mut live = BTreeMap::new();
+        while !enough(&live) && Instant::now() < deadline {
+            thread::sleep(POLL);
+            for (report, revision) in self.read_reports()? {
+                if before.get(&report.profile.name) != Some(&revision) {
+                    live.insert(report.profile.name.clone(), report);
+                }
+            }
+        }
+        Ok(live)
+    }
+
+    /// Each server's last report, however old.
+    pub fn last_reports(&self) -> Result<Vec<Report>, Error> {
+        Ok(self.read_reports()?.into_iter().map(|(report, _)| report).collect())
+    }
+
+    /// The name of the server that was last elected coordinator.
+    pub fn coordinator(&self) -> Result<Option<String>, Error> {
+        Ok(self.read_key(COORDINATOR)?.map(|entry| entry.value))
+    }
+
+    pub(crate) fn read_key(&self, key: &str) -> Result<Option<Entry>, Error> {
+        Ok(self.store.read(key)?.into_iter().find(|entry| entry.key == key))
+    }
+
+    pub(crate) fn read_ledger(&self) -> Result<Option<(Ledger, Revision)>, Error> {
+        let Some(entry) = self.read_key(LEDGER)? else { return Ok(None) };
+        Ok(Some((document::decode("the directory's ledger", &entry.value)?, entry.revision)))
+    }
+
+    /// Writes the ledger if it is as it was read, and the coordinator's key is still at `fence`.
+    pub(crate) fn write_ledger(
+        &self,
+        ledger: &Ledger,
+        read_at: Revision,
+        fence: Option<Revision>,
+    ) -> Result<bool, Error> {
+        let mut guards = vec![(LEDGER.to_owned(), read_at)];
+        guards.extend(fence.map(|fence| (COORDINATOR.to_owned(), fence)));
+        let value = Some(document::encode(ledger));
+        let commit = Commit { guards, key: LEDGER.to_owned(), value, is_durable: true };
+        Ok(self.store.commit(commit)?.is_some())
+    }
+
+    /// Leaves out a report in another format: that server refuses our ledger, and says why.
+    pub(crate) fn read_reports(&self) -> Result<Vec<(Report, Revision)>, Error> {
+        let decode =
+            |entry: Entry| Some((document::decode("", &entry.value).ok()?, entry.revision));
+        Ok(self.store.read(REPORTS)?.into_iter().filter_map(decode).collect())
+    }
+
+    pub(crate) fn read_report(&self, name: &str) -> Result<Option<Report>, Error> {
+        let entry = self.read_key(&format!("{REPORTS}{name}"))?;
+        Ok(entry.and_then(|entry| document::decode("", &entry.value).ok()))
+    }
+
+    /// Writes or deletes a server's report, if it is at the revision `guard`.
+    pub(crate) fn write_report(
+        &self,
+        name: &str,
+        report: Option<&Report>,
+        guard: Option<Revision>,
+    ) -> Result<Option<Revision>, Error> {
+        let key = format!("{REPORTS}{name}");
+        let guards = guard.map(|revision| (key.clone(), revision)).into_iter().collect();
+        let value = report.map(document::encode);
+        self.store.commit(Commit { guards, key, value, is_durable: false })
+    }
+}

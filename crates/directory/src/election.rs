@@ -1,0 +1,99 @@
+//! Electing one coordinator among the servers.
+//!
+//! The coordinator rewrites one key in every round, and guards each edit with the revision that it
+//! got. A rival that sees the key stand still takes it, after which the old guards all fail. So a
+//! wrong guess about a silence costs a change of coordinator, and nothing else.
+
+use std::time::Duration;
+
+use meridian_world::Moment;
+
+use crate::{
+    Directory, Error,
+    coordinator::Coordinator,
+    directory::COORDINATOR,
+    store::{Commit, Revision},
+};
+
+const TAKEOVER_AFTER: Duration = Duration::from_secs(3);
+const TIDY_EVERY: Duration = Duration::from_secs(300);
+
+/// One server's bid to coordinate.
+pub(crate) struct Candidate {
+    directory: Directory,
+    name: String,
+    /// The key's revision, and since when it has been that.
+    seen: (Revision, Moment),
+    office: Option<Coordinator>,
+    tidied_at: Moment,
+}
+
+impl Candidate {
+    pub fn new(directory: Directory, name: String) -> Self {
+        Self {
+            directory,
+            name,
+            seen: Default::default(),
+            office: None,
+            tidied_at: Moment::default(),
+        }
+    }
+
+    pub fn is_in_office(&self) -> bool {
+        self.office.is_some()
+    }
+
+    /// Does one round of the coordinator's work, if this server is elected.
+    pub fn take_turn(&mut self, now: Moment) -> Result<(), Error> {
+        let Some(fence) = self.stand(now)? else {
+            self.office = None;
+            return Ok(());
+        };
+        let coordinator = self.office.get_or_insert_with(|| {
+            tracing::info!("this server is now the coordinator");
+            Coordinator::default()
+        });
+        let Some((ledger, read_at)) = self.directory.read_ledger()? else { return Ok(()) };
+        if let Some(next) = coordinator.review(now, &ledger, &self.directory.read_reports()?)
+            && self.directory.write_ledger(&next, read_at, Some(fence))?
+        {
+            tracing::info!(next.revision, "{}", next.changes_since(&ledger));
+        }
+        for (name, revision) in coordinator.litter(now, &ledger) {
+            self.directory.write_report(name, None, Some(revision))?;
+        }
+        if now - self.tidied_at >= TIDY_EVERY {
+            self.tidied_at = now;
+            self.directory.store.tidy()?;
+        }
+        Ok(())
+    }
+
+    /// Takes or keeps the office if it may, and returns the fence for this round's edits.
+    pub fn stand(&mut self, now: Moment) -> Result<Option<Revision>, Error> {
+        let holder = self.directory.read_key(COORDINATOR)?;
+        let revision = holder.as_ref().map_or(Revision::ABSENT, |entry| entry.revision);
+        if self.seen.0 != revision {
+            self.seen = (revision, now);
+        }
+        let is_taken = holder.is_some_and(|entry| entry.value != self.name);
+        if is_taken && now - self.seen.1 < TAKEOVER_AFTER {
+            return Ok(None);
+        }
+        self.write(revision, Some(self.name.clone()))
+    }
+
+    /// Spares the others the wait for a silence.
+    pub fn resign(&self) -> Result<(), Error> {
+        match self.directory.read_key(COORDINATOR)? {
+            Some(entry) if entry.value == self.name => self.write(entry.revision, None).map(drop),
+            _ => Ok(()),
+        }
+    }
+
+    fn write(&self, guard: Revision, value: Option<String>) -> Result<Option<Revision>, Error> {
+        let key = COORDINATOR.to_owned();
+        let guards = vec![(key.clone(), guard)];
+        self.directory.store.commit(Commit { guards, key, value, is_durable: false })
+    }
+}

@@ -1,0 +1,56 @@
+//! What can go wrong with the directory.
+
+use std::{io, path::PathBuf};
+
+use meridian_world::ServerId;
+
+/// Why a request to the directory failed, or why a server may not join.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its own documentation")]
+pub enum Error {
+    #[error("`{0}` is no directory's address; write HOST:PORT, or etcd://HOST:PORT,HOST:PORT/NAME")]
+    BadAddress(String),
+    #[error("can't reach the directory at {address} ({problem}); is it running?")]
+    Unreachable { address: String, problem: String },
+    #[error("can't serve the directory at {address} ({problem}); is another cluster running?")]
+    CannotListen { address: String, problem: io::Error },
+    #[error("can't use {path}: {problem}")]
+    File { path: PathBuf, problem: io::Error },
+    #[error("{0} is in use by another process; stop that one, or choose another folder")]
+    FolderInUse(PathBuf),
+    #[error("{what} is damaged ({problem}); remove it, and the other servers will replace it")]
+    Damaged { what: String, problem: String },
+    #[error("{what} is in format {found}, but this program reads {known}; use a matching release")]
+    UnknownFormat { what: String, found: u32, known: u32 },
+    #[error("the directory holds no world yet; make one with `meridian create`")]
+    NoWorld,
+    #[error("the directory already holds the world `{0}`; use another directory for a new one")]
+    WorldExists(String),
+    #[error("only {found} of {wanted} servers came forward to found the world; start the rest")]
+    TooFewFounders { found: usize, wanted: usize },
+    #[error(
+        "this data folder belongs to the world {ours}, but the directory holds {theirs}; \
+         name the right directory, or an empty folder"
+    )]
+    OtherWorld { ours: String, theirs: String },
+    #[error(
+        "this data folder belongs to server {id}, named `{name}`; \
+         start it with that name, or with an empty folder"
+    )]
+    OtherServer { id: ServerId, name: String },
+    #[error("a server named `{name}` is already running, as process {pid}; choose another name")]
+    NameTaken { name: String, pid: u32 },
+    #[error("no server has the name or id `{0}`; `meridian status` lists them")]
+    UnknownServer(String),
+    #[error(
+        "without `{name}` there would be {domains} failure domains for {copies} copies; \
+         add a server first"
+    )]
+    TooFewDomains { name: String, domains: usize, copies: usize },
+}
+
+impl Error {
+    pub(crate) fn file(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        move |problem| Self::File { path: path.into(), problem }
+    }
+}

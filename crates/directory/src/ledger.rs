@@ -1,0 +1,206 @@
+//! The directory's one durable record, from which every server's map is made.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use meridian_placement::{Map, Member, Servers, Site, Standing};
+use meridian_world::{ServerId, World};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Profile, Report};
+
+/// A world, its servers, and where its regions belong.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Rises with every edit.
+    pub revision: u64,
+    /// As in [`Map`].
+    pub cluster: u64,
+    /// The world's config.
+    pub world: World,
+    /// Every server, running or not.
+    pub seats: BTreeMap<ServerId, Seat>,
+    /// Where each region belongs while all its servers run.
+    plan: Vec<Servers>,
+    /// The servers, and their domains, that the plan was made for.
+    planned_for: BTreeMap<ServerId, String>,
+    founders: BTreeMap<ServerId, u64>,
+    next_id: ServerId,
+}
+
+/// One server's place in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Who it is.
+    pub profile: Profile,
+    /// What it may be given.
+    pub phase: Phase,
+}
+
+/// Where a server is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// It is new or was lost, and gets work once it hears from every region.
+    Joining,
+    /// It takes its share. A crash and a quick restart don't change that.
+    Serving,
+    /// It was asked to stop. Others own its regions for now, but it keeps its copies.
+    Restarting,
+    /// It has been silent too long, and its copies are rebuilt elsewhere.
+    Lost,
+    /// An operator is taking it out. It is forgotten once it is empty and stopped.
+    Draining,
+}
+
+impl Phase {
+    fn keeps_copies(self) -> bool {
+        matches!(self, Self::Serving | Self::Restarting)
+    }
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Ledger {
+    /// A new world, which these very processes start with empty regions.
+    pub(crate) fn found(cluster: u64, world: World, founders: &[Report]) -> Self {
+        let mut ledger = Self {
+            revision: 1,
+            cluster,
+            world,
+            seats: BTreeMap::new(),
+            plan: Vec::new(),
+            planned_for: BTreeMap::new(),
+            founders: BTreeMap::new(),
+            next_id: ServerId(0),
+        };
+        for founder in founders {
+            let id = ledger.admit(founder.profile.clone(), None, Phase::Serving);
+            ledger.founders.insert(id, founder.incarnation);
+        }
+        ledger.replan(&vec![1; ledger.world.land.region_count()]);
+        ledger
+    }
+
+    /// What servers go by.
+    pub fn map(&self) -> Map {
+        let is_serving = |id: &ServerId| self.seats[id].phase == Phase::Serving;
+        let member = |(id, seat): (&ServerId, &Seat)| {
+            let Profile { peer_address, client_url, domain, .. } = seat.profile.clone();
+            let standing = if is_serving(id) { Standing::Serving } else { Standing::Draining };
+            (*id, Member { peer_address, client_url, domain, standing })
+        };
+        let mut placement = self.plan.clone();
+        for servers in &mut placement {
+            servers.sort_by_key(|id| !is_serving(id));
+        }
+        Map {
+            revision: self.revision,
+            cluster: self.cluster,
+            world: self.world.clone(),
+            members: self.seats.iter().map(member).collect(),
+            placement,
+            founders: self.founders.clone(),
+        }
+    }
+
+    /// The server with this name.
+    pub fn id_of(&self, name: &str) -> Option<ServerId> {
+        self.seats.iter().find(|(_, seat)| seat.profile.name == name).map(|(&id, _)| id)
+    }
+
+    /// The server that an operator means, by its name or its id.
+    pub fn find(&self, server: &str) -> Result<ServerId, Error> {
+        let by_id = || server.parse().ok().map(ServerId).filter(|id| self.seats.contains_key(id));
+        self.id_of(server).or_else(by_id).ok_or_else(|| Error::UnknownServer(server.to_owned()))
+    }
+
+    /// Starts moving all that a server has to the others.
+    pub fn drain(&mut self, server: &str) -> Result<(), Error> {
+        let id = self.find(server)?;
+        let others = self.available().filter(|(other, _)| *other != id);
+        let domains = others.map(|(_, domain)| domain).collect::<BTreeSet<_>>().len();
+        let copies = self.plan.iter().filter(|servers| servers.contains(&id)).map(Servers::len);
+        match copies.max() {
+            Some(copies) if copies > domains => {
+                Err(Error::TooFewDomains { name: server.to_owned(), domains, copies })
+            }
+            _ => {
+                self.seats.entry(id).and_modify(|seat| seat.phase = Phase::Draining);
+                Ok(())
+            }
+        }
+    }
+
+    /// Lets a draining server take work again.
+    pub fn undrain(&mut self, server: &str) -> Result<(), Error> {
+        let seat = self.seats.get_mut(&self.find(server)?);
+        if let Some(seat) = seat.filter(|seat| seat.phase == Phase::Draining) {
+            seat.phase = Phase::Joining;
+        }
+        Ok(())
+    }
+
+    /// Seats a server under the id that it had before, or under one that none ever had.
+    pub(crate) fn admit(
+        &mut self,
+        profile: Profile,
+        had: Option<ServerId>,
+        phase: Phase,
+    ) -> ServerId {
+        let id = had.unwrap_or(self.next_id);
+        self.next_id = self.next_id.max(ServerId(id.0.saturating_add(1)));
+        self.seats.entry(id).or_insert(Seat { profile, phase });
+        id
+    }
+
+    pub(crate) fn plan(&self) -> &[Servers] {
+        &self.plan
+    }
+
+    /// Whether servers have come or gone since the plan was made.
+    pub(crate) fn is_plan_outdated(&self) -> bool {
+        !self.available().eq(self.planned_for.iter().map(|(&id, domain)| (id, domain)))
+    }
+
+    pub(crate) fn replan(&mut self, loads: &[u64]) {
+        let sites: Vec<_> = (self.seats.iter())
+            .map(|(&id, Seat { profile, phase })| Site {
+                id,
+                domain: &profile.domain,
+                is_available: phase.keeps_copies(),
+            })
+            .collect();
+        self.plan = meridian_placement::plan(self.world.land, &sites, loads, &self.plan);
+        self.planned_for = self.available().map(|(id, domain)| (id, domain.clone())).collect();
+    }
+
+    /// The servers that may hold copies, with their domains.
+    pub(crate) fn available(&self) -> impl Iterator<Item = (ServerId, &String)> {
+        let available = self.seats.iter().filter(|(_, seat)| seat.phase.keeps_copies());
+        available.map(|(&id, seat)| (id, &seat.profile.domain))
+    }
+
+    /// What an edit did, for the log.
+    pub(crate) fn changes_since(&self, old: &Self) -> String {
+        let changed = self.seats.iter().filter(|(id, seat)| old.seats.get(id) != Some(seat));
+        let gone = old.seats.iter().filter(|(id, _)| !self.seats.contains_key(id));
+        let moved = self.plan.iter().zip(&old.plan).filter(|(new, old)| new != old).count();
+        let mut changes: Vec<_> =
+            changed.map(|(_, seat)| format!("{} is {}", seat.profile.name, seat.phase)).collect();
+        changes.extend(gone.map(|(_, seat)| format!("{} is forgotten", seat.profile.name)));
+        changes.push(format!("{moved} regions are placed anew"));
+        changes.join("; ")
+    }
+
+    /// The world's name, with what tells it from another of that name.
+    pub(crate) fn title(&self) -> String {
+        format!("`{}` ({:016x})", self.world.name, self.cluster)
+    }
+}

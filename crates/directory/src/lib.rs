@@ -1,0 +1,24 @@
+//! Who is in the cluster and where replicas belong, kept in etcd or in an embedded store.
+//!
+//! Every server writes a [`Report`] about itself each second, and watches the [`Ledger`]. One of
+//! them is elected coordinator, reads the reports, and edits the ledger when something has changed.
+//! Nothing on the way of a change asks the directory, so the world goes on while it is down.
+
+mod coordinator;
+mod directory;
+mod document;
+mod election;
+mod error;
+mod folder;
+mod ledger;
+mod membership;
+mod report;
+mod store;
+
+pub use directory::Directory;
+pub use error::Error;
+pub use folder::lock_folder;
+pub use ledger::{Ledger, Phase, Seat};
+pub use membership::Membership;
+pub use report::{Health, Owned, Profile, Report, Stopped};
+pub use store::{EmbeddedService, EtcdTls};

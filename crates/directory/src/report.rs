@@ -1,0 +1,93 @@
+//! What a server says about itself.
+
+use meridian_placement::Servers;
+use meridian_world::{RegionId, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// What an operator gives a server, and the others need to know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Unique in the cluster. A server that has lost its disk gets its id back by this name.
+    pub name: String,
+    /// `host:port`, for other servers.
+    pub peer_address: String,
+    /// For clients.
+    pub client_url: String,
+    /// For operators.
+    pub admin_url: String,
+    /// Servers that may fail together share a domain.
+    pub domain: String,
+}
+
+/// One process's sign of life. It is also how a new server asks to join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Who it is.
+    pub profile: Profile,
+    /// The cluster that its data folder belongs to, and its id there.
+    pub belongs_to: Option<(u64, ServerId)>,
+    /// Drawn at random when the process started.
+    pub incarnation: u64,
+    /// For operators.
+    pub pid: u32,
+    /// How long the process has run.
+    pub uptime_ms: u64,
+    /// The revision of the ledger that it follows.
+    pub revision: u64,
+    /// Whether it was asked to stop, and waits for others to take its work.
+    pub is_leaving: bool,
+    /// How it is doing.
+    pub health: Health,
+}
+
+impl Report {
+    pub(crate) fn new(profile: Profile, incarnation: u64) -> Self {
+        Self {
+            profile,
+            belongs_to: None,
+            incarnation,
+            pid: std::process::id(),
+            uptime_ms: 0,
+            revision: 0,
+            is_leaving: false,
+            health: Health::default(),
+        }
+    }
+}
+
+/// How a running server is doing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Whether it hears from every region, and has caught up on those that it holds.
+    pub is_ready: bool,
+    /// Its clients, viewers or not.
+    pub clients: usize,
+    /// Its viewers.
+    pub viewers: usize,
+    /// How many regions it holds a copy of.
+    pub copies: usize,
+    /// The regions that it owns.
+    pub owned: Vec<Owned>,
+    /// The regions that it holds a copy of, and that have no owner.
+    pub stopped: Vec<Stopped>,
+}
+
+/// A region, as its owner sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owned {
+    /// Which region.
+    pub region: RegionId,
+    /// The work that it brings its owner, in changes a second or their equivalent.
+    pub load: u64,
+    /// The servers whose copies vote.
+    pub voters: Servers,
+}
+
+/// A region that can't go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stopped {
+    /// Which region.
+    pub region: RegionId,
+    /// The servers that it must hear from.
+    pub waiting_for: Servers,
+}

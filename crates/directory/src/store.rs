@@ -1,0 +1,68 @@
+//! The seam between the directory and whatever keeps it: keys with revisions, and guarded writes.
+//!
+//! There are no leases. Whoever must notice a silence watches a revision stand still, on its own
+//! steady clock.
+
+mod embedded;
+mod etcd;
+mod remote;
+
+use std::time::Duration;
+
+pub(crate) use embedded::Embedded;
+pub(crate) use etcd::Etcd;
+pub use etcd::EtcdTls;
+pub use remote::EmbeddedService;
+pub(crate) use remote::Remote;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// How long a store gets to answer.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long [`Store::wait`] waits.
+const WAIT: Duration = Duration::from_secs(5);
+
+/// Names one write of one key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Revision(pub u64);
+
+impl Revision {
+    /// The revision of a key that isn't there.
+    pub const ABSENT: Self = Self(0);
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub key: String,
+    pub value: String,
+    pub revision: Revision,
+}
+
+/// One write, made only if every guard's key is still at the revision given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub guards: Vec<(String, Revision)>,
+    pub key: String,
+    /// `None` deletes the key.
+    pub value: Option<String>,
+    /// Whether it must outlive a restart of the store. Only such keys can be waited for.
+    pub is_durable: bool,
+}
+
+/// A linearizable table. After an error, a commit may or may not have been made.
+pub(crate) trait Store: Send + Sync {
+    /// Every key that starts with `prefix`.
+    fn read(&self, prefix: &str) -> Result<Vec<Entry>, Error>;
+
+    /// The key's new revision, or `None` if a guard failed.
+    fn commit(&self, commit: Commit) -> Result<Option<Revision>, Error>;
+
+    /// Waits a few seconds at most for `key` to leave the revision `seen`, and says whether it did.
+    fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error>;
+
+    /// Called every few minutes by the coordinator, for a store that keeps history to drop it.
+    fn tidy(&self) -> Result<(), Error> {
+        Ok(())
+    }
+}

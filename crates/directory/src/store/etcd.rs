@@ -1,0 +1,174 @@
+//! The store in etcd, through the JSON gateway that every etcd from 3.4 on serves.
+
+use std::{
+    io::{BufRead, BufReader},
+    path::PathBuf,
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use ureq::{
+    Agent, Body,
+    tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig},
+};
+
+use super::{Commit, Entry, PATIENCE, Revision, Store, WAIT};
+use crate::Error;
+
+/// The PEM files for an etcd that is reached over TLS.
+#[derive(Clone, Debug)]
+pub struct EtcdTls {
+    /// The authority that signed etcd's certificate.
+    pub authority: PathBuf,
+    /// This client's certificate chain and private key, in one file, if etcd asks for them.
+    pub identity: Option<PathBuf>,
+}
+
+pub(crate) struct Etcd {
+    agent: Agent,
+    urls: Vec<String>,
+    /// Counts failures, so that each sends the next request to another member.
+    turn: AtomicUsize,
+    /// Keeps this cluster's keys apart from others' in the same etcd.
+    namespace: String,
+    /// etcd's revision at the last [`Store::tidy`].
+    tidied: AtomicU64,
+}
+
+impl Etcd {
+    /// `address` is `HOST:PORT,HOST:PORT`, and perhaps `/NAME`.
+    pub fn new(address: &str, tls: Option<&EtcdTls>) -> Result<Self, Error> {
+        let (members, name) = address.split_once('/').unwrap_or((address, "default"));
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let config = Agent::config_builder()
+            .proxy(None)
+            .tls_config(tls.map(EtcdTls::load).transpose()?.unwrap_or_default());
+        Ok(Self {
+            agent: config.build().into(),
+            urls: members.split(',').map(|member| format!("{scheme}://{member}/v3")).collect(),
+            turn: AtomicUsize::new(rand::random::<u16>().into()),
+            namespace: format!("/meridian/{name}/"),
+            tidied: AtomicU64::new(0),
+        })
+    }
+
+    fn key(&self, key: &str) -> String {
+        BASE64_STANDARD.encode(format!("{}{key}", self.namespace))
+    }
+
+    fn guard(&self, key: &str, revision: Revision) -> Value {
+        json!({"key": self.key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision.0})
+    }
+
+    /// Tries each member once. Every request here is a read, is guarded, or may be made twice.
+    fn post(&self, path: &str, request: &Value, timeout: Duration) -> Result<Body, Error> {
+        let mut problem = String::new();
+        for _ in &self.urls {
+            let turn = self.turn.load(Relaxed);
+            let post = self.agent.post(format!("{}/{path}", self.urls[turn % self.urls.len()]));
+            match post.config().timeout_global(Some(timeout)).build().send_json(request) {
+                Ok(response) => return Ok(response.into_body()),
+                Err(error) => problem = error.to_string(),
+            }
+            self.turn.store(turn + 1, Relaxed);
+        }
+        Err(self.unreachable(problem))
+    }
+
+    fn ask(&self, path: &str, request: &Value) -> Result<Value, Error> {
+        self.post(path, request, PATIENCE)?.read_json().map_err(|error| self.unreachable(error))
+    }
+
+    fn unreachable(&self, problem: impl ToString) -> Error {
+        Error::Unreachable { address: self.urls.join(", "), problem: problem.to_string() }
+    }
+}
+
+impl Store for Etcd {
+    fn read(&self, prefix: &str) -> Result<Vec<Entry>, Error> {
+        let end = self.key(&format!("{prefix}{}", char::MAX));
+        let answer = self.ask("kv/range", &json!({"key": self.key(prefix), "range_end": end}))?;
+        let entry = |pair: &Value| {
+            let key = text(&pair["key"])?.strip_prefix(&self.namespace)?.to_owned();
+            let revision = Revision(number(&pair["mod_revision"])?);
+            Some(Entry { key, value: text(&pair["value"])?, revision })
+        };
+        let pairs = answer["kvs"].as_array().into_iter().flatten();
+        pairs.map(|pair| entry(pair).ok_or_else(|| self.unreachable("a garbled answer"))).collect()
+    }
+
+    fn commit(&self, commit: Commit) -> Result<Option<Revision>, Error> {
+        let guards: Vec<_> = commit.guards.iter().map(|(key, at)| self.guard(key, *at)).collect();
+        let key = self.key(&commit.key);
+        let write = match commit.value.map(|value| BASE64_STANDARD.encode(value)) {
+            Some(value) => json!({"request_put": {"key": key, "value": value}}),
+            None => json!({"request_delete_range": {"key": key}}),
+        };
+        let answer = self.ask("kv/txn", &json!({"compare": guards, "success": [write]}))?;
+        Ok((answer["succeeded"] == true).then(|| Revision(revision(&answer))))
+    }
+
+    fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error> {
+        // A watch alone would miss an etcd that was restored from a backup, or is cut off.
+        let answer = self.ask("kv/txn", &json!({"compare": [self.guard(key, seen)]}))?;
+        if answer["succeeded"] != true {
+            return Ok(true);
+        }
+        let watch = json!({"key": self.key(key), "start_revision": revision(&answer) + 1});
+        let stream = self.post("watch", &json!({"create_request": watch}), WAIT)?.into_reader();
+        let lines = BufReader::new(stream).lines().map_while(Result::ok);
+        let mut messages = lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok());
+        Ok(messages.any(|message| message["result"]["events"].is_array()))
+    }
+
+    /// Reports would fill etcd's quota within days, since by default it keeps every revision.
+    fn tidy(&self) -> Result<(), Error> {
+        let now = revision(&self.ask("kv/txn", &json!({}))?);
+        match self.tidied.swap(now, Relaxed) {
+            0 => Ok(()),
+            earlier => self.ask("kv/compaction", &json!({"revision": earlier})).map(drop),
+        }
+    }
+}
+
+impl EtcdTls {
+    fn load(&self) -> Result<TlsConfig, Error> {
+        let (authorities, _) = read_pem(&self.authority)?;
+        let identity = self.identity.as_ref().map(|path| match read_pem(path)? {
+            (chain, Some(key)) => Ok(ClientCert::new_with_certs(&chain, key)),
+            (_, None) => Err(Error::file(path)(std::io::Error::other("it holds no private key"))),
+        });
+        let config = TlsConfig::builder().root_certs(RootCerts::new_with_certs(&authorities));
+        Ok(config.client_cert(identity.transpose()?).build())
+    }
+}
+
+type Pem = (Vec<Certificate<'static>>, Option<PrivateKey<'static>>);
+
+fn read_pem(path: &PathBuf) -> Result<Pem, Error> {
+    let bytes = std::fs::read(path).map_err(Error::file(path))?;
+    let (mut certificates, mut key) = Pem::default();
+    for item in ureq::tls::parse_pem(&bytes) {
+        match item.map_err(|bad| Error::file(path)(bad.into_io()))? {
+            PemItem::Certificate(certificate) => certificates.push(certificate),
+            PemItem::PrivateKey(found) => key = Some(found),
+            _ => {}
+        }
+    }
+    Ok((certificates, key))
+}
+
+fn text(field: &Value) -> Option<String> {
+    String::from_utf8(BASE64_STANDARD.decode(field.as_str()?).ok()?).ok()
+}
+
+/// The gateway writes 64-bit numbers as strings.
+fn number(field: &Value) -> Option<u64> {
+    field.as_str()?.parse().ok()
+}
+
+fn revision(answer: &Value) -> u64 {
+    number(&answer["header"]["revision"]).unwrap_or(0)
+}

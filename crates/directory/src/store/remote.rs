@@ -1,0 +1,175 @@
+//! The embedded store over TCP: one line of JSON asks, and one answers.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read, Write},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread::{self, JoinHandle},
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Commit, Embedded, Entry, PATIENCE, Revision, Store, WAIT};
+use crate::{Error, document, lock_folder};
+
+const MAX_LINE_BYTES: u64 = 16 << 20;
+/// A server keeps three open.
+const MAX_CONNECTIONS: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Read(String),
+    Commit(Commit),
+    Wait(String, Revision),
+}
+
+struct Connection(BufReader<TcpStream>);
+
+impl Connection {
+    fn send(&mut self, body: &impl Serialize) -> io::Result<()> {
+        self.0.get_mut().write_all((document::encode(body) + "\n").as_bytes())
+    }
+
+    fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut line = String::new();
+        match self.0.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => document::decode("its answer", &line).map_err(io::Error::other),
+        }
+    }
+}
+
+/// Serves the embedded store until it is dropped. It trusts whoever can reach its port.
+pub struct EmbeddedService {
+    address: SocketAddr,
+    is_stopping: Arc<AtomicBool>,
+    acceptor: Option<JoinHandle<()>>,
+    _lock: File,
+}
+
+impl EmbeddedService {
+    /// Opens or creates the store in `folder`, and listens at `address`.
+    pub fn start(folder: &Path, address: SocketAddr) -> Result<Self, Error> {
+        let _lock = lock_folder(folder)?;
+        let store = Arc::new(Embedded::open(folder)?);
+        let cannot_listen = |problem| Error::CannotListen { address: address.to_string(), problem };
+        let listener = TcpListener::bind(address).map_err(cannot_listen)?;
+        let address = listener.local_addr().map_err(cannot_listen)?;
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let acceptor = thread::spawn({
+            let is_stopping = is_stopping.clone();
+            move || accept(&listener, &store, &is_stopping)
+        });
+        Ok(Self { address, is_stopping, acceptor: Some(acceptor), _lock })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for EmbeddedService {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::SeqCst);
+        // A connection is the only way to end an `accept`.
+        if TcpStream::connect_timeout(&self.address, PATIENCE).is_ok() {
+            let _ = self.acceptor.take().map(JoinHandle::join);
+        }
+    }
+}
+
+fn accept(listener: &TcpListener, store: &Arc<Embedded>, is_stopping: &AtomicBool) {
+    let mut open: Vec<(TcpStream, JoinHandle<_>)> = Vec::new();
+    for stream in listener.incoming().take_while(|_| !is_stopping.load(Ordering::SeqCst)) {
+        open.retain(|(_, thread)| !thread.is_finished());
+        if let Ok(stream) = stream
+            && open.len() < MAX_CONNECTIONS
+            && let Ok(handle) = stream.try_clone()
+        {
+            let store = store.clone();
+            open.push((handle, thread::spawn(move || answer(stream, &store))));
+        }
+    }
+    for (stream, _) in open {
+        let _ = stream.shutdown(Shutdown::Both);
+    }
+}
+
+fn answer(stream: TcpStream, store: &Embedded) -> io::Result<()> {
+    fn told<T>(result: Result<T, Error>) -> Result<T, String> {
+        result.map_err(|error| error.to_string())
+    }
+    stream.set_nodelay(true)?;
+    // A machine that loses power closes nothing.
+    stream.set_read_timeout(Some(12 * WAIT))?;
+    let mut connection = Connection(BufReader::new(stream));
+    loop {
+        match connection.receive()? {
+            Request::Read(prefix) => connection.send(&told(store.read(&prefix)))?,
+            Request::Commit(commit) => connection.send(&told(store.commit(commit)))?,
+            Request::Wait(key, seen) => connection.send(&told(store.wait(&key, seen)))?,
+        }
+    }
+}
+
+/// The embedded store, from another process.
+pub(crate) struct Remote {
+    address: String,
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl Remote {
+    pub fn new(address: &str) -> Self {
+        Self { address: address.to_owned(), idle: Mutex::default() }
+    }
+
+    fn connect(&self) -> io::Result<Connection> {
+        let mut stream = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in self.address.to_socket_addrs()? {
+            stream = stream.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
+        }
+        let stream = stream?;
+        stream.set_nodelay(true)?;
+        stream.set_write_timeout(Some(PATIENCE))?;
+        Ok(Connection(BufReader::new(stream)))
+    }
+
+    fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, Error> {
+        let exchange = || {
+            let idle = self.idle.lock().pop();
+            let mut connection = idle.map_or_else(|| self.connect(), Ok)?;
+            let waits = matches!(request, Request::Wait(..));
+            let timeout = if waits { WAIT + PATIENCE } else { PATIENCE };
+            connection.0.get_ref().set_read_timeout(Some(timeout))?;
+            connection.send(request)?;
+            let answer: Result<T, String> = connection.receive()?;
+            self.idle.lock().push(connection);
+            answer.map_err(io::Error::other)
+        };
+        exchange().map_err(|problem| {
+            self.idle.lock().clear();
+            Error::Unreachable { address: self.address.clone(), problem: problem.to_string() }
+        })
+    }
+}
+
+impl Store for Remote {
+    fn read(&self, prefix: &str) -> Result<Vec<Entry>, Error> {
+        self.ask(&Request::Read(prefix.to_owned()))
+    }
+
+    fn commit(&self, commit: Commit) -> Result<Option<Revision>, Error> {
+        self.ask(&Request::Commit(commit))
+    }
+
+    fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error> {
+        self.ask(&Request::Wait(key.to_owned(), seen))
+    }
+}

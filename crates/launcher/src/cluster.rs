@@ -1,0 +1,220 @@
+//! The cluster as a whole.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use meridian_directory::{Error, Ledger, Phase, Report};
+use meridian_placement::Map;
+use meridian_world::World;
+use rustix::process::Signal;
+
+use crate::{ClusterPlan, LocalDirectory, ServerPlan, process::last_words, server::Server};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(100);
+
+/// A directory and its servers, all killed when this is dropped. Servers are numbered from 0.
+pub struct LocalCluster {
+    binary: PathBuf,
+    folder: PathBuf,
+    servers: Vec<Server>,
+    directory: LocalDirectory,
+}
+
+impl LocalCluster {
+    /// Starts everything, creates the world if it is new, and waits until every server is ready.
+    pub fn start(plan: ClusterPlan) -> anyhow::Result<Self> {
+        let ClusterPlan { binary, folder, world, servers, directory } = plan;
+        ensure!(!servers.is_empty(), "a cluster needs at least one server");
+        let directory = LocalDirectory::start(&folder.join("directory"), directory)?;
+        let mut cluster = Self { binary, folder, servers: Vec::new(), directory };
+        cluster.make_secret().context("can't write the cluster's secret")?;
+        if let Ok(stored) = cluster.ledger() {
+            cluster.match_stored(&stored, &world, servers.len())?;
+        }
+        for server in servers {
+            cluster.add(server)?;
+        }
+        cluster.create_if_new(&world)?;
+        cluster.match_stored(&cluster.ledger()?, &world, cluster.len())?;
+        cluster.wait_until_ready()?;
+        Ok(cluster)
+    }
+
+    fn make_secret(&self) -> std::io::Result<()> {
+        if fs::metadata(self.secret_file()).is_ok_and(|file| file.len() > 0) {
+            return Ok(());
+        }
+        let mut options = File::options();
+        let mut file = options.write(true).create(true).mode(0o600).open(self.secret_file())?;
+        let [high, low]: [u128; 2] = rand::random();
+        file.write_all(format!("{high:032x}{low:032x}\n").as_bytes())?;
+        file.sync_all()
+    }
+
+    fn match_stored(&self, stored: &Ledger, world: &World, servers: usize) -> anyhow::Result<()> {
+        let folder = self.folder.display();
+        ensure!(
+            stored.world == *world,
+            "the config differs from the world stored in {folder}, which can't be changed. \
+             Use another folder, or this config:\n\n{}",
+            stored.world.to_toml()
+        );
+        let needed = stored.seats.values().filter(|seat| seat.phase != Phase::Draining).count();
+        ensure!(
+            servers >= needed,
+            "the world in {folder} is stored on {needed} servers, so {servers} can't run it; \
+             start them all, and then use `meridian drain`"
+        );
+        Ok(())
+    }
+
+    fn create_if_new(&mut self, world: &World) -> anyhow::Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.directory.client().create(world, self.len(), Duration::from_secs(2)) {
+                Ok(_) | Err(Error::WorldExists(_)) => return Ok(()),
+                Err(error) if Instant::now() > deadline => return Err(error.into()),
+                Err(_) => thread::sleep(POLL),
+            }
+            self.check()?;
+        }
+    }
+
+    /// Waits until every server that should be running is ready, and has been given its work.
+    pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        let (directory, deadline) = (self.directory.client(), Instant::now() + PATIENCE);
+        loop {
+            self.check()?;
+            let ledger = directory.ledger().ok();
+            let reports = directory.last_reports().unwrap_or_default();
+            let is_ready = |server: &Server| {
+                let report = reports.iter().find(|report| Some(report.pid) == server.pid());
+                report
+                    .zip(ledger.as_ref())
+                    .is_some_and(|(report, ledger)| is_at_work(report, ledger))
+            };
+            match self.servers.iter().find(|server| server.should_be_ready() && !is_ready(server)) {
+                None => return Ok(()),
+                Some(late) if Instant::now() > deadline => {
+                    bail!("{} isn't ready after {PATIENCE:?}; {}", late.name, last_words(&late.log))
+                }
+                Some(_) => thread::sleep(POLL),
+            }
+        }
+    }
+
+    /// Fails, once, for a server that has ended without being told to.
+    pub fn check(&mut self) -> anyhow::Result<()> {
+        self.servers.iter_mut().try_for_each(Server::check)
+    }
+
+    /// Starts one more server, and returns its number.
+    pub fn add(&mut self, plan: ServerPlan) -> anyhow::Result<usize> {
+        let server = self.len();
+        self.servers.push(Server::new(&self.folder, server, plan)?);
+        self.restart(server)?;
+        Ok(server)
+    }
+
+    /// Starts a server on the same ports and folder, first killing it if it runs.
+    pub fn restart(&mut self, server: usize) -> anyhow::Result<()> {
+        let secret = self.secret_file();
+        self.servers[server].start(&self.binary, &self.directory.address(), &secret)
+    }
+
+    /// Ends a server with SIGKILL.
+    pub fn kill(&mut self, server: usize) {
+        self.servers[server].kill();
+    }
+
+    /// Sends a server SIGTERM. Once it has handed over and ended, [`Self::check`] clears its pid.
+    pub fn terminate(&mut self, server: usize) {
+        self.servers[server].signal(Signal::TERM);
+    }
+
+    /// Freezes a server.
+    pub fn pause(&mut self, server: usize) {
+        self.servers[server].signal(Signal::STOP);
+    }
+
+    /// Wakes a paused server.
+    pub fn resume(&mut self, server: usize) {
+        self.servers[server].signal(Signal::CONT);
+    }
+
+    /// How many servers there are, running or not.
+    #[allow(clippy::len_without_is_empty, reason = "there is always one")]
+    pub fn len(&self) -> usize {
+        self.servers.len()
+    }
+
+    /// Where clients connect to each server.
+    pub fn urls(&self) -> Vec<String> {
+        self.servers.iter().map(|server| format!("ws://{}", server.client_port.address())).collect()
+    }
+
+    /// Where operators reach a server.
+    pub fn admin_url(&self, server: usize) -> String {
+        format!("http://{}", self.servers[server].admin_port.address())
+    }
+
+    /// Each server's process, unless it is stopped.
+    pub fn pids(&self) -> Vec<Option<u32>> {
+        self.servers.iter().map(Server::pid).collect()
+    }
+
+    /// A server's name in the ledger.
+    pub fn name(&self, server: usize) -> &str {
+        &self.servers[server].name
+    }
+
+    /// All that a server keeps on disk.
+    pub fn data_dir(&self, server: usize) -> &Path {
+        &self.servers[server].data
+    }
+
+    /// Where a server's output goes, through all its restarts.
+    pub fn log_file(&self, server: usize) -> &Path {
+        &self.servers[server].log
+    }
+
+    /// The plan for a server's next start.
+    pub fn plan_mut(&mut self, server: usize) -> &mut ServerPlan {
+        &mut self.servers[server].plan
+    }
+
+    /// The file that holds the servers' shared secret.
+    pub fn secret_file(&self) -> PathBuf {
+        self.folder.join("secret")
+    }
+
+    /// The cluster's directory.
+    pub fn directory(&mut self) -> &mut LocalDirectory {
+        &mut self.directory
+    }
+
+    /// The directory's ledger as it is now.
+    pub fn ledger(&self) -> anyhow::Result<Ledger> {
+        Ok(self.directory.client().ledger()?)
+    }
+
+    /// The directory's map as it is now.
+    pub fn map(&self) -> anyhow::Result<Map> {
+        Ok(self.ledger()?.map())
+    }
+}
+
+fn is_at_work(report: &Report, ledger: &Ledger) -> bool {
+    let seat = ledger.seats.values().find(|seat| seat.profile == report.profile);
+    report.health.is_ready
+        && report.revision == ledger.revision
+        && seat.is_some_and(|seat| matches!(seat.phase, Phase::Serving | Phase::Draining))
+}

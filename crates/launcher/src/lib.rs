@@ -1,0 +1,15 @@
+//! A whole cluster of real processes on this machine, for `meridian up`, benchmarks and tests.
+//!
+//! Nothing that it starts outlives this process, however that ends.
+
+mod cluster;
+mod directory;
+mod plan;
+mod port;
+mod process;
+mod server;
+
+pub use cluster::LocalCluster;
+pub use directory::LocalDirectory;
+pub use plan::{ClusterPlan, DirectoryPlan, ServerPlan};
+pub use port::Port;

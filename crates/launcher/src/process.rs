@@ -1,0 +1,63 @@
+//! A child process with a log file.
+
+use std::{
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Command, ExitStatus, Stdio},
+};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
+
+/// A child that is killed when this is dropped.
+///
+/// It must end when its stdin does, which happens however this process ends. A paused child is
+/// woken for that by the kernel, since its process group is then orphaned.
+pub(crate) struct Process {
+    child: Child,
+}
+
+impl Process {
+    pub fn spawn(command: &mut Command, log: &Path) -> anyhow::Result<Self> {
+        let log = File::options().create(true).append(true).open(log);
+        let log = log.context("can't open a log file")?;
+        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let child = command.spawn().with_context(|| format!("can't run {command:?}"))?;
+        Ok(Self { child })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// How it ended, if it has.
+    pub fn exit(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().ok().flatten()
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        if self.exit().is_none() {
+            let _ = kill_process(Pid::from_child(&self.child), signal);
+        }
+    }
+
+    /// Closes its stdin, and waits for it to end.
+    pub fn dismiss(mut self) {
+        let _ = self.child.wait();
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+        let _ = self.child.wait();
+    }
+}
+
+/// The end of a log, for an error message.
+pub(crate) fn last_words(log: &Path) -> String {
+    let text = fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().collect();
+    format!("{} ends:\n{}", log.display(), lines[lines.len().saturating_sub(6)..].join("\n"))
+}

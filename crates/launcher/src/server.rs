@@ -1,0 +1,95 @@
+//! One `meridian serve`, which keeps its name, ports and folder through restarts.
+
+use std::{
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::bail;
+use rustix::process::Signal;
+
+use crate::{
+    Port, ServerPlan,
+    process::{Process, last_words},
+};
+
+pub(crate) struct Server {
+    pub name: String,
+    pub data: PathBuf,
+    pub log: PathBuf,
+    pub plan: ServerPlan,
+    pub client_port: Port,
+    pub admin_port: Port,
+    peer_port: Port,
+    process: Option<Process>,
+    last_signal: Option<Signal>,
+}
+
+impl Server {
+    pub fn new(folder: &Path, index: usize, plan: ServerPlan) -> anyhow::Result<Self> {
+        let name = format!("server-{index}");
+        Ok(Self {
+            data: folder.join(&name),
+            log: folder.join(format!("{name}.log")),
+            name,
+            client_port: Port::given_or_free(plan.client_port)?,
+            admin_port: Port::given_or_free(plan.admin_port)?,
+            peer_port: Port::reserve()?,
+            plan,
+            process: None,
+            last_signal: None,
+        })
+    }
+
+    pub fn start(&mut self, binary: &Path, directory: &str, secret: &Path) -> anyhow::Result<()> {
+        self.kill();
+        let mut command = Command::new(binary);
+        command.args([
+            "serve",
+            "--exit-with-stdin",
+            "--directory",
+            directory,
+            "--name",
+            &self.name,
+        ]);
+        command.args(["--domain", self.plan.domain.as_ref().unwrap_or(&self.name)]);
+        command.arg("--data").arg(&self.data).arg("--secret-file").arg(secret);
+        command.args(["--peers", &self.peer_port.address().to_string()]);
+        command.args(["--clients", &self.client_port.address().to_string()]);
+        command.args(["--admin", &self.admin_port.address().to_string()]);
+        command.args(&self.plan.args).envs(self.plan.env.clone());
+        self.process = Some(Process::spawn(&mut command, &self.log)?);
+        Ok(())
+    }
+
+    pub fn kill(&mut self) {
+        (self.process, self.last_signal) = (None, None);
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        if let Some(process) = &mut self.process {
+            process.signal(signal);
+            self.last_signal = Some(signal);
+        }
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.process.as_ref().map(Process::pid)
+    }
+
+    /// Whether it was started, and has been neither paused nor told to stop.
+    pub fn should_be_ready(&self) -> bool {
+        self.process.is_some() && self.last_signal.is_none_or(|signal| signal == Signal::CONT)
+    }
+
+    /// Notices if it has ended, and fails unless it was told to and did so cleanly.
+    pub fn check(&mut self) -> anyhow::Result<()> {
+        let Some(status) = self.process.as_mut().and_then(Process::exit) else { return Ok(()) };
+        let was_told = self.last_signal == Some(Signal::TERM);
+        self.kill();
+        if !(was_told && status.success()) {
+            bail!("{} ended ({status}); {}", self.name, last_words(&self.log));
+        }
+        Ok(())
+    }
+}
