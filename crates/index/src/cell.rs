@@ -1,0 +1,169 @@
+//! A cell in which viewers stand, and its list of candidates.
+//!
+//! A candidate keeps its slot for as long as a recent eye may have seen it there, so that an eye's
+//! old mask and its new one can be compared bit for bit.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use meridian_world::Place;
+
+use crate::{
+    Key, Mask, Round, Slot, Square,
+    bodies::{Bodies, Body},
+    columns::{Block, offset},
+    lanes::with_lanes,
+    mask::{WORD, slots},
+};
+
+/// How many rounds an unwatched cell is kept, and a departed candidate's slot reserved.
+pub(crate) const PATIENCE: Round = 32;
+
+#[derive(Debug)]
+pub(crate) struct Cell {
+    square: Square,
+    pub origin: Place,
+    /// By slot, in whole words. Eyes keep the list that they last saw, so it is copied on write.
+    pub keys: Arc<Vec<Key>>,
+    pub blocks: Vec<Block>,
+    /// The slots in use.
+    taken: Mask,
+    /// Those whose object no longer reaches this cell, and those for which that was so at the last
+    /// tidying and has been ever since.
+    away: Mask,
+    long_away: Mask,
+    /// Keys whose reach has come to cover this cell since the last refresh.
+    pub arrivals: Vec<Key>,
+    /// The slots that changed at each recent refresh.
+    news: VecDeque<(Round, Mask)>,
+    /// A mask made here in this round or a later one still fits the list.
+    pub fits_since: Round,
+    tidied: Round,
+    refreshed: Round,
+    /// The last round in which an eye was aimed from here.
+    pub watched: Round,
+}
+
+impl Cell {
+    pub fn new(square: Square, origin: Place, mut keys: Vec<Key>, bodies: &Bodies) -> Self {
+        let round = bodies.round;
+        let mut cell = Self {
+            square,
+            origin,
+            keys: Arc::default(),
+            blocks: Vec::with_capacity(keys.len().div_ceil(WORD)),
+            taken: Mask::default(),
+            away: Mask::default(),
+            long_away: Mask::default(),
+            arrivals: Vec::new(),
+            news: VecDeque::new(),
+            fits_since: round,
+            tidied: round,
+            refreshed: round,
+            watched: round,
+        };
+        // In order, so that a refresh reads the objects' tables from front to back.
+        keys.sort_unstable();
+        cell.admit(&keys, bodies);
+        cell
+    }
+
+    /// The objects whose reach covers this cell, as of the last refresh.
+    pub fn candidates(&self) -> Vec<Key> {
+        let present = self.taken.iter().filter(|&slot| !self.away.contains(slot));
+        present.map(|slot| self.keys[slot]).collect()
+    }
+
+    /// Adds the slots that have changed after `round`, which must be no earlier than `fits_since`.
+    pub fn add_news(&self, round: Round, changed: &mut Mask) {
+        for (_, news) in self.news.iter().rev().take_while(|(refreshed, _)| *refreshed > round) {
+            changed.unite(news);
+        }
+    }
+
+    /// Catches up with the objects. `listed` is all false before and after, and as long as `bodies`.
+    pub fn refresh(&mut self, bodies: &Bodies, listed: &mut [bool]) {
+        if self.refreshed == bodies.round {
+            return;
+        }
+        if bodies.round - self.tidied >= PATIENCE {
+            self.tidy(bodies.round);
+        }
+        let changed = with_lanes!(_lanes => self.copy_changes(bodies));
+        if !self.arrivals.is_empty() {
+            self.admit_arrivals(&changed, bodies, listed);
+        }
+        self.news.push_back((bodies.round, changed));
+        self.refreshed = bodies.round;
+        // A crowd has left. Starting afresh costs each eye one slow look.
+        if self.taken.len() < self.keys.len().saturating_sub(4 * WORD) / 2 {
+            let fresh = Self::new(self.square, self.origin, self.candidates(), bodies);
+            *self = Self { watched: self.watched, ..fresh };
+        }
+    }
+
+    /// Frees the slots that no eye has seen anything in since the last tidying.
+    fn tidy(&mut self, round: Round) {
+        for slot in self.long_away.iter() {
+            self.blocks[slot / WORD].set(slot, [0.0; 3], Body::ABSENT.sight);
+        }
+        self.taken.subtract(&self.long_away);
+        self.away.subtract(&self.long_away);
+        self.long_away.copy(&self.away);
+        self.fits_since = std::mem::replace(&mut self.tidied, round);
+        self.news.retain(|(refreshed, _)| *refreshed > self.fits_since);
+    }
+
+    #[inline(always)]
+    fn copy_changes(&mut self, bodies: &Bodies) -> Mask {
+        let has_changed = bodies.changed_after(self.refreshed);
+        let mut words = Vec::with_capacity(self.blocks.len());
+        for (at, keys) in self.keys.as_chunks::<WORD>().0.iter().enumerate() {
+            let changed =
+                keys.iter().rfold(0, |word, &key| word << 1 | u64::from(has_changed(key)));
+            let changed = changed & self.taken.words[at];
+            let (block, mut away) = (&mut self.blocks[at], self.away.words[at] & !changed);
+            for bit in slots(0, changed) {
+                let body = bodies.get(keys[bit % WORD]);
+                block.set(bit, offset(body.place, self.origin), body.sight);
+                away |= u64::from(!body.reach.covers(self.square)) << bit;
+            }
+            self.away.words[at] = away;
+            self.long_away.words[at] &= away;
+            words.push(changed);
+        }
+        Mask { words }
+    }
+
+    /// An arrival may have gone again, or come back to its old slot, which is then among `changed`.
+    fn admit_arrivals(&mut self, changed: &Mask, bodies: &Bodies, listed: &mut [bool]) {
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        for &key in &arrivals {
+            listed[key as usize] = bodies.get(key).reach.covers(self.square);
+        }
+        changed.iter().for_each(|slot| listed[self.keys[slot] as usize] = false);
+        arrivals.retain(|&key| std::mem::take(&mut listed[key as usize]));
+        if !arrivals.is_empty() {
+            self.admit(&arrivals, bodies);
+        }
+    }
+
+    fn admit(&mut self, arrivals: &[Key], bodies: &Bodies) {
+        let keys = Arc::make_mut(&mut self.keys);
+        let mut at = 0;
+        for &key in arrivals {
+            at += self.taken.words[at..].iter().take_while(|&&word| word == u64::MAX).count();
+            if at == self.blocks.len() {
+                self.blocks.push(Block::EMPTY);
+                keys.extend([key; WORD]);
+                for mask in [&mut self.taken, &mut self.away, &mut self.long_away] {
+                    mask.grow(at + 1);
+                }
+            }
+            let slot: Slot = at * WORD + self.taken.words[at].trailing_ones() as usize;
+            let body = bodies.get(key);
+            self.blocks[at].set(slot, offset(body.place, self.origin), body.sight);
+            self.taken.insert(slot);
+            keys[slot] = key;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! For each grid edge, the objects that appear and vanish across it.
+
+use std::collections::hash_map::Entry;
+
+use meridian_world::{HashMap, HashSet};
+
+use crate::{
+    Key, Square,
+    bodies::Bodies,
+    grid::{Grid, Reach},
+};
+
+/// One side of one cell at some level. It lists the objects whose reach ends there, on the inside.
+///
+/// So an edge is two of these, back to back: what vanishes on the way out of one cell, and what
+/// appears on the way into the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Face {
+    level: u8,
+    square: Square,
+    side: Side,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Side {
+    West,
+    East,
+    South,
+    North,
+}
+
+impl Side {
+    pub const ALL: [Self; 4] = [Self::West, Self::East, Self::South, Self::North];
+
+    /// The cell across this side of `square`, unless the grid ends there.
+    pub fn beyond(self, [column, row]: Square) -> Option<Square> {
+        Some(match self {
+            Self::West => [column.checked_sub(1)?, row],
+            Self::East => [column.checked_add(1)?, row],
+            Self::South => [column, row.checked_sub(1)?],
+            Self::North => [column, row.checked_add(1)?],
+        })
+    }
+
+    fn opposite(self) -> Self {
+        match self {
+            Self::West => Self::East,
+            Self::East => Self::West,
+            Self::South => Self::North,
+            Self::North => Self::South,
+        }
+    }
+
+    /// The cells of `reach` that lie along this side of it.
+    fn rim(self, Reach { min, max }: Reach) -> Reach {
+        match self {
+            Self::West => Reach { min, max: [min[0], max[1]] },
+            Self::East => Reach { min: [max[0], min[1]], max },
+            Self::South => Reach { min, max: [max[0], min[1]] },
+            Self::North => Reach { min: [min[0], max[1]], max },
+        }
+    }
+}
+
+/// The index proper. A reach of `w` by `h` cells has `2(w + h)` entries, not `w × h`.
+#[derive(Debug, Default)]
+pub(crate) struct Edges {
+    faces: HashMap<Face, HashSet<Key>>,
+    top_level: u8,
+}
+
+impl Edges {
+    /// Moves `key` from the outline of `old` to that of `new`, touching only what differs.
+    pub fn register(&mut self, grid: &Grid, key: Key, old: Reach, new: Reach) {
+        let [old, new] = [old, new].map(|reach| Outline::new(grid, reach));
+        for face in old.faces().filter(|&face| !new.has(face)) {
+            if let Entry::Occupied(mut keys) = self.faces.entry(face) {
+                keys.get_mut().remove(&key);
+                if keys.get().is_empty() {
+                    keys.remove();
+                }
+            }
+        }
+        for face in new.faces().filter(|&face| !old.has(face)) {
+            self.top_level = self.top_level.max(face.level);
+            self.faces.entry(face).or_default().insert(key);
+        }
+    }
+
+    /// Turns the candidates of the cell beyond `side` of `square` into those of `square`.
+    pub fn cross(&self, square: Square, side: Side, keys: &mut Vec<Key>) {
+        let Some(behind) = side.beyond(square) else { return };
+        for level in 0..=self.top_level {
+            let [from, to] = [behind, square].map(|square| square.map(|n| n >> level));
+            if from == to {
+                break;
+            }
+            let way_out = Face { level, square: from, side: side.opposite() };
+            if let Some(vanishing) = self.faces.get(&way_out) {
+                keys.retain(|key| !vanishing.contains(key));
+            }
+            keys.extend(self.on(Face { level, square: to, side }));
+        }
+    }
+
+    /// Finds the candidates of `square` by coming along its row from the west, at every level.
+    ///
+    /// No reach is over `max_span` cells wide at its level, so the sweep starts no further off.
+    pub fn sweep(&self, grid: &Grid, bodies: &Bodies, square: Square) -> Vec<Key> {
+        let mut keys = Vec::new();
+        for level in 0..=self.top_level {
+            let [last, row] = square.map(|n| n >> level);
+            for column in last.saturating_sub(grid.max_span - 1)..=last {
+                let appearing = self.on(Face { level, square: [column, row], side: Side::West });
+                keys.extend(appearing.filter(|&key| bodies.get(key).reach.covers(square)));
+            }
+        }
+        keys
+    }
+
+    fn on(&self, face: Face) -> impl Iterator<Item = Key> {
+        self.faces.get(&face).into_iter().flatten().copied()
+    }
+}
+
+/// A reach in the grid of its own level.
+#[derive(Clone, Copy)]
+struct Outline(Option<(u8, Reach)>);
+
+impl Outline {
+    fn new(grid: &Grid, reach: Reach) -> Self {
+        let level = (reach != Reach::NOWHERE).then(|| grid.level_of(reach));
+        Self(level.map(|level| (level, reach.at_level(level))))
+    }
+
+    fn faces(self) -> impl Iterator<Item = Face> {
+        self.0.into_iter().flat_map(|(level, reach)| {
+            let along = move |side: Side| {
+                side.rim(reach).squares().map(move |square| Face { level, square, side })
+            };
+            Side::ALL.into_iter().flat_map(along)
+        })
+    }
+
+    fn has(self, face: Face) -> bool {
+        self.0.is_some_and(|(level, reach)| {
+            level == face.level && face.side.rim(reach).covers(face.square)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{MAX_SIZE_MM, Place, World};
+
+    use super::*;
+    use crate::Tuning;
+
+    #[test]
+    fn a_moving_giant_has_few_entries_and_leaves_none_behind() {
+        let config = "name = ''\nregions = [256, 256]\nregion_side_m = 1000\nthreshold = 0.02";
+        let world = World::from_toml(config).unwrap();
+        let (grid, mut edges) = (Grid::new(&world, Tuning::for_world(&world)), Edges::default());
+        let radius_mm = world.threshold.sight(MAX_SIZE_MM).radius_mm();
+        let (mut reach, mut registrations) = (Reach::NOWHERE, 0);
+        for x in (100_000_000..110_000_000).step_by(10_000) {
+            let new = grid.reach(Place::new(x, 100_000_000, 0), radius_mm, reach);
+            registrations += u32::from(new != reach);
+            edges.register(&grid, 0, std::mem::replace(&mut reach, new), new);
+            assert!(edges.faces.len() <= 32);
+        }
+        assert!(registrations <= 5, "{registrations} in a thousand moves");
+        edges.register(&grid, 0, reach, Reach::NOWHERE);
+        assert!(edges.faces.is_empty());
+    }
+}

@@ -1,0 +1,137 @@
+//! How the land is cut into cells, and which cells an object is registered in.
+
+use meridian_world::{Place, World};
+
+/// A cell's column and row.
+pub type Square = [u16; 2];
+
+/// The choices that change how fast the index is, and never what it answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// A cell's side. It is rounded up to a power of two, from 0.25 m to 4 km.
+    pub cell_mm: u32,
+    /// How far an object may move before it might have to be registered again.
+    pub padding_mm: u32,
+    /// A boundary that is more cells across than this is registered in a coarser grid.
+    pub max_span: u16,
+}
+
+impl Tuning {
+    /// Cells about as wide as the distance from which a thing of a metre is seen.
+    pub fn for_world(world: &World) -> Self {
+        let land_mm = world.land.area().max.into_iter().max().unwrap_or(0);
+        let cell_mm = world.threshold.sight(1_000).radius_mm().min(land_mm / 4);
+        Self { cell_mm, padding_mm: cell_mm / 32, max_span: 8 }
+    }
+}
+
+/// The cells from which an object might be seen: a rectangle with both corners included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Reach {
+    pub min: Square,
+    pub max: Square,
+}
+
+impl Reach {
+    pub const NOWHERE: Self = Self { min: [1, 1], max: [0, 0] };
+
+    #[inline]
+    pub fn covers(self, [column, row]: Square) -> bool {
+        let Self { min, max } = self;
+        (min[0] <= column) & (column <= max[0]) & (min[1] <= row) & (row <= max[1])
+    }
+
+    #[inline]
+    pub fn contains(self, other: Self) -> bool {
+        self.covers(other.min) & self.covers(other.max)
+    }
+
+    pub fn area(self) -> u64 {
+        let side = |axis: usize| u64::from(self.max[axis]) + 1 - u64::from(self.min[axis]);
+        side(0) * side(1)
+    }
+
+    pub fn squares(self) -> impl Iterator<Item = Square> {
+        let Self { min, max } = self;
+        (min[1]..=max[1]).flat_map(move |row| (min[0]..=max[0]).map(move |column| [column, row]))
+    }
+
+    /// The same rectangle in the grid whose cells are `2^level` cells wide.
+    #[inline]
+    pub fn at_level(self, level: u8) -> Self {
+        Self { min: self.min.map(|n| n >> level), max: self.max.map(|n| n >> level) }
+    }
+}
+
+/// A grid of square cells, with ever coarser grids over it: its levels.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Grid {
+    cell_bits: u32,
+    last_mm: [u32; 2],
+    padding_mm: u32,
+    pub max_span: u16,
+}
+
+impl Grid {
+    /// A viewer's offset in its cell must be exact as an `f32`, with bits to spare.
+    const MAX_CELL_MM: u32 = 1 << 22;
+    const MIN_CELL_MM: u32 = 1 << 8;
+
+    pub fn new(world: &World, tuning: Tuning) -> Self {
+        let last_mm = world.land.area().max;
+        let least_mm = (last_mm[0].max(last_mm[1]) >> u16::BITS) + 1;
+        let cell_mm = tuning.cell_mm.max(least_mm).clamp(Self::MIN_CELL_MM, Self::MAX_CELL_MM);
+        Self {
+            cell_bits: cell_mm.next_power_of_two().ilog2(),
+            last_mm,
+            padding_mm: tuning.padding_mm.min(Self::MAX_CELL_MM),
+            max_span: tuning.max_span.max(2),
+        }
+    }
+
+    #[inline]
+    pub fn square_at(&self, place: Place) -> Square {
+        [place.x, place.y].map(|length_mm| (length_mm >> self.cell_bits) as u16)
+    }
+
+    /// The corner from which a cell measures its candidates.
+    pub fn origin_of(&self, [column, row]: Square) -> Place {
+        Place::new(u32::from(column) << self.cell_bits, u32::from(row) << self.cell_bits, 0)
+    }
+
+    /// Where an object should be registered: where it is already, if that will still do.
+    #[inline]
+    pub fn reach(&self, place: Place, radius_mm: u32, registered: Reach) -> Reach {
+        let padded =
+            |times: u32| self.around(place, radius_mm.saturating_add(times * self.padding_mm));
+        if registered.contains(padded(0)) && self.snapped(padded(2)).contains(registered) {
+            registered
+        } else {
+            self.snapped(padded(1))
+        }
+    }
+
+    /// The finest level at which `reach` is no more than `max_span` cells across.
+    #[inline]
+    pub fn level_of(&self, reach: Reach) -> u8 {
+        let fits = |Reach { min, max }| (max[0] - min[0]).max(max[1] - min[1]) < self.max_span;
+        (0..15).find(|&level| fits(reach.at_level(level))).unwrap_or(15)
+    }
+
+    #[inline]
+    fn around(&self, place: Place, radius_mm: u32) -> Reach {
+        let [low, high] = [u32::saturating_sub, u32::saturating_add].map(|offset| {
+            let x = offset(place.x, radius_mm).min(self.last_mm[0]);
+            let y = offset(place.y, radius_mm).min(self.last_mm[1]);
+            self.square_at(Place::new(x, y, 0))
+        });
+        Reach { min: low, max: high }
+    }
+
+    /// `reach`, widened to whole cells of its level. That leaves its level as it was.
+    #[inline]
+    fn snapped(&self, reach: Reach) -> Reach {
+        let low_bits = (1 << self.level_of(reach)) - 1;
+        Reach { min: reach.min.map(|n| n & !low_bits), max: reach.max.map(|n| n | low_bits) }
+    }
+}

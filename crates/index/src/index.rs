@@ -1,0 +1,139 @@
+//! The index as a whole: objects on edges, and the cells that viewers stand in.
+
+use meridian_world::{HashMap, Place, World};
+
+use crate::{
+    Eye, Key, Look, Square, Tuning,
+    bodies::{Bodies, Body},
+    cell::{Cell, PATIENCE},
+    edges::{Edges, Side},
+    grid::{Grid, Reach},
+};
+
+/// Objects, indexed by where they can be seen from. All places must be on the world's land.
+#[derive(Debug)]
+pub struct Index {
+    grid: Grid,
+    bodies: Bodies,
+    edges: Edges,
+    cells: HashMap<Square, Cell>,
+    /// The cells that eyes have been aimed from in this round.
+    aimed: Vec<Square>,
+    /// Scratch space for [`Cell::refresh`].
+    listed: Vec<bool>,
+}
+
+impl Index {
+    /// An empty index, tuned for `world`.
+    pub fn new(world: &World) -> Self {
+        Self::with_tuning(world, Tuning::for_world(world))
+    }
+
+    /// An empty index, tuned by hand.
+    pub fn with_tuning(world: &World, tuning: Tuning) -> Self {
+        Self {
+            grid: Grid::new(world, tuning),
+            bodies: Bodies::new(world.threshold),
+            edges: Edges::default(),
+            cells: HashMap::default(),
+            aimed: Vec::new(),
+            listed: Vec::new(),
+        }
+    }
+
+    /// Adds, moves or resizes an object. It counts as changed even if it is as it was.
+    #[inline]
+    pub fn set(&mut self, key: Key, place: Place, size_mm: u32) {
+        let body = self.bodies.set(key, place, size_mm);
+        let (old, new) = (body.reach, self.grid.reach(place, body.radius_mm, body.reach));
+        if new != old {
+            body.reach = new;
+            self.edges.register(&self.grid, key, old, new);
+            self.announce(key, old, new);
+        }
+    }
+
+    /// Removes an object. If its key is set again, eyes take that for the same object.
+    pub fn remove(&mut self, key: Key) {
+        let body = std::mem::replace(self.bodies.change(key), Body::ABSENT);
+        self.edges.register(&self.grid, key, body.reach, Reach::NOWHERE);
+    }
+
+    /// The cell that `place` is in. Eyes in one cell share work if they look in the same round.
+    pub fn square_at(&self, place: Place) -> Square {
+        self.grid.square_at(place)
+    }
+
+    /// Says that `eye` will look from `place` after the next [`Index::prepare`].
+    pub fn aim(&mut self, eye: &mut Eye, place: Place) {
+        eye.place = place;
+        self.aimed.push(self.grid.square_at(place));
+    }
+
+    /// Ends a round of changes, and brings the aimed eyes' cells up to date.
+    pub fn prepare(&mut self) {
+        let round = self.bodies.round;
+        self.listed.resize(self.bodies.len(), false);
+        let mut aimed = std::mem::take(&mut self.aimed);
+        aimed.sort_unstable();
+        aimed.dedup();
+        for square in aimed {
+            if let Some(cell) = self.cells.get_mut(&square) {
+                cell.watched = round;
+                cell.refresh(&self.bodies, &mut self.listed);
+            } else {
+                let keys = self.candidates(square);
+                let cell = Cell::new(square, self.grid.origin_of(square), keys, &self.bodies);
+                self.cells.insert(square, cell);
+            }
+        }
+        if round.is_multiple_of(PATIENCE / 4) {
+            self.cells.retain(|_, cell| round - cell.watched < PATIENCE);
+        }
+        self.bodies.round += 1;
+    }
+
+    /// Brings `eye`'s set up to date, and says in `look` how it has changed.
+    ///
+    /// The eye must have been aimed before the last [`Index::prepare`], and nothing set since.
+    pub fn look(&self, eye: &mut Eye, look: &mut Look) {
+        let square = self.grid.square_at(eye.place);
+        eye.look(square, self.prepared(square), &self.bodies, look);
+    }
+
+    fn prepared(&self, square: Square) -> &Cell {
+        let cell = self.cells.get(&square).filter(|cell| cell.watched + 1 == self.bodies.round);
+        cell.expect("an eye is aimed, and the index prepared, before each look")
+    }
+
+    /// A viewer that walks into a new cell reads one edge. One that arrives from nowhere sweeps.
+    fn candidates(&mut self, square: Square) -> Vec<Key> {
+        for side in Side::ALL {
+            if let Some(neighbour) = side.beyond(square).and_then(|next| self.cells.get_mut(&next))
+            {
+                neighbour.refresh(&self.bodies, &mut self.listed);
+                let mut keys = neighbour.candidates();
+                self.edges.cross(square, side, &mut keys);
+                return keys;
+            }
+        }
+        self.edges.sweep(&self.grid, &self.bodies, square)
+    }
+
+    /// Tells the cells that `key` has come to reach. Those that it has left find out for themselves.
+    fn announce(&mut self, key: Key, old: Reach, new: Reach) {
+        if new.area() <= self.cells.len() as u64 {
+            for square in new.squares().filter(|&square| !old.covers(square)) {
+                if let Some(cell) = self.cells.get_mut(&square) {
+                    cell.arrivals.push(key);
+                }
+            }
+        } else {
+            for (&square, cell) in &mut self.cells {
+                if new.covers(square) && !old.covers(square) {
+                    cell.arrivals.push(key);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The edge index: which objects each moving viewer can see, exactly.
+//!
+//! After Seo and Zimmermann, "Edge Indexing in a Grid for Highly Dynamic Virtual Environments"
+//! (ACM Multimedia 2006), the query is turned round: an object has an area from which it is seen,
+//! and a viewer is a point.
+//!
+//! - Each object is registered on the grid edges along its padded boundary, in a grid coarse
+//!   enough that this takes a few entries even for a giant.
+//! - A cell in which a viewer stands has a list of candidates, which it gets from its neighbour's
+//!   list and the edge between them, or else from a sweep.
+//! - A viewer's set is a bit mask over that list, so its enters and leaves are an exclusive or.
+//!
+//! ```
+//! use meridian_index::{Eye, Index, Look};
+//! use meridian_world::{Place, World};
+//!
+//! let config = "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
+//! let mut index = Index::new(&World::from_toml(config)?);
+//! let (mut eye, mut look) = (Eye::default(), Look::default());
+//!
+//! // Each round: make changes, aim some eyes, prepare, and then look (on any threads).
+//! index.set(7, Place::new(100_000, 0, 0), 1_800);
+//! index.aim(&mut eye, Place::new(10_001, 0, 0));
+//! index.prepare();
+//! index.look(&mut eye, &mut look);
+//! assert!(look.entered().eq([7]));
+//!
+//! index.aim(&mut eye, Place::new(10_000, 0, 0));
+//! index.prepare();
+//! index.look(&mut eye, &mut look);
+//! assert!(look.left().eq([7]));
+//! # Ok::<(), meridian_world::ConfigError>(())
+//! ```
+
+mod bodies;
+mod cell;
+mod columns;
+mod edges;
+mod eye;
+mod grid;
+mod index;
+mod lanes;
+mod mask;
+
+pub use eye::{Eye, Look};
+pub use grid::{Square, Tuning};
+pub use index::Index;
+pub use mask::{Mask, Slot};
+
+/// The caller's name for an object. Tables are indexed by it, so keep the numbers dense.
+pub type Key = u32;
+
+/// Counts calls of [`Index::prepare`].
+type Round = u64;

@@ -1,0 +1,109 @@
+//! Sets of a cell's candidates, one bit each.
+
+use crate::lanes::with_lanes;
+
+/// A candidate's position in its cell's list.
+pub type Slot = usize;
+
+/// Slots to a word of a mask, and to a block of columns.
+pub(crate) const WORD: usize = u64::BITS as usize;
+
+/// A set of slots.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Mask {
+    pub(crate) words: Vec<u64>,
+}
+
+impl Mask {
+    /// Whether `slot` is in the set.
+    #[inline]
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.words.get(slot / WORD).is_some_and(|word| word >> (slot % WORD) & 1 == 1)
+    }
+
+    /// Adds `slot`.
+    #[inline]
+    pub fn insert(&mut self, slot: Slot) {
+        self.grow(slot / WORD + 1);
+        self.words[slot / WORD] |= 1 << (slot % WORD);
+    }
+
+    /// Takes `slot` out.
+    #[inline]
+    pub fn remove(&mut self, slot: Slot) {
+        if let Some(word) = self.words.get_mut(slot / WORD) {
+            *word &= !(1 << (slot % WORD));
+        }
+    }
+
+    /// Takes every slot out.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.words.clear();
+    }
+
+    /// Becomes the same set as `other`.
+    #[inline]
+    pub fn copy(&mut self, other: &Self) {
+        self.words.clone_from(&other.words);
+    }
+
+    /// Adds the slots of `other`.
+    #[inline]
+    pub fn unite(&mut self, other: &Self) {
+        self.grow(other.words.len());
+        self.combine(other, |mine, theirs| mine | theirs);
+    }
+
+    /// Keeps only the slots of `other`.
+    #[inline]
+    pub fn intersect(&mut self, other: &Self) {
+        self.words.truncate(other.words.len());
+        self.combine(other, |mine, theirs| mine & theirs);
+    }
+
+    /// Takes out the slots of `other`.
+    #[inline]
+    pub fn subtract(&mut self, other: &Self) {
+        self.combine(other, |mine, theirs| mine & !theirs);
+    }
+
+    /// How many slots there are.
+    pub fn len(&self) -> usize {
+        with_lanes!(_lanes => self.words.iter().map(|word| word.count_ones() as usize).sum())
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.words.iter().all(|&word| word == 0)
+    }
+
+    /// The slots, in rising order.
+    pub fn iter(&self) -> impl Iterator<Item = Slot> {
+        self.words.iter().enumerate().flat_map(|(at, &word)| slots(at, word))
+    }
+
+    #[inline]
+    pub(crate) fn grow(&mut self, words: usize) {
+        if self.words.len() < words {
+            self.words.resize(words, 0);
+        }
+    }
+
+    #[inline]
+    fn combine(&mut self, other: &Self, combine: impl Fn(u64, u64) -> u64) {
+        with_lanes!(_lanes => for (mine, &theirs) in self.words.iter_mut().zip(&other.words) {
+            *mine = combine(*mine, theirs);
+        });
+    }
+}
+
+/// The slots in a mask's `at`-th word.
+#[inline(always)]
+pub(crate) fn slots(at: usize, mut word: u64) -> impl Iterator<Item = Slot> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
+        word &= word - 1;
+        Some(at * WORD + bit)
+    })
+}

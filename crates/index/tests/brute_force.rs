@@ -1,0 +1,236 @@
+//! The index against the rule itself, applied to every pair.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_index::{Eye, Index, Key, Look, Tuning};
+use meridian_world::{Land, MAX_HEIGHT_MM, MAX_SIZE_MM, Place, Pose, World};
+use proptest::{collection::vec, prelude::*, sample::select};
+
+fn world(threshold: &str, side_mm: u32) -> World {
+    let land = Land { columns: 2, rows: 1, region_side_mm: side_mm };
+    World { name: String::new(), land, threshold: threshold.parse().unwrap(), avatar_grace_ms: 0 }
+}
+
+/// An index, and beside it what it should say.
+struct Scene {
+    world: World,
+    index: Index,
+    objects: BTreeMap<Key, Pose>,
+    viewers: Vec<Viewer>,
+}
+
+#[derive(Default)]
+struct Viewer {
+    eye: Eye,
+    place: Place,
+    held: BTreeSet<Key>,
+    changed: BTreeSet<Key>,
+}
+
+impl Scene {
+    fn new(world: World, tuning: Option<Tuning>, viewers: usize) -> Self {
+        let index = Index::with_tuning(&world, tuning.unwrap_or(Tuning::for_world(&world)));
+        let viewers = (0..viewers).map(|_| Viewer::default()).collect();
+        Self { world, index, objects: BTreeMap::new(), viewers }
+    }
+
+    fn set(&mut self, key: Key, place: Place, size_mm: u32) {
+        self.index.set(key, place, size_mm);
+        self.objects.insert(key, Pose { place, size_mm, ..Pose::default() });
+        self.viewers.iter_mut().for_each(|viewer| viewer.changed.extend([key]));
+    }
+
+    fn remove(&mut self, key: Key) {
+        self.index.remove(key);
+        self.objects.remove(&key);
+    }
+
+    /// Ends a round in which the viewers that `is_due` picks look, and checks all that they are told.
+    fn check(&mut self, is_due: impl Fn(usize) -> bool) {
+        let due = self.viewers.iter_mut().enumerate().filter(|(number, _)| is_due(*number));
+        let mut due: Vec<_> = due.map(|(_, viewer)| viewer).collect();
+        due.iter_mut().for_each(|viewer| self.index.aim(&mut viewer.eye, viewer.place));
+        self.index.prepare();
+        let mut look = Look::default();
+        for Viewer { eye, place, held, changed } in due {
+            let mut carried = eye.seen().clone();
+            self.index.look(eye, &mut look);
+            look.carry(eye, &mut carried);
+
+            let objects = self.objects.iter();
+            let visible = objects.filter(|(_, pose)| self.world.threshold.is_visible(pose, *place));
+            let visible: BTreeSet<Key> = visible.map(|(&key, _)| key).collect();
+            let kept = &visible & held;
+            assert_same(eye.seen().iter().map(|slot| eye.key(slot)), &visible);
+            assert_same(look.entered(), &(&visible - held));
+            assert_same(look.left(), &(&*held - &visible));
+            assert_same(carried.iter().map(|slot| eye.key(slot)), &kept);
+            assert_same(look.changed().iter().map(|slot| eye.key(slot)), &(&kept & changed));
+            (*held, *changed) = (visible, BTreeSet::new());
+        }
+    }
+
+    /// The nearest legal place to `from` moved by `by`.
+    fn moved(&self, from: Place, by: [i64; 3]) -> Place {
+        let [last_x, last_y] = self.world.land.area().max;
+        let along =
+            |from: u32, by: i64, last: u32| (i64::from(from) + by).clamp(0, last.into()) as u32;
+        Place::new(
+            along(from.x, by[0], last_x),
+            along(from.y, by[1], last_y),
+            along(from.z, by[2], MAX_HEIGHT_MM),
+        )
+    }
+}
+
+#[track_caller]
+fn assert_same(told: impl Iterator<Item = Key>, truth: &BTreeSet<Key>) {
+    let mut told: Vec<Key> = told.collect();
+    told.sort_unstable();
+    assert_eq!(told, Vec::from_iter(truth.iter().copied()));
+}
+
+#[test]
+fn a_pair_exactly_on_the_threshold_is_invisible_at_every_scale() {
+    // (2, 3, 6) is 7 long, so these distances are whole.
+    for (threshold, unit_mm, size_mm) in
+        [("1", 1, 7), ("0.1", 1_000, 700), ("0.02", 10_000, 1_400), ("0.001", 600_000, 4_200)]
+    {
+        let mut scene = Scene::new(world(threshold, 1_000_000_000), None, 3);
+        let place = Place::new(1_900_000_000, 900_000_000, 0);
+        scene.set(0, place, size_mm);
+        for (viewer, nudge) in [0, -1, 1].into_iter().enumerate() {
+            scene.viewers[viewer].place =
+                scene.moved(place, [2 * unit_mm + nudge, 3 * unit_mm, 6 * unit_mm]);
+        }
+        scene.check(|_| true);
+        assert!(scene.viewers.iter().map(|viewer| viewer.held.len()).eq([0, 1, 0]), "{threshold}");
+    }
+}
+
+#[test]
+fn a_boundary_through_a_cell_corner_is_exact_in_all_four_cells() {
+    let tuning = Tuning { cell_mm: 1 << 16, padding_mm: 0, max_span: 8 };
+    let mut scene = Scene::new(world("0.02", 1_000_000), Some(tuning), 9);
+    let corner = Place::new(5 << 16, 5 << 16, 0);
+    for viewer in 0..9 {
+        scene.viewers[viewer].place =
+            scene.moved(corner, [viewer as i64 % 3 - 1, viewer as i64 / 3 - 1, 0]);
+    }
+    for [x, y] in [[3, 4], [-3, 4], [3, -4], [-3, -4], [5, 0], [-5, 0], [0, 5], [0, -5]] {
+        for nudge in -2..=2 {
+            scene.set(0, scene.moved(corner, [x * 10_000 + nudge, y * 10_000 + nudge, 0]), 1_000);
+            scene.check(|_| true);
+        }
+    }
+}
+
+#[test]
+fn a_crowd_comes_and_goes_while_one_viewer_sleeps() {
+    let mut scene = Scene::new(world("0.02", 1_000_000), None, 2);
+    for round in 0..400 {
+        // Each wave has keys of its own, which get the slots of the last but one.
+        let (wave, far_mm) = (round / 100, if round % 100 < 10 { 0 } else { 900_000 });
+        if round % 10 == 0 {
+            (0..700).for_each(|n| scene.set(wave * 700 + n, Place::new(far_mm + n, 0, 0), 1_000));
+        }
+        scene.check(|viewer| viewer == 0 || round % 100 == 5);
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Act {
+    /// Puts an object near a viewer, from where it is only just visible or invisible.
+    Graze {
+        key: Key,
+        viewer: usize,
+        direction: [i64; 3],
+        nudge: i64,
+        size_mm: u32,
+    },
+    Move {
+        key: Key,
+        by: [i64; 3],
+    },
+    Resize {
+        key: Key,
+        size_mm: u32,
+    },
+    Remove {
+        key: Key,
+    },
+    Walk {
+        viewer: usize,
+        by: [i64; 3],
+    },
+    Rounds {
+        count: u32,
+        due: u8,
+    },
+}
+
+const VIEWERS: usize = 4;
+
+/// A stride of any length from a millimetre to the whole land, most often along the ground.
+fn stride() -> impl Strategy<Value = [i64; 3]> {
+    (any::<[i32; 3]>(), 0..32u32, 0..32u32).prop_map(|([x, y, z], across, up)| {
+        [x >> across, y >> across, z >> across.max(up).max(9)].map(i64::from)
+    })
+}
+
+fn act() -> impl Strategy<Value = Act> {
+    let (key, viewer) = (0..90 as Key, 0..VIEWERS);
+    let size = (1..=MAX_SIZE_MM, 0..19u32).prop_map(|(size_mm, shift)| (size_mm >> shift).max(1));
+    prop_oneof![
+        4 => (key.clone(), viewer.clone(), stride(), -1..=1i64, size.clone()).prop_map(
+            |(key, viewer, direction, nudge, size_mm)| Act::Graze { key, viewer, direction, nudge, size_mm }
+        ),
+        4 => (key.clone(), stride()).prop_map(|(key, by)| Act::Move { key, by }),
+        1 => (key.clone(), size).prop_map(|(key, size_mm)| Act::Resize { key, size_mm }),
+        1 => key.prop_map(|key| Act::Remove { key }),
+        2 => (viewer, stride()).prop_map(|(viewer, by)| Act::Walk { viewer, by }),
+        3 => (select(vec![1, 1, 1, 2, 20, 40]), any::<u8>()).prop_map(|(count, due)| Act::Rounds { count, due }),
+    ]
+}
+
+fn play(scene: &mut Scene, act: Act) {
+    match act {
+        Act::Graze { key, viewer, direction, nudge, size_mm } => {
+            let radius = f64::from(scene.world.threshold.sight(size_mm).radius_mm()) + nudge as f64;
+            let length = direction.iter().map(|&n| (n as f64).powi(2)).sum::<f64>().sqrt().max(1.0);
+            let by = direction.map(|n| (n as f64 * radius / length).round() as i64);
+            scene.set(key, scene.moved(scene.viewers[viewer].place, by), size_mm);
+        }
+        Act::Move { key, by } => {
+            if let Some(&pose) = scene.objects.get(&key) {
+                scene.set(key, scene.moved(pose.place, by), pose.size_mm);
+            }
+        }
+        Act::Resize { key, size_mm } => {
+            scene.set(key, scene.objects.get(&key).copied().unwrap_or_default().place, size_mm);
+        }
+        Act::Remove { key } => scene.remove(key),
+        Act::Walk { viewer, by } => {
+            scene.viewers[viewer].place = scene.moved(scene.viewers[viewer].place, by)
+        }
+        Act::Rounds { count, due } => {
+            (0..count).for_each(|_| scene.check(|viewer| due >> viewer & 1 == 1))
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn any_world_and_any_history_give_the_exact_sets(
+        threshold in select(vec!["0.000000000001", "0.00003", "0.001", "0.02", "0.333", "7", "1000000"]),
+        side_mm in select(vec![1_000, 256_000, 1_234_567, 40_000_000, 1_000_000_000]),
+        tuning in proptest::option::of((8..24u32, 0..20u32, 2..12u16)),
+        acts in vec(act(), 400),
+    ) {
+        let tuning = tuning.map(|(cell, padding, max_span)| {
+            Tuning { cell_mm: 1 << cell, padding_mm: (1 << padding) - 1, max_span }
+        });
+        let mut scene = Scene::new(world(threshold, side_mm), tuning, VIEWERS);
+        acts.into_iter().for_each(|act| play(&mut scene, act));
+    }
+}
