@@ -32,6 +32,9 @@ pub enum Error {
     /// A server broke the protocol, so the set can no longer be trusted.
     #[error("the server sent a {0}")]
     Malformed(#[from] Malformed),
+    /// One listener fell too far behind, and was dropped. The session goes on.
+    #[error("the news was not read fast enough; listen again, which starts from the whole set")]
+    Lagged,
     /// The client itself ended the session.
     #[error("the session was ended by its own client")]
     Stopped,

@@ -1,7 +1,8 @@
-//! A client of a Meridian cluster.
+//! A client of a Meridian cluster. `docs/sdk.md` is the guide.
 //!
 //! [`Session`] is all of a client's logic, with no sockets, clock or threads: it changes server,
-//! reconnects, and retries so that each change takes effect once.
+//! reconnects, and retries so that each change takes effect once. Most programs want [`Client`],
+//! which runs a session on tokio.
 
 mod config;
 mod dialer;
@@ -9,9 +10,17 @@ mod error;
 mod event;
 mod outbox;
 mod roster;
+#[cfg(feature = "tokio")]
+mod sdk;
 mod session;
 
 pub use config::Config;
 pub use error::{CloseReason, Error};
 pub use event::{Action, ConnectionId, Event, Scan, Status};
+pub use meridian_protocol::frame::Set;
+pub use meridian_world::{
+    Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, RegionId, Rotation, Version, World,
+};
+#[cfg(feature = "tokio")]
+pub use sdk::{Client, Listener, News};
 pub use session::{Holder, Session};

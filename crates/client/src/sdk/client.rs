@@ -1,0 +1,184 @@
+//! What an application holds.
+
+use std::sync::Arc;
+
+use meridian_protocol::frame::Set;
+use meridian_world::{
+    Change, Edit, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Refusal, RegionId, Version,
+    World,
+};
+use tokio::sync::oneshot;
+
+use super::{
+    Listener,
+    driver::{self, Shared, State, Waiting},
+};
+use crate::{Config, Error, Scan, Session};
+
+/// A connection to a cluster that outlives any one server. Share it in an [`Arc`].
+///
+/// A request is queued when its method is called, not when its future is polled. So changes to one
+/// object take effect in the order of the calls, and dropping a future cancels nothing.
+///
+/// Dropping the client disconnects. Its avatar then stays for the world's grace period.
+pub struct Client {
+    shared: Arc<Shared>,
+    avatar: Option<ObjectId>,
+}
+
+impl Client {
+    /// Connects, and returns once a server has welcomed the client. It must run inside tokio.
+    pub async fn connect(config: Config) -> Result<Self, Error> {
+        let (welcome, welcomed) = oneshot::channel();
+        let avatar = config.avatar.map(|(avatar, _)| avatar);
+        let client = Self { shared: Arc::new(Shared::new(config, welcome)), avatar };
+        tokio::spawn(driver::run(Arc::clone(&client.shared)));
+        client.shared.answer(welcomed).await?;
+        Ok(client)
+    }
+
+    /// Connects as a viewer, and makes its avatar or takes it over from an earlier login.
+    pub async fn log_in(
+        config: Config,
+        avatar: ObjectId,
+        pose: Pose,
+        data: &[u8],
+    ) -> Result<Self, Error> {
+        let client = Self::connect(Config { avatar: Some((avatar, pose.place)), ..config }).await?;
+        client.edit(avatar, Edit::Login(pose, data.into())).await?;
+        Ok(client)
+    }
+
+    /// Deletes the avatar, if there is one, and disconnects.
+    pub async fn log_out(self) -> Result<(), Error> {
+        if let Some(avatar) = self.avatar {
+            self.delete(avatar).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes any change. It resolves to the new version once that is on a majority of disks.
+    pub fn write(&self, change: Change) -> impl Future<Output = Result<Version, Error>> + use<> {
+        // Far too much data would cost the connection, and not only this change.
+        let is_too_long = change.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES);
+        let submit = |session: &mut Session| match is_too_long {
+            true => Err(Refusal::DataTooLong.into()),
+            false => session.submit(change),
+        };
+        let asked = self.ask(submit, |state| &mut state.writes);
+        answer(Arc::clone(&self.shared), asked)
+    }
+
+    /// Makes an object whose id is not in use.
+    pub fn create(
+        &self,
+        id: ObjectId,
+        pose: Pose,
+        data: &[u8],
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.edit(id, Edit::Create(pose, data.into()))
+    }
+
+    /// Sets some of an object's fields.
+    pub fn update(
+        &self,
+        id: ObjectId,
+        patch: Patch,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.edit(id, Edit::Update(patch))
+    }
+
+    /// Moves an object or an avatar, by a step or across the world.
+    pub fn move_to(
+        &self,
+        id: ObjectId,
+        place: Place,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.update(id, Patch { place: Some(place), ..Patch::default() })
+    }
+
+    /// Deletes an object.
+    pub fn delete(&self, id: ObjectId) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.edit(id, Edit::Delete)
+    }
+
+    /// Reads one object, no older than any change that was acknowledged before this call.
+    pub fn read(&self, id: ObjectId) -> impl Future<Output = Result<Object, Error>> + use<> {
+        let asked = self.ask(|session| session.read(id), |state| &mut state.reads);
+        answer(Arc::clone(&self.shared), asked)
+    }
+
+    /// Reads all that one region stores.
+    pub fn scan(&self, region: RegionId) -> impl Future<Output = Result<Box<Scan>, Error>> + use<> {
+        let asked = self.ask(|session| session.scan(region), |state| &mut state.scans);
+        answer(Arc::clone(&self.shared), asked)
+    }
+
+    /// Starts a queue of news. It begins with an enter for each object already in the set.
+    pub fn listen(&self) -> Listener {
+        let State { session, audience, .. } = &mut *self.shared.lock();
+        let listener = audience.join(session.set());
+        if let Some(error) = session.end() {
+            audience.end(error);
+        }
+        listener
+    }
+
+    /// Looks at what the viewer sees now. Frames wait for `look`, which must not call the client.
+    pub fn with_set<T>(&self, look: impl FnOnce(&Set) -> T) -> T {
+        look(self.shared.lock().session.set())
+    }
+
+    /// The land, the threshold and the grace period.
+    pub fn world(&self) -> World {
+        self.shared.lock().session.world().expect("a client has been welcomed").clone()
+    }
+
+    /// The address of the server in use, unless the client is between servers.
+    pub fn server(&self) -> Option<String> {
+        self.shared.lock().session.url().map(str::to_owned)
+    }
+
+    /// Changes the most that this viewer wants to be sent. 0 means the server's default.
+    pub fn set_budget(&self, bytes_per_s: u32) {
+        self.shared.act(|state| state.session.set_budget(bytes_per_s));
+    }
+
+    /// Replaces the token for later connections. Call it before the old one expires.
+    pub fn set_token(&self, token: String) {
+        self.shared.lock().session.set_token(token);
+    }
+
+    fn edit(
+        &self,
+        id: ObjectId,
+        edit: Edit,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.write(Change { id, edit, expected: None })
+    }
+
+    fn ask<T>(
+        &self,
+        request: impl FnOnce(&mut Session) -> Result<u64, Error>,
+        waiting: fn(&mut State) -> &mut Waiting<T>,
+    ) -> Asked<T> {
+        self.shared.act(|state| {
+            let number = request(&mut state.session)?;
+            let (caller, answer) = oneshot::channel();
+            waiting(state).insert(number, caller);
+            Ok(answer)
+        })
+    }
+}
+
+type Asked<T> = Result<oneshot::Receiver<Result<T, Refusal>>, Error>;
+
+async fn answer<T>(shared: Arc<Shared>, asked: Asked<T>) -> Result<T, Error> {
+    shared.answer(asked?).await
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.shared.act(|state| state.session.stop());
+    }
+}

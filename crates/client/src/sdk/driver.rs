@@ -1,0 +1,150 @@
+//! The task that does what the session asks, and wakes those who wait for it.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use meridian_world::{HashMap, Moment, Object, Refusal, Version};
+use tokio::{
+    sync::{Notify, mpsc, oneshot},
+    task::JoinHandle,
+    time::{Instant, timeout_at},
+};
+
+use super::{News, news::Audience, socket};
+use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
+
+/// What the client, the driver and the sockets' tasks have in common.
+pub(super) struct Shared {
+    state: Mutex<State>,
+    changed: Notify,
+    epoch: Instant,
+    pub trusted_pem: Option<String>,
+}
+
+pub(super) struct State {
+    pub session: Session,
+    pub audience: Audience,
+    pub writes: Waiting<Version>,
+    pub reads: Waiting<Object>,
+    pub scans: Waiting<Box<Scan>>,
+    welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
+}
+
+/// Callers by their request's number. One that is dropped learns why from the session.
+pub(super) type Waiting<T> = HashMap<u64, oneshot::Sender<Result<T, Refusal>>>;
+
+impl Shared {
+    pub fn new(config: Config, welcome: oneshot::Sender<Result<(), Refusal>>) -> Self {
+        let trusted_pem = config.trusted_pem.clone();
+        let state = State {
+            session: Session::new(config, rand::random(), Moment(0)),
+            audience: Audience::default(),
+            writes: Waiting::default(),
+            reads: Waiting::default(),
+            scans: Waiting::default(),
+            welcome: Some(welcome),
+        };
+        Self { state: state.into(), changed: Notify::new(), epoch: Instant::now(), trusted_pem }
+    }
+
+    pub fn now(&self) -> Moment {
+        Moment(0) + self.epoch.elapsed()
+    }
+
+    /// Only an application's own reader of the set can panic under the lock, and it alters nothing.
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Changes the state, and has the driver look at it.
+    pub fn act<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.lock();
+        let result = change(&mut state);
+        state.deliver_events();
+        self.changed.notify_one();
+        result
+    }
+
+    /// Waits for an answer, or for the end of the session.
+    pub async fn answer<T>(&self, it: oneshot::Receiver<Result<T, Refusal>>) -> Result<T, Error> {
+        match it.await {
+            Ok(answer) => Ok(answer?),
+            Err(_) => Err(self.lock().session.end().cloned().unwrap_or(Error::Stopped)),
+        }
+    }
+}
+
+impl State {
+    pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
+        self.session.handle_message(now, id, message, |set, frame| {
+            set.apply(frame, |event| self.audience.tell(|| event.into()))
+        });
+    }
+
+    fn deliver_events(&mut self) {
+        fn resolve<T>(waiting: &mut Waiting<T>, number: u64, answer: Result<T, Refusal>) {
+            if let Some(caller) = waiting.remove(&number) {
+                _ = caller.send(answer);
+            }
+        }
+        while let Some(event) = self.session.poll_event() {
+            match event {
+                Event::Answered { sequence, outcome, .. } => {
+                    resolve(&mut self.writes, sequence, outcome);
+                }
+                Event::Read { request, result } => resolve(&mut self.reads, request, result),
+                Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
+                Event::Status(status) => {
+                    let is_welcome = matches!(status, Status::Connected { .. });
+                    if let Some(caller) = self.welcome.take_if(|_| is_welcome) {
+                        _ = caller.send(Ok(()));
+                    }
+                    self.audience.tell(|| News::Status(status.clone()));
+                }
+                Event::Ended(error) => {
+                    self.audience.end(&error);
+                    (self.welcome, self.writes, self.reads, self.scans) = Default::default();
+                }
+            }
+        }
+    }
+}
+
+/// A socket's task, and its queue. The session's window bounds that queue.
+type Socket = (JoinHandle<()>, mpsc::UnboundedSender<Vec<u8>>);
+
+/// Runs until the session ends.
+pub(super) async fn run(shared: Arc<Shared>) {
+    let mut sockets = HashMap::default();
+    while let Some(Moment(due)) = turn(&shared, &mut sockets) {
+        _ = timeout_at(shared.epoch + Duration::from_micros(due), shared.changed.notified()).await;
+    }
+}
+
+fn turn(shared: &Arc<Shared>, sockets: &mut HashMap<ConnectionId, Socket>) -> Option<Moment> {
+    let mut state = shared.lock();
+    state.session.handle_timeout(shared.now());
+    state.deliver_events();
+    while let Some(action) = state.session.poll_action() {
+        match action {
+            Action::Open(id, url) => {
+                let (queue, outgoing) = mpsc::unbounded_channel();
+                let task = tokio::spawn(socket::run(Arc::clone(shared), id, url, outgoing));
+                sockets.insert(id, (task, queue));
+            }
+            Action::Send(id, message) => {
+                if let Some((_, queue)) = sockets.get(&id) {
+                    _ = queue.send(message);
+                }
+            }
+            Action::Close(id) => {
+                if let Some((task, _)) = sockets.remove(&id) {
+                    task.abort();
+                }
+            }
+        }
+    }
+    state.session.next_timeout()
+}

@@ -1,0 +1,9 @@
+//! The SDK: a shell of tokio tasks around one [`Session`](crate::Session).
+
+mod client;
+mod driver;
+mod news;
+mod socket;
+
+pub use client::Client;
+pub use news::{Listener, News};

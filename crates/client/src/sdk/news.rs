@@ -1,0 +1,79 @@
+//! Telling the application what happens to its set.
+
+use std::sync::{Arc, OnceLock};
+
+use meridian_protocol::frame;
+use meridian_world::{Object, ObjectId};
+use tokio::sync::mpsc;
+
+use crate::{Error, Status};
+
+/// How far a listener may fall behind: several seconds of the largest crowd.
+const MAX_UNREAD: usize = 1 << 18;
+
+/// One thing that happened, in the order that the server told it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum News {
+    /// An object came into view.
+    Enter(Object),
+    /// An object in view has a newer version.
+    Update(Object),
+    /// An object left the view, or was deleted.
+    Leave(ObjectId),
+    /// Something changed about the service.
+    Status(Status),
+}
+
+impl From<frame::Event<'_>> for News {
+    fn from(event: frame::Event<'_>) -> Self {
+        match event {
+            frame::Event::Enter(object) => Self::Enter(object.clone()),
+            frame::Event::Update(object) => Self::Update(object.clone()),
+            frame::Event::Leave(id) => Self::Leave(id),
+        }
+    }
+}
+
+/// A queue of news, from [`Client::listen`](crate::Client::listen).
+#[derive(Debug)]
+pub struct Listener {
+    news: mpsc::Receiver<News>,
+    end: Arc<OnceLock<Error>>,
+}
+
+impl Listener {
+    /// The next piece of news. Once there will be no more, it says why.
+    pub async fn next(&mut self) -> Result<News, Error> {
+        self.news.recv().await.ok_or_else(|| self.end.get().cloned().unwrap_or(Error::Lagged))
+    }
+}
+
+/// The sending side of every [`Listener`].
+#[derive(Default)]
+pub(super) struct Audience {
+    listeners: Vec<(mpsc::Sender<News>, Arc<OnceLock<Error>>)>,
+}
+
+impl Audience {
+    /// Adds a listener, who first hears an enter for each object that is already in the set.
+    pub fn join(&mut self, set: &frame::Set) -> Listener {
+        let (sender, news) = mpsc::channel(set.len() + MAX_UNREAD);
+        for object in set.iter() {
+            _ = sender.try_send(News::Enter(object.clone()));
+        }
+        let end = Arc::default();
+        self.listeners.push((sender, Arc::clone(&end)));
+        Listener { news, end }
+    }
+
+    /// A listener with no room is dropped, so that it learns of the gap and holds nobody up.
+    pub fn tell(&mut self, news: impl Fn() -> News) {
+        self.listeners.retain(|(sender, _)| sender.try_send(news()).is_ok());
+    }
+
+    pub fn end(&mut self, error: &Error) {
+        for (_sender, end) in self.listeners.drain(..) {
+            end.get_or_init(|| error.clone());
+        }
+    }
+}
