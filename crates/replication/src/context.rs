@@ -1,0 +1,79 @@
+//! What all of a server's replicas share: the time, the dice, and the queues they fill.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use meridian_world::{Moment, RegionId};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+use crate::{Config, Counters, Event, Message, Write, WriteId, record::Record};
+
+pub(crate) struct Context {
+    pub config: Config,
+    /// The time for which this process has been attentive, which leaves out its stalls.
+    pub now: Moment,
+    pub rng: SmallRng,
+    pub counters: Counters,
+    pub messages: VecDeque<Message>,
+    pub events: VecDeque<Event>,
+    pub writes: Writes,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Self {
+        Self {
+            now: Moment(0),
+            rng: SmallRng::seed_from_u64(config.seed),
+            counters: Counters::default(),
+            messages: VecDeque::new(),
+            events: VecDeque::new(),
+            writes: Writes::default(),
+            config,
+        }
+    }
+
+    pub fn up_to(&mut self, limit: Duration) -> Duration {
+        limit.mul_f64(self.rng.random())
+    }
+
+    pub fn is_disk_behind(&self) -> bool {
+        self.writes.unsaved_bytes > self.config.max_unsaved_bytes
+    }
+}
+
+/// Records on their way to the disk.
+#[derive(Default)]
+pub(crate) struct Writes {
+    gathered: Vec<Record>,
+    last_polled: WriteId,
+    /// The write, region and size of each record that isn't saved yet.
+    unsaved: VecDeque<(WriteId, RegionId, usize)>,
+    unsaved_bytes: usize,
+}
+
+impl Writes {
+    /// Returns the write that will carry `record`.
+    pub fn push(&mut self, record: Record) -> WriteId {
+        let (id, size_bytes) = (WriteId(self.last_polled.0 + 1), record.size_bytes());
+        self.unsaved.push_back((id, record.region, size_bytes));
+        self.unsaved_bytes += size_bytes;
+        self.gathered.push(record);
+        id
+    }
+
+    pub fn poll(&mut self) -> Option<Write> {
+        if self.gathered.is_empty() {
+            return None;
+        }
+        self.last_polled.0 += 1;
+        let records = mem::take(&mut self.gathered);
+        let size_bytes = records.iter().map(Record::size_bytes).sum();
+        Some(Write { id: self.last_polled, records, size_bytes })
+    }
+
+    /// Forgets the oldest record, if it was in a write up to `saved`, and returns its region.
+    pub fn pop_saved(&mut self, saved: WriteId) -> Option<RegionId> {
+        let (_, region, size_bytes) = self.unsaved.pop_front_if(|(id, ..)| *id <= saved)?;
+        self.unsaved_bytes -= size_bytes;
+        Some(region)
+    }
+}

@@ -1,0 +1,35 @@
+//! Keeps each region's log on several disks, and never learns what the entries mean.
+//!
+//! [`Replicas`] holds all of one server's Raft groups. It has no sockets, clock or disk: `handle_*`
+//! takes input and `poll_*` gives output. A shell carries each [`Message`] to its peer and each
+//! [`Write`] to a [`Disk`], or to a [`MemoryDisk`] in simulation.
+//!
+//! A disk may lie about the past, so **no replica outlives its process**. To Raft, a restart is
+//! the death of one member and the birth of a stranger that happens to hold a log.
+//!
+//! - While a majority lives, its leader teaches the stranger and then swaps it in
+//!   (`replica/membership.rs`).
+//! - When a majority has died, the best of *all* the members' disks starts the group afresh
+//!   (`survey.rs` has the rules, `replica/recovery.rs` the steps).
+
+mod config;
+mod context;
+mod counters;
+mod disk;
+mod entry;
+mod log;
+mod message;
+mod record;
+mod replica;
+mod replicas;
+mod status;
+mod survey;
+mod voters;
+
+pub use config::{Bug, Config};
+pub use counters::Counters;
+pub use disk::{Disk, DiskError, OnDamage};
+pub use message::Message;
+pub use record::{MemoryDisk, Stored, Write, WriteId};
+pub use replicas::{Event, ProposeError, Replicas};
+pub use status::{ForceError, Obstacle, Role, Status};

@@ -1,0 +1,147 @@
+//! One region's log, in memory. The disk has a copy, which is read only at the start.
+
+use std::collections::VecDeque;
+
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+
+use crate::{
+    entry::{Entry, Payload, Position, Snapshot},
+    voters::{ReplicaId, Voters},
+};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Log {
+    /// None if this server holds no copy of the region.
+    snapshot: Option<Snapshot>,
+    /// The position before the first entry. It trails the snapshot, for followers that lag.
+    base: Position,
+    entries: VecDeque<Entry>,
+    /// The entries after the snapshot that name voters, by index.
+    changes: Vec<(u64, Voters)>,
+}
+
+impl Log {
+    pub fn starting_at(snapshot: Option<Snapshot>) -> Self {
+        let base = snapshot.as_ref().map_or(Position::NONE, |snapshot| snapshot.position);
+        Self { snapshot, base, ..Self::default() }
+    }
+
+    pub fn latest_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref()
+    }
+
+    pub fn snapshot_index(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.snapshot.is_none()
+    }
+
+    /// Whether nothing was ever proposed, as far as this log knows.
+    pub fn is_unused(&self) -> bool {
+        self.base == Position::GENESIS
+            && !self.entries.iter().any(|entry| matches!(entry.payload, Payload::Data(_)))
+    }
+
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or(self.base, |entry| entry.position)
+    }
+
+    pub fn position_at(&self, index: u64) -> Option<Position> {
+        match index.checked_sub(self.base.index)? {
+            0 => Some(self.base),
+            offset => self.entries.get(offset as usize - 1).map(|entry| entry.position),
+        }
+    }
+
+    /// The entries after `index`, which must lie within the log.
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range((index - self.base.index) as usize..)
+    }
+
+    /// The voters once `index`, which is no older than the snapshot, has been applied.
+    pub fn voters_at(&self, index: u64) -> &[ReplicaId] {
+        let changed = self.changes.iter().rfind(|(at, _)| *at <= index).map(|(_, voters)| voters);
+        changed.or(self.snapshot.as_ref().map(|snapshot| &snapshot.voters)).map_or(&[], |v| v)
+    }
+
+    /// The voters named by each entry after `index`.
+    pub fn voters_after(&self, index: u64) -> impl Iterator<Item = &Voters> {
+        self.changes.iter().filter(move |(at, _)| *at > index).map(|(_, voters)| voters)
+    }
+
+    /// Whether an entry at `index` would follow or replace one that is held, above the snapshot.
+    pub fn can_append_at(&self, index: u64) -> bool {
+        (self.snapshot_index() + 1..=self.last().index + 1).contains(&index)
+    }
+
+    /// Adds `entry`, in place of any at its index and beyond.
+    pub fn append(&mut self, entry: Entry) {
+        let index = entry.position.index;
+        assert!(self.can_append_at(index), "entry {index} doesn't fit a log at {:?}", self.last());
+        self.entries.truncate((index - self.base.index - 1) as usize);
+        self.changes.retain(|(at, _)| *at < index);
+        if let Payload::Voters(voters) = &entry.payload {
+            self.changes.push((index, voters.clone()));
+        }
+        self.entries.push_back(entry);
+    }
+
+    /// Takes a newer snapshot of this same log, and drops the entries that the last one covered.
+    pub fn compact(&mut self, snapshot: Snapshot) {
+        self.changes.retain(|(at, _)| *at > snapshot.position.index);
+        if let Some(previous) = self.snapshot.replace(snapshot) {
+            self.entries.drain(..(previous.position.index - self.base.index) as usize);
+            self.base = previous.position;
+        }
+    }
+}
+
+impl raft::Storage for Log {
+    /// Empty, because the replica sets the term, the commit index and the voters itself.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::default())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
+        let mut total_bytes = 0;
+        let fitting = self.after(low - 1).take((high - low) as usize).take_while(|entry| {
+            total_bytes += entry.size_bytes() as u64;
+            total_bytes <= max_bytes || entry.position.index == low
+        });
+        Ok(fitting.cloned().map(Into::into).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.position_at(index) {
+            Some(position) => Ok(position.term),
+            None if index < self.base.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    fn snapshot(&self, _: u64, to: u64) -> raft::Result<eraftpb::Snapshot> {
+        let snapshot =
+            self.snapshot.as_ref().ok_or(StorageError::SnapshotTemporarilyUnavailable)?;
+        Ok(snapshot.for_reader(ReplicaId(to)))
+    }
+}

@@ -1,0 +1,127 @@
+//! What goes to a disk, and what comes back from one.
+
+use std::collections::BTreeMap;
+
+use meridian_world::RegionId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    entry::{Entry, Position, Snapshot},
+    log::Log,
+};
+
+/// Numbers a process's writes, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteId(pub u64);
+
+/// Changes to any number of regions, to be saved in order and with one fsync.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub(crate) id: WriteId,
+    pub(crate) records: Vec<Record>,
+    pub(crate) size_bytes: usize,
+}
+
+impl Write {
+    /// What to pass to [`Replicas::handle_saved`](crate::Replicas::handle_saved) afterwards.
+    pub fn id(&self) -> WriteId {
+        self.id
+    }
+
+    /// About how much it adds to the disk.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+}
+
+/// What a server knows of a region besides its log. There is no vote here: it dies with the id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// Rises with each forced recovery. Logs of different lineages can't be compared or merged.
+    pub lineage: u64,
+    pub term: u64,
+    pub commit: u64,
+    /// How far the log had got when this server last deleted its copy. Without this, a former
+    /// member would look like one that never saw the group move on.
+    pub tombstone: Position,
+}
+
+/// One change to one region.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub region: RegionId,
+    pub header: Header,
+    pub base: Base,
+    pub entries: Vec<Entry>,
+}
+
+/// What a record's entries follow. All but `Earlier` make the region's earlier records garbage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Base {
+    Earlier,
+    Snapshot(Snapshot),
+    Nothing,
+}
+
+impl Record {
+    pub fn size_bytes(&self) -> usize {
+        let base_bytes = if let Base::Snapshot(base) = &self.base { base.state.len() } else { 0 };
+        size_of::<Self>() + base_bytes + self.entries.iter().map(Entry::size_bytes).sum::<usize>()
+    }
+}
+
+/// What a disk held when it was opened. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct Stored {
+    pub(crate) regions: BTreeMap<RegionId, (Header, Log)>,
+}
+
+/// A record doesn't follow from those before it.
+#[derive(Debug, thiserror::Error)]
+#[error("records of region {0} are missing")]
+pub(crate) struct Gap(RegionId);
+
+impl Stored {
+    /// Whether it knows of no region.
+    pub fn is_empty(&self) -> bool {
+        self.regions.is_empty()
+    }
+
+    pub(crate) fn replay(&mut self, record: Record) -> Result<(), Gap> {
+        let Record { region, header, base, entries } = record;
+        let mut log = match base {
+            Base::Earlier => self.regions.remove(&region).ok_or(Gap(region))?.1,
+            Base::Snapshot(snapshot) => Log::starting_at(Some(snapshot)),
+            Base::Nothing => Log::default(),
+        };
+        for entry in entries {
+            if !log.can_append_at(entry.position.index) {
+                return Err(Gap(region));
+            }
+            log.append(entry);
+        }
+        self.regions.insert(region, (header, log));
+        Ok(())
+    }
+}
+
+/// A disk for simulation, on which a write is durable at once.
+///
+/// So a power loss is the writes not yet passed to it, a backup is a clone, and a disk that was
+/// wiped, or set aside as damaged, is the default.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk(Stored);
+
+impl MemoryDisk {
+    /// Saves `writes`, which must come in the order they were polled.
+    pub fn write(&mut self, writes: &[Write]) {
+        for record in writes.iter().flat_map(|write| &write.records) {
+            self.0.replay(record.clone()).expect("writes reach a disk in order");
+        }
+    }
+
+    /// What a process starting now would find.
+    pub fn stored(&self) -> Stored {
+        self.0.clone()
+    }
+}

@@ -1,0 +1,166 @@
+//! How a leader moves voters, and its own office, to where the placement wants them.
+//!
+//! Voters change one at a time, through the log. Learners count for nothing, so their leader
+//! enrols them without telling anyone. Rejoining after a restart is just a move within one server.
+
+use std::time::Duration;
+
+use meridian_world::ServerId;
+use raft::eraftpb::{ConfChangeType, MessageType};
+
+use super::{Replica, change_member, office::Peer};
+use crate::{
+    context::Context,
+    entry::Payload,
+    message::Body,
+    survey::Report,
+    voters::{ReplicaId, Voters, is_majority, voter_on},
+};
+
+/// A learner joins three voters before one of them leaves.
+const MAX_VOTERS: usize = 4;
+/// A voter must keep up for this many heartbeats in a row before it is given the lead.
+const BEATS_TO_TRUST: u32 = 4;
+/// After a transfer that failed, and so paused the region, the next waits this long.
+const TRANSFER_BACKOFF: Duration = Duration::from_secs(5);
+
+impl Replica {
+    /// Enrols or dismisses a replica that is looking for its leader.
+    pub(super) fn receive_stranger(&mut self, cx: &mut Context, report: Report) {
+        let (id, server, goal) = (report.replica, report.replica.server(), self.log().last().index);
+        let is_wanted = self.placement.contains(&server)
+            || voter_on(self.voters(), server).is_some()
+            || self.voters().len() < self.placement.len();
+        if !is_wanted && report.has_copy && self.is_settled(cx) {
+            let position = self.log().position_at(self.applied()).expect("it is in the log");
+            return self.send(cx, id, Body::Dismissal(position));
+        }
+        let is_changing = self.is_changing_voters();
+        let Some(office) = self.office.as_mut().filter(|office| office.is_established) else {
+            return;
+        };
+        if !is_wanted || is_changing || office.peers.iter().any(|peer| peer.id == id) {
+            return;
+        }
+        let is_replaced = |peer: &mut Peer| peer.goal.is_some() && peer.id.server() == server;
+        for replaced in office.peers.extract_if(.., is_replaced) {
+            change_member(&mut self.raft, ConfChangeType::RemoveNode, replaced.id);
+        }
+        office.peers.push(Peer { id, heard_at: cx.now, beats_kept_up: 0, goal: Some(goal) });
+        change_member(&mut self.raft, ConfChangeType::AddLearnerNode, id);
+        self.raft.send_append(id.0);
+    }
+
+    /// Proposes the next step towards the placement, if there is one, and says whether it did.
+    pub(super) fn adjust_voters(&mut self, cx: &mut Context) -> bool {
+        let Some(voters) = self.next_voters(cx) else { return false };
+        if voters.len() > self.voters().len() {
+            cx.counters.voters_added += 1;
+        } else {
+            cx.counters.voters_removed += 1;
+        }
+        self.append(Payload::Voters(voters));
+        true
+    }
+
+    fn next_voters(&self, cx: &Context) -> Option<Voters> {
+        let office = self.office.as_ref().filter(|office| office.is_established)?;
+        if self.is_changing_voters() || self.raft.lead_transferee.is_some() {
+            return None;
+        }
+        let voters = self.voters();
+        let without = |leaver| voters.iter().copied().filter(|voter| *voter != leaver).collect();
+        let is_placed = |id: ReplicaId| self.placement.contains(&id.server());
+        let misplaced = || voters.iter().copied().filter(|id| !is_placed(*id) && *id != self.id());
+        let absentee = misplaced().find(|voter| !self.is_present(cx, *voter));
+
+        let is_ready = |peer: &&Peer| {
+            self.is_present(cx, peer.id)
+                && peer.goal.is_some_and(|goal| self.matched(peer.id) >= goal)
+        };
+        for learner in office.learners().filter(is_ready).map(|peer| peer.id) {
+            // A voter that is gone leaves first: beside it, a fourth would only raise the majority.
+            let predecessor = voter_on(voters, learner.server());
+            match predecessor.or(absentee.filter(|_| is_placed(learner))) {
+                Some(leaver) if voters.len() > 2 && self.can_do_without(cx, leaver) => {
+                    return Some(without(leaver));
+                }
+                _ if predecessor.is_some() || voters.len() >= MAX_VOTERS => {}
+                _ if is_placed(learner) || voters.len() < self.placement.len() => {
+                    return Some(voters.iter().copied().chain([learner]).collect());
+                }
+                _ => {}
+            }
+        }
+        let has_spare = !self.placement.is_empty() && voters.len() > self.placement.len();
+        let leaver = absentee.or(misplaced().next())?;
+        (has_spare && self.can_do_without(cx, leaver)).then(|| without(leaver))
+    }
+
+    pub(super) fn transfer_when_due(&mut self, cx: &mut Context) {
+        let (successor, is_changing) = (self.successor(cx.config.me), self.is_changing_voters());
+        let Some(office) = self.office.as_mut().filter(|office| office.is_established) else {
+            return;
+        };
+        let since_last = office.transfer_began.map_or(Duration::MAX, |began| cx.now - began);
+        if self.raft.lead_transferee.is_some() {
+            if since_last > cx.config.heartbeat / 2 {
+                cx.counters.transfers_abandoned += 1;
+                self.raft.abort_leader_transfer();
+            }
+        } else if let Some(successor) = successor
+            && since_last > TRANSFER_BACKOFF
+            && !is_changing
+        {
+            cx.counters.transfers += 1;
+            office.transfer_began = Some(cx.now);
+            self.command(MessageType::MsgTransferLeader, successor);
+        }
+    }
+
+    /// The placement's first choice, or any of its choices if this server isn't one of them.
+    fn successor(&self, me: ServerId) -> Option<ReplicaId> {
+        let peers = &self.office.as_ref()?.peers;
+        let choices = if self.placement.contains(&me) { 1 } else { self.placement.len() };
+        let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
+        self.placement[..choices].iter().find_map(|server| {
+            peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
+        })
+    }
+
+    /// Whether this leads just the voters that the placement wants, and all of them keep up.
+    pub(super) fn is_settled(&self, cx: &Context) -> bool {
+        let Some(office) = self.office.as_ref().filter(|office| office.is_established) else {
+            return false;
+        };
+        let is_well = |voter: &ReplicaId| {
+            self.placement.contains(&voter.server())
+                && self.is_present(cx, *voter)
+                && self.matched(*voter) >= office.voters_since
+        };
+        !self.is_changing_voters()
+            && self.voters().len() == self.placement.len()
+            && self.voters().iter().all(is_well)
+            && office.learners().all(|peer| voter_on(self.voters(), peer.id.server()).is_none())
+    }
+
+    fn is_changing_voters(&self) -> bool {
+        self.log().voters_after(self.applied()).next().is_some()
+    }
+
+    fn can_do_without(&self, cx: &Context, leaver: ReplicaId) -> bool {
+        let rest = self.voters().iter().filter(|voter| **voter != leaver);
+        let present = rest.filter(|voter| self.is_present(cx, **voter)).count();
+        is_majority(present, self.voters().len() - 1)
+    }
+
+    fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
+        let mut peers = self.office.iter().flat_map(|office| &office.peers);
+        id == self.id()
+            || peers.any(|peer| peer.id == id && cx.now - peer.heard_at < cx.config.lease())
+    }
+
+    fn matched(&self, id: ReplicaId) -> u64 {
+        self.raft.prs().get(id.0).map_or(0, |progress| progress.matched)
+    }
+}

@@ -1,0 +1,304 @@
+//! One region's replica on this server.
+//!
+//! The Raft library decides votes, log matching and commitment. Time, the disk and membership are
+//! ours: we never call its `tick`, whose timeouts come from a random source that no seed replays.
+
+mod election;
+mod membership;
+mod office;
+mod progress;
+mod recovery;
+
+use std::{collections::VecDeque, mem};
+
+use bytes::Bytes;
+use meridian_world::{RegionId, ServerId};
+use raft::{
+    Raft, StateRole,
+    eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType},
+};
+use smallvec::SmallVec;
+
+use self::{
+    election::Vigil,
+    office::Office,
+    progress::{Compaction, Unsaved},
+    recovery::Search,
+};
+use crate::{
+    Bug, Event, Message, Role, Status,
+    context::Context,
+    entry::{Position, Snapshot},
+    log::Log,
+    message::Body,
+    record::{Base, Header},
+    voters::{ReplicaId, Voters, voter_on},
+};
+
+/// Entries are sent in messages of about this size, or singly if they are larger.
+const MESSAGE_BYTES: u64 = 1 << 20;
+const MESSAGES_IN_FLIGHT: usize = 64;
+
+pub(crate) struct Replica {
+    region: RegionId,
+    raft: Raft<Log>,
+    /// As last sent to the disk.
+    header: Header,
+    placement: SmallVec<[ServerId; 3]>,
+    unsaved: VecDeque<Unsaved>,
+    compaction: Compaction,
+    vigil: Vigil,
+    search: Search,
+    /// Present while the library takes this replica for the leader.
+    office: Option<Office>,
+}
+
+impl Replica {
+    pub fn new(cx: &mut Context, region: RegionId, header: Header, log: Log) -> Self {
+        let old_id = voter_on(log.voters_at(header.commit), cx.config.me);
+        let id = match old_id {
+            Some(old_id) if cx.config.has_bug(Bug::VoteFromOldDisk) => old_id,
+            _ => ReplicaId::fresh(cx.config.me, &mut cx.rng),
+        };
+        let mut replica = Self {
+            region,
+            raft: new_raft(id, log, header),
+            header,
+            placement: SmallVec::new(),
+            unsaved: VecDeque::new(),
+            compaction: Compaction::default(),
+            vigil: Vigil::new(cx),
+            search: Search::default(),
+            office: None,
+        };
+        replica.restore_state(cx);
+        replica.advance(cx);
+        replica
+    }
+
+    pub fn found(&mut self, cx: &mut Context, servers: &[ServerId], genesis: Bytes) {
+        if self.header != Header::default() {
+            return;
+        }
+        let voters = servers.iter().copied().map(ReplicaId::founder).collect();
+        let snapshot = Snapshot { position: Position::GENESIS, voters, state: genesis };
+        let Position { term, index: commit } = snapshot.position;
+        let header = Header { term, commit, ..Header::default() };
+        let log = Log::starting_at(Some(snapshot.clone()));
+        self.raft = new_raft(ReplicaId::founder(cx.config.me), log, header);
+        self.set_placement(servers);
+        self.save(cx, Base::Snapshot(snapshot), Vec::new());
+        self.restore_state(cx);
+        self.vigil.expect_first_election(cx, servers[0] == cx.config.me);
+    }
+
+    pub fn set_placement(&mut self, servers: &[ServerId]) {
+        self.placement = servers.into();
+    }
+
+    pub fn handle_message(&mut self, cx: &mut Context, message: Message) {
+        if message.lineage < self.header.lineage {
+            // Whatever it said, our answer's lineage tells it that it has been overruled.
+            return self.send(cx, message.from, Body::Answer(self.report(cx)));
+        }
+        if message.lineage > self.header.lineage {
+            cx.counters.copies_overruled += u64::from(!self.log().is_blank());
+            self.delete_copy(cx, Header { lineage: message.lineage, ..Header::default() });
+        }
+        if cx.is_disk_behind() && message.payload_bytes() > 0 {
+            cx.counters.appends_shed += 1;
+            return;
+        }
+        let Message { from, to, body, .. } = message;
+        match body {
+            Body::Ask(report) => self.handle_ask(cx, report),
+            Body::Answer(report) => self.handle_report(cx, report),
+            Body::Fence(fence) => self.handle_fence(cx, from, to, fence),
+            _ if to != self.id() => {}
+            Body::Raft(raft) => {
+                if let Some(message) = raft.unpack(from, to) {
+                    self.handle_raft(cx, message);
+                }
+            }
+            Body::Promise => self.handle_promise(cx, from),
+            Body::Refusal => self.handle_refusal(cx),
+            Body::Dismissal(position) => self.handle_dismissal(cx, position),
+        }
+        self.advance(cx);
+    }
+
+    pub fn handle_timeout(&mut self, cx: &mut Context) {
+        if self.office.is_some() {
+            self.keep_office(cx);
+        } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
+            self.stand_when_due(cx);
+            self.search_when_due(cx);
+            self.advance(cx);
+        }
+    }
+
+    pub fn status(&self, cx: &Context) -> Option<Status> {
+        let role = match &self.office {
+            Some(office) if office.is_established => Role::Leader,
+            _ if self.is_voter() => Role::Voter,
+            _ => Role::Learner,
+        };
+        (!self.is_dormant(cx)).then(|| Status {
+            region: self.region,
+            role,
+            leader: self.leader(cx).map(ReplicaId::server),
+            voters: self.voters().iter().map(|voter| voter.server()).collect(),
+            term: self.raft.term,
+            committed: self.committed(),
+            last: self.log().last().index,
+            is_settled: self.is_settled(cx),
+            obstacle: self.obstacle(cx),
+        })
+    }
+
+    fn handle_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
+        if self.leader(cx).is_none() {
+            // The library refuses to vote for as long as it believes in a leader.
+            self.raft.leader_id = raft::INVALID_ID;
+        }
+        let (from, kind, term) = (ReplicaId(message.from), message.msg_type, message.term);
+        if kind == MessageType::MsgHeartbeat {
+            // The library would panic on being told to commit what it doesn't hold.
+            message.commit = message.commit.min(self.log().last().index);
+        }
+        if self.office.is_some() && term == self.raft.term {
+            self.hear_follower(cx, message);
+        } else {
+            self.step(message);
+        }
+        if term == self.raft.term && self.raft.state == StateRole::Follower {
+            self.note_word_from(cx, from, kind);
+        }
+    }
+
+    fn handle_dismissal(&mut self, cx: &mut Context, position: Position) {
+        let is_wanted = self.placement.contains(&cx.config.me);
+        if !is_wanted && !self.log().is_blank() && position >= self.report(cx).position {
+            cx.counters.copies_deleted += 1;
+            let term = self.raft.term.max(position.term);
+            self.delete_copy(cx, Header { term, commit: 0, tombstone: position, ..self.header });
+        }
+    }
+
+    fn delete_copy(&mut self, cx: &mut Context, header: Header) {
+        self.leave_office(cx);
+        if !self.log().is_blank() {
+            let region = self.region;
+            cx.events.retain(|event| *event != Event::WantSnapshot { region });
+            cx.events.push_back(Event::Removed { region });
+        }
+        self.compaction = Compaction::default();
+        self.header = header;
+        self.begin_life(cx, Log::default(), header);
+        self.save(cx, Base::Nothing, Vec::new());
+    }
+
+    /// Ends this replica's life as a restart would, and keeps its log under a new id in `term`.
+    fn retire(&mut self, cx: &mut Context, term: u64) {
+        self.leave_office(cx);
+        let header = Header { term, commit: self.committed(), ..self.header };
+        let (applied, log) = (self.applied(), mem::take(self.raft.mut_store()));
+        self.begin_life(cx, log, header);
+        self.raft.raft_log.applied = applied;
+        // The new life takes its whole log for saved, so it must not speak before this write is.
+        self.save_header(cx);
+    }
+
+    fn begin_life(&mut self, cx: &mut Context, log: Log, header: Header) {
+        self.raft = new_raft(ReplicaId::fresh(cx.config.me, &mut cx.rng), log, header);
+        self.unsaved.clear();
+        self.vigil = Vigil::new(cx);
+        self.search.begin_life();
+    }
+
+    fn step(&mut self, message: eraftpb::Message) {
+        self.raft.step(message).expect("only proposals are refused, and we step none");
+    }
+
+    /// Gives the library a local command about `peer`.
+    fn command(&mut self, msg_type: MessageType, peer: ReplicaId) {
+        self.step(eraftpb::Message { msg_type, from: peer.0, ..Default::default() });
+    }
+
+    fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
+        if !self.search.must_keep_silent() {
+            cx.messages.push_back(self.address(to, body));
+        }
+    }
+
+    fn address(&self, to: ReplicaId, body: Body) -> Message {
+        Message { region: self.region, lineage: self.header.lineage, from: self.id(), to, body }
+    }
+
+    fn id(&self) -> ReplicaId {
+        ReplicaId(self.raft.id)
+    }
+
+    fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    fn applied(&self) -> u64 {
+        self.raft.raft_log.applied
+    }
+
+    fn voters(&self) -> &[ReplicaId] {
+        self.log().voters_at(self.applied())
+    }
+
+    fn is_voter(&self) -> bool {
+        self.voters().contains(&self.id())
+    }
+
+    /// It neither holds a copy nor should, and exists only to say so.
+    fn is_dormant(&self, cx: &Context) -> bool {
+        self.log().is_blank() && !self.placement.contains(&cx.config.me)
+    }
+}
+
+fn new_raft(id: ReplicaId, log: Log, header: Header) -> Raft<Log> {
+    let config = raft::Config {
+        id: id.0,
+        pre_vote: true,
+        check_quorum: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: MESSAGE_BYTES,
+        max_inflight_msgs: MESSAGES_IN_FLIGHT,
+        ..raft::Config::default()
+    };
+    let voters = Voters::from(log.voters_at(header.commit));
+    let silence = slog::Logger::root(slog::Discard, slog::o!());
+    let mut raft = Raft::new(&config, log, &silence).expect("the settings are constant and valid");
+    raft.term = header.term;
+    raft.raft_log.commit_to(header.commit);
+    set_voters(&mut raft, &voters);
+    raft
+}
+
+/// The library changes one voter at a time. Only a leader acts on the steps between, and a
+/// leader's voters never change by more than one.
+fn set_voters(raft: &mut Raft<Log>, voters: &[ReplicaId]) {
+    let mut old = raft.prs().conf().to_conf_state().voters;
+    old.sort_unstable();
+    for &voter in voters.iter().filter(|voter| !old.contains(&voter.0)) {
+        change_member(raft, ConfChangeType::AddNode, voter);
+    }
+    for voter in old.into_iter().map(ReplicaId).filter(|voter| !voters.contains(voter)) {
+        change_member(raft, ConfChangeType::RemoveNode, voter);
+    }
+}
+
+fn change_member(raft: &mut Raft<Log>, change_type: ConfChangeType, member: ReplicaId) {
+    let change = ConfChangeSingle { change_type, node_id: member.0, ..Default::default() };
+    let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+    raft.apply_conf_change(&change).expect("a single change that leaves a voter is valid");
+}

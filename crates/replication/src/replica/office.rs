@@ -1,0 +1,226 @@
+//! A leader's time in office: it takes proposals for as long as a majority answers it.
+
+use bytes::Bytes;
+use meridian_world::Moment;
+use raft::{
+    StateRole,
+    eraftpb::{self, ConfChangeType, MessageType},
+};
+
+use super::{Replica, change_member, recovery::Reopening};
+use crate::{
+    Bug, Event, ProposeError,
+    context::Context,
+    entry::Payload,
+    voters::{ReplicaId, Voters, is_majority},
+};
+
+pub(super) struct Office {
+    term: u64,
+    /// Whether an entry of this term is committed, and the caller told.
+    pub is_established: bool,
+    /// Present if this leader came from a recovery that isn't complete.
+    pub reopening: Option<Reopening>,
+    pub peers: Vec<Peer>,
+    uncommitted_bytes: usize,
+    /// An index by which the present voters were in force.
+    pub voters_since: u64,
+    next_beat: Moment,
+    last_index_at_beat: u64,
+    pub transfer_began: Option<Moment>,
+}
+
+/// Another voter, or a learner.
+pub(super) struct Peer {
+    pub id: ReplicaId,
+    pub heard_at: Moment,
+    pub beats_kept_up: u32,
+    /// For a learner, where the log ended when it was enrolled. Once it holds that much, it holds
+    /// all that an earlier replica on its server can have acknowledged.
+    pub goal: Option<u64>,
+}
+
+impl Office {
+    pub fn note_committed(&mut self, size_bytes: usize) {
+        self.uncommitted_bytes = self.uncommitted_bytes.saturating_sub(size_bytes);
+    }
+
+    pub fn note_voters(&mut self, voters: &[ReplicaId], index: u64) {
+        self.voters_since = index;
+        self.peers.retain_mut(|peer| {
+            peer.goal = peer.goal.filter(|_| !voters.contains(&peer.id));
+            peer.goal.is_some() || voters.contains(&peer.id)
+        });
+    }
+
+    pub fn learners(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| peer.goal.is_some())
+    }
+}
+
+impl Replica {
+    pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
+        let office = self.office.as_mut().filter(|office| office.is_established);
+        let office = office.ok_or(ProposeError::NotLeader)?;
+        if self.raft.lead_transferee.is_some() {
+            return Err(ProposeError::Transferring);
+        }
+        if office.uncommitted_bytes >= cx.config.max_uncommitted_bytes || cx.is_disk_behind() {
+            return Err(ProposeError::Full);
+        }
+        office.uncommitted_bytes += entry.len();
+        if cx.config.has_bug(Bug::PublishBeforeCommit) {
+            cx.events.push_back(Event::Committed { region: self.region, entry: entry.clone() });
+        }
+        self.append(Payload::Data(entry));
+        self.advance(cx);
+        Ok(())
+    }
+
+    pub(super) fn append(&mut self, payload: Payload) {
+        if matches!(payload, Payload::Voters(_)) {
+            // This makes the library tell everyone as soon as the entry is committed.
+            self.raft.pending_conf_index = self.raft.raft_log.last_index() + 1;
+        }
+        assert!(self.raft.append_entry(&mut [payload.into()]), "the library was given no limit");
+        self.raft.bcast_append();
+    }
+
+    /// Takes or leaves office, if the library has changed this replica's role.
+    pub(super) fn follow_role(&mut self, cx: &mut Context) {
+        let is_leader = self.raft.state == StateRole::Leader;
+        if self.office.as_ref().is_some_and(|office| !is_leader || office.term != self.raft.term) {
+            self.step_down(cx);
+        } else if is_leader && self.office.is_none() {
+            self.take_office(cx, &Voters::from(self.voters()), None);
+        }
+    }
+
+    pub(super) fn take_office(
+        &mut self,
+        cx: &Context,
+        voters: &[ReplicaId],
+        reopening: Option<Reopening>,
+    ) {
+        let peer = |&id| Peer { id, heard_at: cx.now, beats_kept_up: 0, goal: None };
+        self.search.end();
+        self.office = Some(Office {
+            term: self.raft.term,
+            is_established: false,
+            reopening,
+            peers: voters.iter().filter(|id| **id != self.id()).map(peer).collect(),
+            uncommitted_bytes: 0,
+            voters_since: self.raft.raft_log.last_index(),
+            next_beat: cx.now,
+            last_index_at_beat: self.log().last().index,
+            transfer_began: None,
+        });
+    }
+
+    pub(super) fn establish_when_committed(&mut self, cx: &mut Context) {
+        let Some(office) = self.office.as_mut().filter(|office| !office.is_established) else {
+            return;
+        };
+        if self.raft.apply_to_current_term() {
+            office.is_established = true;
+            cx.counters.leaderships += 1;
+            cx.counters.recoveries_completed += u64::from(office.reopening.take().is_some());
+            cx.events.push_back(Event::Leading { region: self.region });
+        }
+    }
+
+    pub(super) fn step_down(&mut self, cx: &mut Context) {
+        if self.office.as_ref().is_some_and(|office| office.reopening.is_some()) {
+            // Its voters were never committed, so it must not stand for election among them.
+            cx.counters.recoveries_abandoned += 1;
+            self.save_log(cx);
+            return self.retire(cx, self.raft.term);
+        }
+        if self.raft.state == StateRole::Leader {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        self.leave_office(cx);
+        self.wait_for_election(cx);
+    }
+
+    pub(super) fn leave_office(&mut self, cx: &mut Context) {
+        let Some(office) = self.office.take() else { return };
+        for learner in office.learners() {
+            // A snapshot from the leader that deposed this one may have made it a voter.
+            if self.raft.prs().conf().learners().contains(&learner.id.0) {
+                change_member(&mut self.raft, ConfChangeType::RemoveNode, learner.id);
+            }
+        }
+        if office.is_established {
+            cx.events.push_back(Event::Deposed { region: self.region });
+        }
+    }
+
+    /// Takes a message of this leader's own term.
+    pub(super) fn hear_follower(&mut self, cx: &Context, message: eraftpb::Message) {
+        let from = ReplicaId(message.from);
+        let mut peers = self.office.iter_mut().flat_map(|office| &mut office.peers);
+        if let Some(peer) = peers.find(|peer| peer.id == from) {
+            peer.heard_at = cx.now;
+        }
+        let is_ack = message.msg_type == MessageType::MsgAppendResponse && !message.reject;
+        if !is_ack {
+            self.step(message);
+        } else if message.index <= self.log().last().index && !self.is_being_dropped(from) {
+            self.count_ack(message);
+        }
+    }
+
+    /// Whether the log's newest voters are two of the present three, without `voter`.
+    ///
+    /// A recovery may hear from those two alone, so from here on each entry must reach both.
+    pub(super) fn is_being_dropped(&self, voter: ReplicaId) -> bool {
+        let mut pending = self.log().voters_after(self.applied());
+        pending.any(|next| next.len() == 2 && !next.contains(&voter))
+            && self.voters().len() == 3
+            && self.voters().contains(&voter)
+    }
+
+    pub(super) fn keep_office(&mut self, cx: &mut Context) {
+        let Some(office) = self.office.as_mut().filter(|office| cx.now >= office.next_beat) else {
+            return;
+        };
+        // All groups beat together, so that one packet to each server carries them all.
+        let beat_us = cx.config.heartbeat.as_micros() as u64;
+        office.next_beat = Moment((cx.now.0 / beat_us + 1) * beat_us);
+        if self.has_quorum(cx) {
+            self.review_peers(cx);
+            self.transfer_when_due(cx);
+            self.raft.ping();
+        } else {
+            cx.counters.quorums_lost += 1;
+            self.step_down(cx);
+        }
+        self.advance(cx);
+    }
+
+    fn has_quorum(&self, cx: &Context) -> bool {
+        let Some(office) = &self.office else { return false };
+        let voters = || office.peers.iter().filter(|peer| peer.goal.is_none());
+        let is_present = |peer: &&Peer| cx.now - peer.heard_at < cx.config.election_timeout * 2;
+        let (present, all) = (voters().filter(is_present).count() + 1, voters().count() + 1);
+        if office.reopening.is_some() { present == all } else { is_majority(present, all) }
+    }
+
+    fn review_peers(&mut self, cx: &Context) {
+        let Some(office) = &mut self.office else { return };
+        let mark =
+            std::mem::replace(&mut office.last_index_at_beat, self.raft.store().last().index);
+        office.peers.retain_mut(|peer| {
+            let silence = cx.now - peer.heard_at;
+            if peer.goal.is_some() && silence > cx.config.election_timeout * 2 {
+                change_member(&mut self.raft, ConfChangeType::RemoveNode, peer.id);
+                return false;
+            }
+            let matched = self.raft.prs().get(peer.id.0).map_or(0, |progress| progress.matched);
+            let keeps_up = matched >= mark && silence < cx.config.heartbeat * 2;
+            peer.beats_kept_up = if keeps_up { peer.beats_kept_up.saturating_add(1) } else { 0 };
+            true
+        });
+    }
+}

@@ -1,0 +1,211 @@
+//! An entry's way through a replica: to the log, to the disk, to the caller, into a snapshot.
+
+use std::mem;
+
+use bytes::Bytes;
+use raft::eraftpb::MessageType;
+use rand::RngExt;
+
+use super::{Replica, set_voters};
+use crate::{
+    Bug, Event, Message, WriteId,
+    context::Context,
+    entry::{Entry, Payload, Position, Snapshot},
+    log::Log,
+    message::Body,
+    record::{Base, Record},
+    voters::{ReplicaId, Voters},
+};
+
+/// A log grows to this many times its snapshot before the next is taken. The spread keeps
+/// replicas from all taking theirs at once.
+const LOG_GROWTH: std::ops::Range<f64> = 3.0..5.0;
+/// More messages than this waiting for one write are dropped, like any lost message.
+const MAX_HELD_MESSAGES: usize = 1024;
+
+/// A write in flight, and what waits for it.
+pub(super) struct Unsaved {
+    write: WriteId,
+    last: Position,
+    held: Vec<Message>,
+}
+
+/// When to take the next snapshot.
+#[derive(Default)]
+pub(super) struct Compaction {
+    bytes_left: usize,
+    /// The index for which the caller has been asked for one.
+    wanted_at: Option<u64>,
+}
+
+impl Replica {
+    /// Carries out whatever the library has decided since the last call.
+    pub(super) fn advance(&mut self, cx: &mut Context) {
+        self.follow_role(cx);
+        self.save_log(cx);
+        self.apply_committed(cx);
+        if self.adjust_voters(cx) {
+            self.save_log(cx);
+        }
+        self.send_raft_messages(cx);
+    }
+
+    pub fn handle_saved(&mut self, cx: &mut Context, write: WriteId) {
+        while let Some(saved) = self.unsaved.pop_front_if(|unsaved| unsaved.write <= write) {
+            self.raft.on_persist_entries(saved.last.index, saved.last.term);
+            cx.messages.extend(saved.held);
+        }
+        self.reopen_when_promised(cx);
+        self.advance(cx);
+    }
+
+    pub fn handle_snapshot(&mut self, cx: &mut Context, state: Bytes) {
+        let wanted_at = self.compaction.wanted_at.take();
+        // The leader's snapshot may have overtaken the request.
+        let Some(index) = wanted_at.filter(|index| *index > self.log().snapshot_index()) else {
+            return;
+        };
+        let log = self.raft.mut_store();
+        let position = log.position_at(index).expect("the log holds all after its snapshot");
+        let snapshot = Snapshot { position, voters: log.voters_at(index).into(), state };
+        let rest = log.after(index).cloned().collect();
+        log.compact(snapshot.clone());
+        self.plan_snapshot(cx, snapshot.state.len());
+        self.save(cx, Base::Snapshot(snapshot), rest);
+        cx.counters.snapshots_taken += 1;
+    }
+
+    /// Starts the caller's state from the log's snapshot.
+    pub(super) fn restore_state(&mut self, cx: &mut Context) {
+        if let Some(Snapshot { position, state, .. }) = self.log().latest_snapshot().cloned() {
+            self.raft.raft_log.applied = position.index;
+            self.plan_snapshot(cx, state.len());
+            cx.events.push_back(Event::Restored { region: self.region, state });
+        }
+    }
+
+    pub(super) fn save(&mut self, cx: &mut Context, base: Base, entries: Vec<Entry>) {
+        (self.header.term, self.header.commit) = (self.raft.term, self.committed());
+        let record = Record { region: self.region, header: self.header, base, entries };
+        let (write, last) = (cx.writes.push(record), self.log().last());
+        match self.unsaved.back_mut() {
+            Some(unsaved) if unsaved.write == write => unsaved.last = last,
+            _ => self.unsaved.push_back(Unsaved { write, last, held: Vec::new() }),
+        }
+    }
+
+    pub(super) fn save_header(&mut self, cx: &mut Context) {
+        let base = if self.log().is_blank() { Base::Nothing } else { Base::Earlier };
+        self.save(cx, base, Vec::new());
+    }
+
+    /// Sends a message that vouches for the disk, once the disk has all that this replica knows.
+    pub(super) fn send_when_saved(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
+        let message = self.address(to, body);
+        match self.unsaved.back_mut() {
+            None => cx.messages.push_back(message),
+            Some(unsaved) if unsaved.held.len() < MAX_HELD_MESSAGES => unsaved.held.push(message),
+            Some(_) => {}
+        }
+    }
+
+    pub(super) fn save_log(&mut self, cx: &mut Context) {
+        if let Some(snapshot) = self.raft.snap().map(Snapshot::from) {
+            *self.raft.mut_store() = Log::starting_at(Some(snapshot.clone()));
+            self.raft.raft_log.stable_snap(snapshot.position.index);
+            self.save(cx, Base::Snapshot(snapshot), Vec::new());
+            self.restore_state(cx);
+            cx.counters.snapshots_installed += 1;
+        }
+        let entries: Vec<_> =
+            self.raft.raft_log.unstable_entries().iter().map(Entry::from).collect();
+        if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
+            let overwrites = first.position.index <= self.log().last().index;
+            cx.counters.suffixes_overwritten += u64::from(overwrites);
+            entries.iter().for_each(|entry| self.raft.mut_store().append(entry.clone()));
+            self.raft.raft_log.stable_entries(last.position.index, last.position.term);
+            self.save(cx, Base::Earlier, entries);
+        } else if self.raft.term != self.header.term {
+            self.save_header(cx);
+        }
+    }
+
+    /// A committed entry is on a majority's disks, so it needn't wait for this one.
+    fn apply_committed(&mut self, cx: &mut Context) {
+        let (region, applied, committed) = (self.region, self.applied(), self.committed());
+        if applied == committed {
+            return;
+        }
+        let mut new_voters: Option<Voters> = None;
+        let is_leading = self.office.as_ref().is_some_and(|office| office.is_established);
+        let published_early = is_leading && cx.config.has_bug(Bug::PublishBeforeCommit);
+        for entry in self.raft.store().after(applied).take((committed - applied) as usize) {
+            self.compaction.bytes_left =
+                self.compaction.bytes_left.saturating_sub(entry.size_bytes());
+            match &entry.payload {
+                Payload::Opening => {}
+                Payload::Data(_) if published_early => {}
+                Payload::Data(data) => {
+                    self.office.iter_mut().for_each(|office| office.note_committed(data.len()));
+                    cx.events.push_back(Event::Committed { region, entry: data.clone() });
+                }
+                Payload::Voters(voters) => new_voters = Some(voters.clone()),
+            }
+        }
+        self.raft.raft_log.applied = committed;
+        if self.compaction.bytes_left == 0 && self.compaction.wanted_at.is_none() {
+            self.compaction.wanted_at = Some(committed);
+            cx.events.push_back(Event::WantSnapshot { region });
+        }
+        if let Some(voters) = new_voters {
+            self.apply_voters(cx, &voters);
+        }
+        self.establish_when_committed(cx);
+        // Fewer voters may mean that more is committed.
+        self.apply_committed(cx);
+    }
+
+    fn apply_voters(&mut self, cx: &mut Context, voters: &[ReplicaId]) {
+        if self.office.is_some() && !voters.contains(&self.id()) {
+            self.step_down(cx);
+        }
+        set_voters(&mut self.raft, voters);
+        let applied = self.applied();
+        self.office.iter_mut().for_each(|office| office.note_voters(voters, applied));
+        if self.header.commit < self.committed() {
+            // A recovery needn't wait for a former voter if the disk knows that it was removed.
+            self.save_header(cx);
+        }
+    }
+
+    fn send_raft_messages(&mut self, cx: &mut Context) {
+        let mut messages = mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            let (to, kind) = (ReplicaId(message.to), message.msg_type);
+            let body = Body::Raft(message.into());
+            match kind {
+                MessageType::MsgAppendResponse if cx.config.has_bug(Bug::AckBeforeFsync) => {
+                    self.send(cx, to, body);
+                }
+                MessageType::MsgAppendResponse
+                | MessageType::MsgRequestVote
+                | MessageType::MsgRequestVoteResponse => self.send_when_saved(cx, to, body),
+                MessageType::MsgSnapshot => {
+                    self.send(cx, to, body);
+                    // Assume that it arrives. If not, the next probe is rejected and it goes again.
+                    self.command(MessageType::MsgSnapStatus, to);
+                }
+                // Heartbeats and their answers vouch for nothing, so a slow disk causes no election.
+                _ => self.send(cx, to, body),
+            }
+        }
+        messages.append(&mut self.raft.msgs);
+        self.raft.msgs = messages;
+    }
+
+    fn plan_snapshot(&mut self, cx: &mut Context, state_bytes: usize) {
+        let unit_bytes =
+            (state_bytes as f64).max(cx.config.min_log_bytes as f64 / LOG_GROWTH.start);
+        self.compaction.bytes_left = (unit_bytes * cx.rng.random_range(LOG_GROWTH)) as usize;
+    }
+}

@@ -1,0 +1,281 @@
+//! Looking for a leader, and restarting the group when there can't be one.
+//!
+//! 1. **Survey.** A replica with no leader asks the others what they hold.
+//! 2. **Fence.** If its own log is the best of all the members', it asks each of the replicas that
+//!    answered to retire. Each checks the claim again, saves a higher term, and promises under a
+//!    new id. With the last promise, every earlier voter is dead.
+//! 3. **Reopen.** It leads the new ids, and commits nothing until *all* of them hold its log and
+//!    the entry that makes them voters. So none of them votes before it has caught up.
+//!
+//! A fault at any step leaves only replicas that have no vote, and the survey starts again.
+
+use std::time::Duration;
+
+use meridian_world::{Moment, ServerId};
+use raft::eraftpb;
+use rand::RngExt;
+
+use super::{Replica, set_voters};
+use crate::{
+    ForceError, Obstacle,
+    context::Context,
+    entry::Payload,
+    message::Body,
+    survey::{Fence, Report, Survey},
+    voters::{ReplicaId, Voters},
+};
+
+/// A fence leaps this many terms. A voter that was just being removed isn't surveyed, and it and
+/// the lying disk may have held elections of which nobody else knows.
+const FENCE_LEAP: u64 = 1000;
+/// Voters that could elect a leader, all answer, and still haven't in this many election timeouts
+/// are stuck: one may not know that it was promoted. Recovery is always safe, so it takes over.
+const STALEMATE_TIMEOUTS: u32 = 5;
+
+/// A replica's search for a leader.
+#[derive(Default)]
+pub(super) struct Search {
+    began: Option<Moment>,
+    next_ask: Moment,
+    /// The latest from each other server, and when it came.
+    reports: Vec<(Report, Moment)>,
+    /// Since when nothing but the hope of an election has stood in the way.
+    unobstructed_since: Option<Moment>,
+    bid: Option<Bid>,
+    /// The replica whose fence this life began with.
+    promised_to: Option<ReplicaId>,
+}
+
+/// This replica's own attempt at recovery.
+struct Bid {
+    fence: Fence,
+    /// The surveyed replicas that have yet to promise.
+    awaited: Voters,
+    /// The new ids of the rest.
+    promised: Voters,
+}
+
+/// A recovered leader's wait for all its new voters.
+pub(super) struct Reopening {
+    /// The last entry of the recovered log.
+    inherited_index: u64,
+    awaited: Voters,
+    withheld_acks: Vec<eraftpb::Message>,
+}
+
+impl Search {
+    pub fn end(&mut self) {
+        if self.began.is_some() || !self.reports.is_empty() {
+            *self = Self { promised_to: self.promised_to, ..Self::default() };
+        }
+    }
+
+    /// A lone bid may be a forced one, whose lineage makes others throw their copies away. They
+    /// mustn't hear of it until it is saved, or a crash could leave no copy at all.
+    pub fn must_keep_silent(&self) -> bool {
+        self.bid.as_ref().is_some_and(|bid| bid.awaited.is_empty() && bid.promised.is_empty())
+    }
+
+    pub fn begin_life(&mut self) {
+        *self = Self { began: self.began, next_ask: self.next_ask, ..Self::default() };
+    }
+}
+
+impl Replica {
+    pub(super) fn report(&self, cx: &Context) -> Report {
+        let last = self.log().last();
+        Report {
+            replica: self.id(),
+            term: self.raft.term,
+            position: last.max(self.header.tombstone),
+            has_copy: !self.log().is_blank() && last >= self.header.tombstone,
+            is_preferred: self.placement.first() == Some(&cx.config.me),
+            is_voter: self.is_voter(),
+            has_leader: self.leader(cx).is_some(),
+        }
+    }
+
+    pub(super) fn search_when_due(&mut self, cx: &mut Context) {
+        if cx.now < self.search.next_ask {
+            return;
+        }
+        self.search.began.get_or_insert(cx.now);
+        self.search.next_ask = cx.now + cx.config.heartbeat + cx.up_to(cx.config.heartbeat);
+        let mut servers = self.members();
+        servers.extend(&self.placement);
+        servers.sort_unstable();
+        servers.dedup();
+        servers.retain(|server| *server != cx.config.me);
+        for server in servers {
+            self.send(cx, ReplicaId::any_on(server), Body::Ask(self.report(cx)));
+        }
+        self.send_fences(cx);
+        self.bid_when_best(cx);
+    }
+
+    pub(super) fn handle_ask(&mut self, cx: &mut Context, report: Report) {
+        self.send(cx, report.replica, Body::Answer(self.report(cx)));
+        if self.office.is_some() {
+            self.receive_stranger(cx, report);
+        } else {
+            self.handle_report(cx, report);
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, cx: &mut Context, report: Report) {
+        if self.leader(cx).is_none() && !self.is_dormant(cx) {
+            let server = report.replica.server();
+            self.search.reports.retain(|(old, _)| old.replica.server() != server);
+            self.search.reports.push((report, cx.now));
+            self.bid_when_best(cx);
+        }
+    }
+
+    pub(super) fn handle_fence(
+        &mut self,
+        cx: &mut Context,
+        bidder: ReplicaId,
+        surveyed: ReplicaId,
+        fence: Fence,
+    ) {
+        // Only the very replica that was surveyed may promise. Then all who do were alive at one
+        // moment, at which at most one of their disks lied.
+        if surveyed == self.id() && self.report(cx).admits(fence) {
+            self.retire(cx, fence.term);
+            self.search.promised_to = Some(bidder);
+        }
+        if self.search.promised_to == Some(bidder) && self.raft.term == fence.term {
+            self.send_when_saved(cx, bidder, Body::Promise);
+        } else {
+            self.send(cx, bidder, Body::Refusal);
+        }
+    }
+
+    pub(super) fn handle_promise(&mut self, cx: &mut Context, from: ReplicaId) {
+        let Some(bid) = &mut self.search.bid else { return };
+        if let Some(at) = bid.awaited.iter().position(|id| id.server() == from.server()) {
+            bid.awaited.remove(at);
+            bid.promised.push(from);
+            self.reopen_when_promised(cx);
+        }
+    }
+
+    pub(super) fn handle_refusal(&mut self, cx: &mut Context) {
+        if self.search.bid.take().is_some() {
+            cx.counters.recoveries_abandoned += 1;
+            self.search.reports.clear();
+        }
+    }
+
+    pub(super) fn reopen_when_promised(&mut self, cx: &mut Context) {
+        let is_ready = |bid: &mut Bid| bid.awaited.is_empty() && self.unsaved.is_empty();
+        let Some(Bid { fence, promised, .. }) = self.search.bid.take_if(is_ready) else { return };
+        if self.raft.term != fence.term {
+            cx.counters.recoveries_abandoned += 1;
+            return;
+        }
+        let voters: Voters = promised.iter().copied().chain([self.id()]).collect();
+        set_voters(&mut self.raft, &voters);
+        // The promises were the election. The library only knows how to move on a term by standing.
+        self.raft.term -= 1;
+        self.raft.become_candidate();
+        self.raft.become_leader();
+        let inherited_index = fence.position.index;
+        let reopening = Reopening { inherited_index, awaited: promised, withheld_acks: Vec::new() };
+        self.take_office(cx, &voters, Some(reopening));
+        self.append(Payload::Voters(voters));
+    }
+
+    /// Passes an acknowledgement to the library, but none that could commit a reopening early.
+    pub(super) fn count_ack(&mut self, mut ack: eraftpb::Message) {
+        let last_index = self.log().last().index;
+        let Some(reopening) = self.office.as_mut().and_then(|office| office.reopening.as_mut())
+        else {
+            return self.step(ack);
+        };
+        if ack.index == last_index && reopening.awaited.contains(&ReplicaId(ack.from)) {
+            reopening.awaited.retain(|id| id.0 != ack.from);
+            reopening.withheld_acks.push(ack.clone());
+        }
+        if reopening.awaited.is_empty() {
+            std::mem::take(&mut reopening.withheld_acks).into_iter().for_each(|ack| self.step(ack));
+        } else {
+            ack.index = ack.index.min(reopening.inherited_index);
+            self.step(ack);
+        }
+    }
+
+    /// Why the region is stopped, once the others have had time to answer.
+    pub(super) fn obstacle(&self, cx: &Context) -> Option<Obstacle> {
+        let has_waited = cx.now - self.search.began? > cx.config.election_timeout;
+        let survey = self.survey(cx);
+        (has_waited && !survey.has_leader() && !survey.can_elect()).then(|| survey.obstacle())?
+    }
+
+    pub fn force_recovery(&mut self, cx: &mut Context) -> Result<(), ForceError> {
+        match self.obstacle(cx).ok_or(ForceError::NotStopped)? {
+            Obstacle::Unheard(_) | Obstacle::Emptied(_) => {}
+            other => return Err(ForceError::WrongServer(other)),
+        }
+        cx.counters.recoveries_forced += 1;
+        // At random, so that survivors forced apart from each other don't pass for one lineage.
+        self.header.lineage += cx.rng.random_range(1..1 << 32);
+        self.bid(cx, self.raft.term, Voters::new());
+        Ok(())
+    }
+
+    fn bid_when_best(&mut self, cx: &mut Context) {
+        let survey = self.survey(cx);
+        if self.search.bid.is_some() || survey.has_leader() || survey.obstacle().is_some() {
+            self.search.unobstructed_since = None;
+            return;
+        }
+        let waited = cx.now - *self.search.unobstructed_since.get_or_insert(cx.now);
+        if !survey.can_elect() || waited > stalemate(cx) {
+            let others = survey.members.iter().filter(|server| **server != cx.config.me);
+            let surveyed = others.filter_map(|server| survey.report_of(*server));
+            self.bid(cx, survey.highest_term(), surveyed.map(|report| report.replica).collect());
+        }
+    }
+
+    fn bid(&mut self, cx: &mut Context, highest_term: u64, awaited: Voters) {
+        cx.counters.recoveries_begun += 1;
+        let fence = Fence { term: highest_term + FENCE_LEAP, position: self.log().last() };
+        self.retire(cx, fence.term);
+        self.search.bid = Some(Bid { fence, awaited, promised: Voters::new() });
+        self.send_fences(cx);
+    }
+
+    fn send_fences(&self, cx: &mut Context) {
+        if let Some(bid) = &self.search.bid {
+            bid.awaited.iter().for_each(|id| self.send(cx, *id, Body::Fence(bid.fence)));
+        }
+    }
+
+    fn survey(&self, cx: &Context) -> Survey {
+        let fresh = self.search.reports.iter().filter(|(_, at)| cx.now - *at < cx.config.lease());
+        let members = self.members();
+        // A disk that names one voter may date from before the world grew to more copies.
+        let is_witness = |server: &ServerId| members.len() == 1 && !members.contains(server);
+        Survey {
+            own: self.report(cx),
+            others: fresh.map(|(report, _)| *report).collect(),
+            witnesses: self.placement.iter().copied().filter(is_witness).collect(),
+            is_unused: self.log().is_unused(),
+            members,
+        }
+    }
+
+    /// The servers of the committed voters, and of any later ones: those may be committed too.
+    fn members(&self) -> Vec<ServerId> {
+        let later = self.log().voters_after(self.applied()).flatten();
+        let mut servers: Vec<_> = self.voters().iter().chain(later).map(|id| id.server()).collect();
+        servers.sort_unstable();
+        servers.dedup();
+        servers
+    }
+}
+
+fn stalemate(cx: &Context) -> Duration {
+    cx.config.election_timeout * STALEMATE_TIMEOUTS
+}

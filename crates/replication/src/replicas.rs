@@ -1,0 +1,199 @@
+//! All of one server's replicas, behind one sans-IO face.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use meridian_world::{Moment, RegionId, ServerId};
+
+use crate::{
+    Config, Counters, ForceError, Message, Status, Stored, Write, WriteId, context::Context,
+    log::Log, message::Body, record::Header, replica::Replica, voters::ReplicaId,
+};
+
+/// What happened to a region on this server. Events must be handled in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Replace the region's state with this.
+    Restored {
+        /// Which region.
+        region: RegionId,
+        /// The genesis, or what some replica gave to [`Replicas::handle_snapshot`].
+        state: Bytes,
+    },
+    /// Apply this entry. It is on a majority's disks, and will never be taken back.
+    Committed {
+        /// Which region.
+        region: RegionId,
+        /// What some leader gave to [`Replicas::propose`].
+        entry: Bytes,
+    },
+    /// Call [`Replicas::handle_snapshot`] before polling another event.
+    WantSnapshot {
+        /// Which region.
+        region: RegionId,
+    },
+    /// This server leads, and has been given everything committed in earlier terms.
+    Leading {
+        /// Which region.
+        region: RegionId,
+    },
+    /// It no longer does. What it proposed may yet be committed, or never be.
+    Deposed {
+        /// Which region.
+        region: RegionId,
+    },
+    /// Its copy is gone: drop the region's state.
+    Removed {
+        /// Which region.
+        region: RegionId,
+    },
+}
+
+/// Why an entry wasn't taken. It will never be committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// Find the leader.
+    #[error("this server doesn't lead the region")]
+    NotLeader,
+    /// Try again shortly.
+    #[error("too much is waiting for the disks")]
+    Full,
+    /// Try again shortly, unless deposed meanwhile.
+    #[error("leadership is being handed over")]
+    Transferring,
+}
+
+/// All of one server's Raft groups. The same seed and calls give the same output.
+pub struct Replicas {
+    replicas: BTreeMap<RegionId, Replica>,
+    context: Context,
+    last_call: Moment,
+}
+
+impl Replicas {
+    /// Takes up what the disk held, with no vote in anything. The first events replay it.
+    ///
+    /// Give every region's placement before the first [`Self::handle_timeout`].
+    pub fn new(config: Config, stored: Stored, now: Moment) -> Self {
+        let mut context = Context::new(config);
+        let restart =
+            |(region, (header, log))| (region, Replica::new(&mut context, region, header, log));
+        let replicas = stored.regions.into_iter().map(restart).collect();
+        Self { replicas, context, last_call: now }
+    }
+
+    /// Starts a new region on `servers`, each of which must be given the same arguments.
+    ///
+    /// Only a process chosen when the world was created may call this: any later one with an
+    /// empty disk has lost its data. Does nothing unless this server is among `servers`, or if
+    /// it has already heard of the region's log.
+    pub fn found(&mut self, region: RegionId, servers: &[ServerId], genesis: Bytes) {
+        if servers.contains(&self.context.config.me) {
+            let (replica, context) = self.replica_or_blank(region);
+            replica.found(context, servers, genesis);
+        }
+    }
+
+    /// Says where the region's replicas belong. Its leader moves them there, and hands over to
+    /// the first server once that one is keeping up. A repeated call costs nothing.
+    pub fn set_placement(&mut self, region: RegionId, servers: &[ServerId]) {
+        if servers.contains(&self.context.config.me) || self.replicas.contains_key(&region) {
+            self.replica_or_blank(region).0.set_placement(servers);
+        }
+    }
+
+    /// Appends `entry` to the region's log. [`Event::Committed`] follows, unless deposed first.
+    pub fn propose(&mut self, region: RegionId, entry: Bytes) -> Result<(), ProposeError> {
+        let replica = self.replicas.get_mut(&region).ok_or(ProposeError::NotLeader)?;
+        replica.propose(&mut self.context, entry)
+    }
+
+    /// Restarts a stopped region from this server's copy alone, **losing** whatever was committed
+    /// without it. [`Status::obstacle`] says who is missing. If they return, their copies are
+    /// thrown away. Of the servers that can hear each other, only the best placed accepts.
+    pub fn force_recovery(&mut self, region: RegionId) -> Result<(), ForceError> {
+        let (replica, context) = self.replica_or_blank(region);
+        replica.force_recovery(context)
+    }
+
+    /// Takes a message from the server `from`.
+    pub fn handle_message(&mut self, now: Moment, from: ServerId, message: Message) {
+        self.advance_clock(now);
+        if message.from.server() != from || message.to.server() != self.context.config.me {
+            return;
+        }
+        if let Some(replica) = self.replicas.get_mut(&message.region) {
+            replica.handle_message(&mut self.context, message);
+        } else if matches!(message.body, Body::Ask(_) | Body::Fence(_)) {
+            // That this disk holds nothing is an answer too.
+            let (replica, context) = self.replica_or_blank(message.region);
+            replica.handle_message(context, message);
+        }
+    }
+
+    /// Learns that `write` and all before it are fsynced, and sends what waited for that.
+    pub fn handle_saved(&mut self, write: WriteId) {
+        while let Some(region) = self.context.writes.pop_saved(write) {
+            if let Some(replica) = self.replicas.get_mut(&region) {
+                replica.handle_saved(&mut self.context, write);
+            }
+        }
+    }
+
+    /// Keeps time. Call it several times a heartbeat; every 20 ms is good.
+    pub fn handle_timeout(&mut self, now: Moment) {
+        self.advance_clock(now);
+        for replica in self.replicas.values_mut() {
+            replica.handle_timeout(&mut self.context);
+        }
+    }
+
+    /// Answers [`Event::WantSnapshot`] with the state after all the events polled so far.
+    pub fn handle_snapshot(&mut self, region: RegionId, state: Bytes) {
+        if let Some(replica) = self.replicas.get_mut(&region) {
+            replica.handle_snapshot(&mut self.context, state);
+        }
+    }
+
+    /// The next message, and the server to send it to.
+    pub fn poll_message(&mut self) -> Option<(ServerId, Message)> {
+        self.context.messages.pop_front().map(|message| (message.to.server(), message))
+    }
+
+    /// All that has become worth saving since the last call.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.context.writes.poll()
+    }
+
+    /// The next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.context.events.pop_front()
+    }
+
+    /// The region's leader, if this server has a replica that heard from one lately.
+    pub fn leader(&self, region: RegionId) -> Option<ServerId> {
+        self.replicas.get(&region)?.leader(&self.context).map(ReplicaId::server)
+    }
+
+    /// Every region that this server holds or should hold.
+    pub fn status(&self) -> impl Iterator<Item = Status> {
+        self.replicas.values().filter_map(|replica| replica.status(&self.context))
+    }
+
+    /// How often the rare paths were taken.
+    pub fn counters(&self) -> Counters {
+        self.context.counters
+    }
+
+    /// A stalled process heard nobody because it wasn't listening, so a stall counts for little.
+    fn advance_clock(&mut self, now: Moment) {
+        let elapsed = (now - self.last_call).min(self.context.config.heartbeat);
+        self.context.now = self.context.now + elapsed;
+        self.last_call = self.last_call.max(now);
+    }
+
+    fn replica_or_blank(&mut self, region: RegionId) -> (&mut Replica, &mut Context) {
+        let blank = || Replica::new(&mut self.context, region, Header::default(), Log::default());
+        (self.replicas.entry(region).or_insert_with(blank), &mut self.context)
+    }
+}

@@ -1,0 +1,77 @@
+//! What an operator is told.
+
+use meridian_world::{RegionId, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// One server's view of one region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which region.
+    pub region: RegionId,
+    /// The part that this server plays.
+    pub role: Role,
+    /// The leader, if one was heard lately.
+    pub leader: Option<ServerId>,
+    /// The servers of the voters, as last committed here.
+    pub voters: Vec<ServerId>,
+    /// Raft's term.
+    pub term: u64,
+    /// The last entry known to be committed.
+    pub committed: u64,
+    /// The last entry held. Forcing recovery here loses whatever was committed beyond it.
+    pub last: u64,
+    /// Whether this is the leader, all voters answer, and all are where the placement wants them.
+    pub is_settled: bool,
+    /// Why the region can't go on from here, if it has no leader and can't elect one.
+    pub obstacle: Option<Obstacle>,
+}
+
+/// The part that a server plays in a region's group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It takes proposals.
+    Leader,
+    /// It has a vote.
+    Voter,
+    /// It is new or restarted, and has no vote until it has caught up.
+    Learner,
+}
+
+/// Why a server doesn't restart a region from its own copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Obstacle {
+    /// There is nothing here to restart from.
+    #[error("this server has no copy; start a server that has one")]
+    NoCopy,
+    /// Another server would do it better.
+    #[error("server {0} has a copy at least as good; see its status")]
+    BetterCopy(ServerId),
+    /// Their disks may hold committed entries that no other does.
+    #[error(
+        "waiting for servers {}; start them, or force recovery and lose what only they hold",
+        list(.0)
+    )]
+    Unheard(Vec<ServerId>),
+    /// More disks were lost than the group can mask.
+    #[error(
+        "servers {} came back empty; restore one's disk, or force recovery and lose what only they \
+         held",
+        list(.0)
+    )]
+    Emptied(Vec<ServerId>),
+}
+
+/// Why recovery wasn't forced.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ForceError {
+    /// The region runs, or is about to by itself.
+    #[error("the region isn't stopped, so there is nothing to force")]
+    NotStopped,
+    /// It would lose more than it must.
+    #[error("recovery can't be forced here: {0}")]
+    WrongServer(Obstacle),
+}
+
+fn list(servers: &[ServerId]) -> String {
+    servers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", ")
+}
