@@ -97,3 +97,34 @@ impl Candidate {
         self.directory.store.commit(Commit { guards, key, value, is_durable: false })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{
+        Ledger, Report,
+        coordinator::tests::{profile, town},
+        store::Embedded,
+    };
+
+    #[test]
+    fn a_deposed_coordinator_can_change_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let directory = Directory { store: Arc::new(Embedded::open(folder.path()).unwrap()) };
+        let [mut old, mut new] =
+            ["old", "new"].map(|n| Candidate::new(directory.clone(), n.into()));
+        let ledger = Ledger::found(7, town(), &[Report::new(profile(0), 0)]);
+        let write = |fence| directory.write_ledger(&ledger, Revision::ABSENT, fence).unwrap();
+
+        let start = Moment::default();
+        let old_fence = old.stand(start).unwrap();
+        assert!(old_fence.is_some() && new.stand(start).unwrap().is_none());
+        // The old one is paused between its election and its edit.
+        let new_fence = new.stand(start + TAKEOVER_AFTER).unwrap();
+        assert!(!write(old_fence));
+        assert_eq!(old.stand(start + TAKEOVER_AFTER).unwrap(), None);
+        assert!(new_fence.is_some() && write(new_fence));
+    }
+}

@@ -1,0 +1,156 @@
+//! The same stories on the embedded directory and on a real etcd of three members.
+
+use std::{
+    fs,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use meridian_directory::{Error, Health, Membership, Profile};
+use meridian_launcher::{DirectoryPlan, LocalDirectory};
+use meridian_placement::Map;
+use meridian_world::{ServerId, World};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Stage {
+    directory: LocalDirectory,
+    folder: TempDir,
+}
+
+/// Runs a story on each directory, with three servers that have just founded a world.
+fn on_both(story: fn(&mut Stage, Vec<Membership>)) {
+    for plan in [DirectoryPlan::Embedded { port: None }, DirectoryPlan::Etcd { members: 3 }] {
+        let folder = TempDir::new().unwrap();
+        let directory = LocalDirectory::start(&folder.path().join("directory"), plan).unwrap();
+        let mut stage = Stage { directory, folder };
+        let servers = ["a", "b", "c"].map(|name| stage.join(name, name).unwrap());
+        stage.directory.client().create(&town(), 3, PATIENCE).unwrap();
+        servers.iter().for_each(|server| drop(map_where(server, |_| true)));
+        story(&mut stage, servers.into());
+    }
+}
+
+impl Stage {
+    fn join(&self, name: &str, data: &str) -> Result<Membership, Error> {
+        let data = self.folder.path().join(data);
+        fs::create_dir_all(&data).unwrap();
+        let [name, peer_address, client_url, admin_url, domain] = [name; 5].map(str::to_owned);
+        let profile = Profile { name, peer_address, client_url, admin_url, domain };
+        let server = Membership::join(self.directory.client(), &data, profile, rand::random())?;
+        server.set_health(Health { is_ready: true, ..Health::default() });
+        Ok(server)
+    }
+
+    fn stop_directory(&mut self) {
+        (0..self.directory.members()).for_each(|member| self.directory.kill(member));
+    }
+
+    fn start_empty_directory(&mut self) {
+        self.stop_directory();
+        fs::remove_dir_all(self.folder.path().join("directory")).unwrap();
+        (0..self.directory.members()).for_each(|member| self.directory.restart(member).unwrap());
+        self.directory.wait_until_ready().unwrap();
+    }
+}
+
+fn town() -> World {
+    World::from_toml("name = 'town'\nregions = [2, 2]\nregion_side_m = 256\nthreshold = 0.02")
+        .unwrap()
+}
+
+fn map_where(server: &Membership, is_wanted: impl Fn(&Map) -> bool) -> (ServerId, Arc<Map>) {
+    let maps = std::iter::repeat_with(|| server.next_map(PATIENCE).unwrap().expect("no map came"));
+    maps.into_iter().find(|(_, map)| is_wanted(map)).unwrap()
+}
+
+fn eventually(is_so: impl Fn() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !is_so() {
+        assert!(Instant::now() < deadline);
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_world_is_created_once() {
+    on_both(|stage, _servers| {
+        let second = stage.directory.client().create(&town(), 1, PATIENCE);
+        assert!(matches!(second, Err(Error::WorldExists(_))));
+    });
+}
+
+#[test]
+fn a_server_with_an_empty_disk_gets_its_id_back_but_founds_nothing() {
+    on_both(|stage, mut servers| {
+        let founders = stage.directory.client().ledger().unwrap().map().founders;
+        servers.remove(1);
+        let (id, map) = map_where(&stage.join("b", "empty").unwrap(), |_| true);
+        assert_eq!((id, &map.founders), (ServerId(1), &founders));
+    });
+}
+
+#[test]
+fn a_newcomer_gets_a_share_with_the_coordinator_and_a_member_gone() {
+    on_both(|stage, mut servers| {
+        let client = stage.directory.client();
+        eventually(|| client.coordinator().unwrap().is_some());
+        let coordinator = client.ledger().unwrap().find(&client.coordinator().unwrap().unwrap());
+        servers.remove(coordinator.unwrap().0 as usize);
+        if stage.directory.members() > 1 {
+            stage.directory.kill(0);
+        }
+        let _newcomer = stage.join("d", "d").unwrap();
+        map_where(&servers[0], |map| map.placement.iter().any(|on| on[0] == ServerId(3)));
+    });
+}
+
+#[test]
+fn a_server_restarts_with_the_directory_down() {
+    on_both(|stage, mut servers| {
+        stage.stop_directory();
+        servers.remove(2);
+        let (id, map) = map_where(&stage.join("c", "c").unwrap(), |_| true);
+        assert_eq!((id, &map.world), (ServerId(2), &town()));
+    });
+}
+
+#[test]
+fn servers_refill_a_directory_that_lost_its_data() {
+    on_both(|stage, _servers| {
+        let client = stage.directory.client();
+        let before = client.ledger().unwrap();
+        stage.start_empty_directory();
+        eventually(|| client.ledger().is_ok_and(|ledger| ledger.cluster == before.cluster));
+    });
+}
+
+#[test]
+fn a_folder_from_another_server_world_or_format_is_refused() {
+    on_both(|stage, servers| {
+        drop(servers);
+        assert!(matches!(stage.join("b", "a"), Err(Error::OtherServer { .. })));
+
+        let cache = stage.folder.path().join("b/membership.json");
+        let text = fs::read_to_string(&cache).unwrap();
+        fs::write(&cache, text.replacen(r#""format":1"#, r#""format":9"#, 1)).unwrap();
+        assert!(matches!(stage.join("b", "b"), Err(Error::UnknownFormat { found: 9, .. })));
+
+        stage.start_empty_directory();
+        let _founder = stage.join("z", "z").unwrap();
+        stage.directory.client().create(&town(), 1, PATIENCE).unwrap();
+        assert!(matches!(stage.join("a", "a"), Err(Error::OtherWorld { .. })));
+    });
+}
+
+#[test]
+fn of_two_processes_with_one_name_the_younger_gives_way() {
+    on_both(|stage, servers| {
+        thread::sleep(Duration::from_secs(2));
+        let twin = stage.join("a", "twin").unwrap();
+        eventually(|| matches!(twin.next_map(Duration::ZERO), Err(Error::NameTaken { .. })));
+        assert!(servers[0].next_map(Duration::ZERO).is_ok());
+    });
+}
