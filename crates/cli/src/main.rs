@@ -1,7 +1,13 @@
 //! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
 
 mod config;
+mod create;
+mod directory;
+mod drain;
 mod script;
+mod signals;
+mod status;
+mod up;
 
 use std::{io::IsTerminal, process::ExitCode};
 
@@ -21,6 +27,16 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster on this machine, until Ctrl-C.
+    Up(up::Args),
+    /// Run the embedded directory on its own.
+    Directory(directory::Args),
+    /// Create a world on the servers that are waiting for one.
+    Create(create::Args),
+    /// Show the servers, their work, and whatever is wrong.
+    Status(status::Args),
+    /// Move all that some servers have to the others.
+    Drain(drain::Args),
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
     /// Generate or check a bot script.
@@ -29,6 +45,11 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Up(args) => up::run(args),
+        Command::Directory(args) => directory::run(args),
+        Command::Create(args) => create::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Drain(args) => drain::run(args),
         Command::Config(args) => config::run(args),
         Command::Script(args) => script::run(args),
     }

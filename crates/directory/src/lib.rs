@@ -13,6 +13,7 @@ mod folder;
 mod ledger;
 mod membership;
 mod report;
+mod status;
 mod store;
 
 pub use directory::Directory;
@@ -21,4 +22,5 @@ pub use folder::lock_folder;
 pub use ledger::{Ledger, Phase, Seat};
 pub use membership::Membership;
 pub use report::{Health, Owned, Profile, Report, Stopped};
+pub use status::{RegionStatus, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls};

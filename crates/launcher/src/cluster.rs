@@ -33,7 +33,7 @@ impl LocalCluster {
     pub fn start(plan: ClusterPlan) -> anyhow::Result<Self> {
         let ClusterPlan { binary, folder, world, servers, directory } = plan;
         ensure!(!servers.is_empty(), "a cluster needs at least one server");
-        let directory = LocalDirectory::start(&folder.join("directory"), directory)?;
+        let directory = LocalDirectory::start(&folder, directory)?;
         let mut cluster = Self { binary, folder, servers: Vec::new(), directory };
         cluster.make_secret().context("can't write the cluster's secret")?;
         if let Ok(stored) = cluster.ledger() {

@@ -35,7 +35,7 @@ struct Member {
 }
 
 impl LocalDirectory {
-    /// Starts it with its data in `folder`, and waits until it answers.
+    /// Starts it with its data under `folder`, and waits until it answers.
     pub fn start(folder: &Path, plan: DirectoryPlan) -> anyhow::Result<Self> {
         let (is_etcd, count, port) = match plan {
             DirectoryPlan::Embedded { port } => (false, 1, port),
@@ -50,7 +50,7 @@ impl LocalDirectory {
             Ok(Member { port, peer_port, service: None, etcd: None })
         };
         let members = (0..count).map(member).collect::<anyhow::Result<_>>()?;
-        let mut this = Self { folder: folder.to_owned(), members, is_etcd };
+        let mut this = Self { folder: folder.join("directory"), members, is_etcd };
         (0..count).try_for_each(|member| this.restart(member))?;
         this.wait_until_ready()?;
         Ok(this)

@@ -1,0 +1,29 @@
+//! Ctrl-C and SIGTERM.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use signal_hook::{consts, flag};
+
+/// Notes the first signal, so that the program can end tidily. A second ends it at once.
+pub struct StopRequest(Arc<AtomicBool>);
+
+impl StopRequest {
+    pub fn listen() -> io::Result<Self> {
+        let is_made = Arc::new(AtomicBool::new(false));
+        for signal in [consts::SIGINT, consts::SIGTERM] {
+            flag::register_conditional_default(signal, is_made.clone())?;
+            flag::register(signal, is_made.clone())?;
+        }
+        Ok(Self(is_made))
+    }
+
+    pub fn is_made(&self) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
+}

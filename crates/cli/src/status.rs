@@ -1,0 +1,62 @@
+//! `meridian status`: the servers, their work, and whatever is wrong.
+
+use meridian_directory::{ServerStatus, Status};
+
+use crate::directory::Location;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print everything, with every region, as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    directory: Location,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let status = args.directory.open()?.status()?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&status)?);
+    } else {
+        print(&status);
+    }
+    Ok(())
+}
+
+fn print(status: &Status) {
+    let Status { world, revision, copies, coordinator, problems, servers, regions } = status;
+    let coordinator = coordinator.as_deref().unwrap_or("none");
+    println!("world {}   regions {}   copies {copies}", world.name, regions.len());
+    println!("ledger revision {revision}   coordinator {coordinator}\n");
+
+    let heading = ["ID", "NAME", "DOMAIN", "STATE", "OWNS", "COPIES", "VIEWERS", "LOAD", "URL"];
+    let mut rows = vec![heading.map(str::to_owned)];
+    rows.extend(servers.iter().map(row));
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..heading.len()).map(width).collect();
+    for row in &rows {
+        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:<width$}  "));
+        println!("{}", cells.collect::<String>().trim_end());
+    }
+
+    println!();
+    problems.iter().for_each(|problem| println!("! {problem}"));
+    if problems.is_empty() {
+        match regions.iter().filter(|region| !region.is_settled()).count() {
+            0 => println!("All is well."),
+            moving => println!("All is well. Regions on the move: {moving}."),
+        }
+    }
+}
+
+fn row(ServerStatus { id, profile, phase, health }: &ServerStatus) -> [String; 9] {
+    let state = if health.is_some() { phase.to_string() } else { format!("{phase}, silent") };
+    let figures = health.as_ref().map(|health| {
+        let load: u64 = health.owned.iter().map(|owned| owned.load).sum();
+        [health.owned.len(), health.copies, health.viewers, load as usize].map(|n| n.to_string())
+    });
+    let [owns, copies, viewers, load] = figures.unwrap_or_else(|| ["-"; 4].map(str::to_owned));
+    let [name, domain, url] =
+        [&profile.name, &profile.domain, &profile.client_url].map(String::clone);
+    [id.to_string(), name, domain, state, owns, copies, viewers, load, url]
+}

@@ -1,0 +1,90 @@
+//! `meridian up`: a cluster on this machine, until Ctrl-C.
+
+use std::{path::PathBuf, thread, time::Duration};
+
+use anyhow::{Context, ensure};
+use meridian_directory::{Ledger, Phase};
+use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster, LocalDirectory};
+use meridian_world::World;
+
+use crate::{config, create, signals::StopRequest};
+
+const DEFAULT_WORLD: &str =
+    "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
+const DEFAULT_SERVERS: usize = 3;
+/// Each server's admin port is this far above its client port.
+const ADMIN_OFFSET: u16 = 1000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many server processes [default: as many as last time, or 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(ADMIN_OFFSET)))]
+    servers: Option<u16>,
+    /// The world's config file [default: the stored world, or a town of 4 × 4 regions]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The folder that keeps the world between starts.
+    #[arg(long, default_value = "meridian-data", value_name = "DIR")]
+    data: PathBuf,
+    /// The first server's port for clients. The directory takes the port below. 0 picks free ones.
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(..60_000))]
+    port: u16,
+    /// More arguments for every `meridian serve`.
+    #[arg(last = true)]
+    serve: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut cluster = LocalCluster::start(args.plan()?)?;
+    let stop = StopRequest::listen()?;
+    println!("Running {}\n", create::describe(&cluster.map()?));
+    for (server, (url, pid)) in cluster.urls().iter().zip(cluster.pids()).enumerate() {
+        let (name, admin) = (cluster.name(server), cluster.admin_url(server));
+        println!("  {name:<11} {url}   admin {admin}   pid {}", pid.unwrap_or(0));
+    }
+    println!("  {:<11} {}\n", "directory", cluster.directory().address());
+    println!(
+        "Clients connect to any of the servers. Data and logs are in {}.",
+        args.data.display()
+    );
+    println!("Ready. Ctrl-C stops it.");
+    while !stop.is_made() {
+        if let Err(error) = cluster.check() {
+            ensure!(cluster.pids().iter().any(Option::is_some), error);
+            eprintln!("{error}\nThe other servers go on.");
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}
+
+impl Args {
+    fn plan(&self) -> anyhow::Result<ClusterPlan> {
+        let config = self.config.as_deref().map(config::read).transpose()?;
+        let stored = self.stored();
+        let world = config.or_else(|| Some(stored.as_ref()?.world.clone()));
+        let world = world.map_or_else(|| World::from_toml(DEFAULT_WORLD), Ok)?;
+        let last_needed = stored.and_then(|ledger| {
+            ledger.seats.values().rposition(|seat| seat.phase != Phase::Draining)
+        });
+        let servers = self.servers.map(usize::from).or(last_needed.map(|last| last + 1));
+
+        let binary = std::env::current_exe().context("can't find this program's own file")?;
+        let mut plan =
+            ClusterPlan::new(binary, &self.data, world, servers.unwrap_or(DEFAULT_SERVERS));
+        plan.directory = DirectoryPlan::Embedded { port: self.port.checked_sub(1) };
+        for (port, server) in (self.port..).zip(&mut plan.servers) {
+            server.args.clone_from(&self.serve);
+            if self.port != 0 {
+                (server.client_port, server.admin_port) = (Some(port), Some(port + ADMIN_OFFSET));
+            }
+        }
+        Ok(plan)
+    }
+
+    /// What the last start left. Whatever fails here fails again in the start, which explains it.
+    fn stored(&self) -> Option<Ledger> {
+        let plan = DirectoryPlan::Embedded { port: None };
+        LocalDirectory::start(&self.data, plan).ok()?.client().ledger().ok()
+    }
+}

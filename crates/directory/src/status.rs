@@ -1,0 +1,164 @@
+//! The cluster at a glance: the ledger's wishes beside the servers' reports.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_placement::{COPIES, Map, Servers};
+use meridian_world::{RegionId, ServerId, World};
+use serde::Serialize;
+
+use crate::{Directory, Error, Health, Ledger, Phase, Profile, Report};
+
+/// A server that hasn't reported for this long is shown as silent.
+const WAIT: Duration = Duration::from_millis(2500);
+
+/// What `meridian status` shows.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// The world's config.
+    pub world: World,
+    /// The ledger's revision.
+    pub revision: u64,
+    /// How many copies each region is meant to have.
+    pub copies: usize,
+    /// The name of the server that was last elected.
+    pub coordinator: Option<String>,
+    /// What needs an operator's eye. Empty when all is well.
+    pub problems: Vec<String>,
+    /// Every server in the ledger.
+    pub servers: Vec<ServerStatus>,
+    /// Every region, in order.
+    pub regions: Vec<RegionStatus>,
+}
+
+/// One server.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServerStatus {
+    /// Its id.
+    pub id: ServerId,
+    /// Its name and addresses.
+    #[serde(flatten)]
+    pub profile: Profile,
+    /// What the ledger says of it.
+    pub phase: Phase,
+    /// What it says of itself. `None` if it is silent.
+    pub health: Option<Health>,
+}
+
+/// One region.
+#[derive(Clone, Debug, Serialize)]
+pub struct RegionStatus {
+    /// Which region.
+    pub region: RegionId,
+    /// Where it belongs, the owner first.
+    pub placement: Servers,
+    /// The live server that owns it.
+    pub owner: Option<ServerId>,
+    /// The live servers whose copies vote, as far as the owner knows.
+    pub voters: Servers,
+}
+
+impl Directory {
+    /// Waits for a fresh report from each server, which takes a second or two.
+    pub fn status(&self) -> Result<Status, Error> {
+        let seats = self.ledger()?.seats;
+        let live = self.live_reports(WAIT, |live| {
+            seats.values().all(|seat| live.contains_key(&seat.profile.name))
+        })?;
+        Ok(Status::new(&self.ledger()?, live, self.coordinator()?))
+    }
+}
+
+impl Status {
+    fn new(
+        ledger: &Ledger,
+        mut live: BTreeMap<String, Report>,
+        coordinator: Option<String>,
+    ) -> Self {
+        let map = ledger.map();
+        let servers: Vec<_> = (ledger.seats.iter())
+            .map(|(&id, seat)| ServerStatus {
+                id,
+                profile: seat.profile.clone(),
+                phase: seat.phase,
+                health: live.remove(&seat.profile.name).map(|report| report.health),
+            })
+            .collect();
+        let regions = RegionStatus::survey(&map, &servers);
+        let (copies, revision, problems) = (map.copies(), map.revision, Vec::new());
+        let mut status =
+            Self { world: map.world, revision, copies, coordinator, problems, servers, regions };
+        status.problems = status.find_problems();
+        status
+    }
+
+    /// Whether every region is owned and copied just where it belongs.
+    pub fn is_settled(&self) -> bool {
+        self.regions.iter().all(RegionStatus::is_settled)
+    }
+
+    fn find_problems(&self) -> Vec<String> {
+        let mut problems = Vec::new();
+        if self.copies < COPIES {
+            let copies = self.copies;
+            problems.push(format!("copies: {copies} of {COPIES}, for lack of failure domains"));
+        }
+        for ServerStatus { profile: Profile { name, .. }, phase, health, .. } in &self.servers {
+            problems.extend(match (health, phase) {
+                (None, Phase::Draining) => None,
+                (None, Phase::Lost) => Some(format!("{name} is lost: start it, or drain it")),
+                (None, _) => Some(format!("{name} is silent")),
+                (Some(health), _) => (!health.is_ready).then(|| format!("{name} isn't ready")),
+            });
+        }
+        let mut list = |what: &str, is_so: fn(&RegionStatus) -> bool| {
+            let found: Vec<_> =
+                self.regions.iter().filter(|r| is_so(r)).map(|r| r.region.0).collect();
+            if !found.is_empty() {
+                let (first, more) = found.split_at(found.len().min(16));
+                let more = if more.is_empty() {
+                    String::new()
+                } else {
+                    format!(" and {} more", more.len())
+                };
+                problems.push(format!("regions {what}: {first:?}{more}"));
+            }
+        };
+        list("stopped, with no owner", |region| region.owner.is_none());
+        list("short of a copy", |r| r.owner.is_some() && r.voters.len() < r.placement.len());
+        problems
+    }
+}
+
+impl RegionStatus {
+    fn survey(map: &Map, servers: &[ServerStatus]) -> Vec<Self> {
+        let live: BTreeMap<_, _> = servers
+            .iter()
+            .filter_map(|server| Some((server.id, server.health.as_ref()?)))
+            .collect();
+        let mut regions: Vec<_> = (map.world.land.regions().zip(map.placement.clone()))
+            .map(|(region, placement)| Self {
+                region,
+                placement,
+                owner: None,
+                voters: Servers::new(),
+            })
+            .collect();
+        for (&id, health) in &live {
+            for owned in &health.owned {
+                if let Some(region) = regions.get_mut(owned.region.index()) {
+                    region.owner = Some(id);
+                    region.voters = owned.voters.clone();
+                    region.voters.retain(|voter| live.contains_key(voter));
+                }
+            }
+        }
+        regions
+    }
+
+    /// Whether it is owned and copied just where it belongs.
+    pub fn is_settled(&self) -> bool {
+        self.owner.as_ref() == self.placement.first()
+            && self.voters.len() == self.placement.len()
+            && self.voters.iter().all(|voter| self.placement.contains(voter))
+    }
+}
