@@ -51,13 +51,17 @@ impl HistoryError {
 #[derive(Clone, Debug)]
 pub(crate) struct Log {
     pub path: PathBuf,
-    #[expect(dead_code, reason = "read by the checks")]
     pub offset_us: i64,
     /// The text of a log that never went to disk.
     pub text: Option<Vec<u8>>,
 }
 
 impl Log {
+    pub fn len_bytes(&self) -> u64 {
+        let on_disk = || fs::metadata(&self.path).map_or(0, |file| file.len());
+        self.text.as_ref().map_or_else(on_disk, |text| text.len() as u64)
+    }
+
     pub fn open(&self) -> Result<Box<dyn BufRead + '_>, HistoryError> {
         Ok(match &self.text {
             Some(text) => Box::new(text.as_slice()),
@@ -100,6 +104,10 @@ impl History {
             .and_then(|text| fs::write(&path, text))
             .map_err(HistoryError::at(&path))?;
         Self::open(folder)
+    }
+
+    pub(crate) fn logs_of(&self, extension: &str) -> Vec<&Log> {
+        self.logs.iter().filter(|log| log.path.extension() == Some(extension.as_ref())).collect()
     }
 
     /// Writes a copy of this history to `folder`.

@@ -1,12 +1,48 @@
 //! Holds what clients sent and saw to Meridian's promises.
 //!
-//! Clients write a [`History`] through a [`Recorder`]. docs/history.md gives the format.
+//! Clients write a [`History`] through a [`Recorder`]; docs/history.md gives the format. Then
+//! [`check`] works out from the writers' logs what was true when (`truth`), and holds each
+//! witness to that by brute force (`witness`). It knows nothing of how servers find what is
+//! visible, and has its own copy of the rule.
 
+mod findings;
 mod fingerprint;
 mod history;
+mod line;
+mod normal;
 mod recorder;
+mod report;
+mod rule;
 mod run;
+mod spans;
+mod truth;
+mod witness;
 
-pub use history::{History, HistoryError};
-pub use recorder::{ChangeLog, Recorder, SightLog};
-pub use run::{Excuse, Fault, Run, Scope};
+use rayon::prelude::*;
+
+use crate::{findings::Findings, normal::Normal, rule::Rule, truth::Truth};
+pub use crate::{
+    history::{History, HistoryError},
+    recorder::{ChangeLog, Recorder, SightLog},
+    report::{Percentiles, Promise, Report},
+    run::{Excuse, Fault, Run, Scope},
+};
+
+/// Checks every change, every witness and the stored world, on all cores.
+pub fn check(history: &History) -> Result<Report, HistoryError> {
+    let run = &history.run;
+    let terms = Terms { run, rule: Rule::new(&run.world), normal: Normal::new(run) };
+    let (truth, of_writers) = Truth::establish(history, &terms)?;
+    let of_witnesses = (history.logs_of("sights").into_par_iter())
+        .with_max_len(1)
+        .map(|log| witness::check(log, &truth, &terms))
+        .try_reduce(Findings::default, |left, right| Ok(left.merged(right)))?;
+    Ok(of_writers.merged(of_witnesses).into_report())
+}
+
+/// What every check is judged by.
+struct Terms<'a> {
+    run: &'a Run,
+    rule: Rule,
+    normal: Normal<'a>,
+}

@@ -1,0 +1,155 @@
+//! What the checks gather as they go. Each thread has its own, and they add up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hdrhistogram::Histogram;
+use meridian_world::ObjectId;
+
+use crate::{
+    Percentiles, Promise, Report,
+    spans::{MS, NEVER, Time, seconds},
+};
+
+/// For each promise, the earliest violations are described. Later ones tend to be their echoes.
+const EXAMPLES: usize = 5;
+
+#[derive(Default)]
+pub(crate) struct Findings {
+    violations: BTreeMap<Promise, Violations>,
+    /// The id, version and fingerprint of each sighting of a version whose state is in doubt.
+    pub doubtful_sightings: BTreeSet<(ObjectId, u64, u32)>,
+    pub grazing_misses: u64,
+    pub sight_lag: Lags,
+    pub teleport_lag: Lags,
+    pub login: Lags,
+    pub state_age: Lags,
+    pub ack: Lags,
+    longest_pause: Time,
+    pub witnesses: u64,
+    pub crowded_witnesses: u64,
+    pub changes: u64,
+    pub sightings: u64,
+    pub timed_changes: u64,
+    pub timed_handoffs: u64,
+    pub untraced_objects: u64,
+}
+
+#[derive(Default)]
+struct Violations {
+    count: u64,
+    examples: Vec<(Time, String)>,
+}
+
+impl Violations {
+    fn offer(&mut self, at: Time, describe: impl FnOnce() -> String) {
+        let rank = self.examples.partition_point(|(earlier, _)| *earlier <= at);
+        if rank < EXAMPLES {
+            self.examples.insert(rank, (at, describe()));
+            self.examples.truncate(EXAMPLES);
+        }
+    }
+}
+
+impl Findings {
+    /// Counts a violation. One with no time of its own is put at [`NEVER`].
+    pub fn broke(&mut self, promise: Promise, at: Time, describe: impl FnOnce() -> String) {
+        let violations = self.violations.entry(promise).or_default();
+        violations.count += 1;
+        violations.offer(at, describe);
+    }
+
+    pub fn paused(&mut self, pause: Option<Time>) {
+        self.longest_pause = self.longest_pause.max(pause.unwrap_or(0));
+    }
+
+    pub fn merged(mut self, other: Self) -> Self {
+        for (promise, theirs) in other.violations {
+            let ours = self.violations.entry(promise).or_default();
+            ours.count += theirs.count;
+            theirs.examples.into_iter().for_each(|(at, text)| ours.offer(at, || text));
+        }
+        self.doubtful_sightings.extend(other.doubtful_sightings);
+        self.grazing_misses += other.grazing_misses;
+        self.sight_lag.add(other.sight_lag);
+        self.teleport_lag.add(other.teleport_lag);
+        self.login.add(other.login);
+        self.state_age.add(other.state_age);
+        self.ack.add(other.ack);
+        self.paused(Some(other.longest_pause));
+        self.witnesses += other.witnesses;
+        self.crowded_witnesses += other.crowded_witnesses;
+        self.changes += other.changes;
+        self.sightings += other.sightings;
+        self.timed_changes += other.timed_changes;
+        self.timed_handoffs += other.timed_handoffs;
+        self.untraced_objects += other.untraced_objects;
+        self
+    }
+
+    pub fn into_report(mut self) -> Report {
+        let sightings = std::mem::take(&mut self.doubtful_sightings);
+        for (&(id, version, _), next) in sightings.iter().zip(sightings.iter().skip(1)) {
+            if (id, version) == (next.0, next.1) {
+                let describe = || format!("version {version} of {id} was sent with two contents");
+                self.broke(Promise::TwoOwners, NEVER, describe);
+            }
+        }
+        let count = |promise| self.violations.get(&promise).map_or(0, |found| found.count);
+        let dated = |(at, text): &(Time, String)| match *at {
+            NEVER => format!("at the end: {text}"),
+            at => format!("at {}: {text}", seconds(at)),
+        };
+        Report {
+            violations: Promise::ALL.into_iter().map(|promise| (promise, count(promise))).collect(),
+            examples: (self.violations.iter())
+                .map(|(promise, found)| (*promise, found.examples.iter().map(dated).collect()))
+                .collect(),
+            grazing_misses: self.grazing_misses,
+            sight_lag_ms: self.sight_lag.percentiles(),
+            teleport_lag_ms: self.teleport_lag.percentiles(),
+            login_ms: self.login.percentiles(),
+            state_age_ms: self.state_age.percentiles(),
+            ack_ms: self.ack.percentiles(),
+            longest_pause_ms: self.longest_pause as f64 / MS as f64,
+            witnesses: self.witnesses,
+            crowded_witnesses: self.crowded_witnesses,
+            changes_checked: self.changes,
+            sightings_checked: self.sightings,
+            timed_changes: self.timed_changes,
+            timed_handoffs: self.timed_handoffs,
+            untraced_objects: self.untraced_objects,
+        }
+    }
+}
+
+/// Lengths of time, rounded up to tenths of a millisecond and kept to three digits.
+#[derive(Default)]
+pub(crate) struct Lags(Option<Histogram<u64>>);
+
+impl Lags {
+    const UNIT: Time = MS / 10;
+
+    #[inline]
+    pub fn record(&mut self, lag: Time) {
+        let units = (lag.max(0) as u64).div_ceil(Self::UNIT as u64);
+        let histogram =
+            self.0.get_or_insert_with(|| Histogram::new(3).expect("3 digits are legal"));
+        histogram.record(units).expect("the histogram grows to fit");
+    }
+
+    fn add(&mut self, other: Self) {
+        match (&mut self.0, other.0) {
+            (Some(ours), Some(theirs)) => ours.add(theirs).expect("the histogram grows to fit"),
+            (None, theirs) => self.0 = theirs,
+            (Some(_), None) => {}
+        }
+    }
+
+    fn percentiles(&self) -> Percentiles {
+        let Some(histogram) = &self.0 else { return Percentiles::default() };
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| {
+            histogram.value_at_quantile(quantile) as f64 / (MS / Self::UNIT) as f64
+        });
+        Percentiles { p50, p99, p999, max, samples: histogram.len() }
+    }
+}

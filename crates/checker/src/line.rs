@@ -1,0 +1,86 @@
+//! Reading a log, line by line and word by word.
+
+use crate::{
+    HistoryError,
+    history::Log,
+    spans::{NEVER, Time},
+};
+
+/// What is wrong with a line.
+pub(crate) type Problem = &'static str;
+
+pub(crate) const UNKNOWN_WORD: Problem = "the first word is not one that this kind of log has";
+
+/// What is left of one line.
+pub(crate) struct Line<'a> {
+    rest: &'a [u8],
+    offset_us: i64,
+}
+
+impl Log {
+    /// Gives `take` the first word and the rest of each line.
+    pub fn read(
+        &self,
+        mut take: impl FnMut(&[u8], &mut Line) -> Result<(), Problem>,
+    ) -> Result<(), HistoryError> {
+        let mut reader = self.open()?;
+        let mut text = Vec::new();
+        for number in 1.. {
+            text.clear();
+            if reader.read_until(b'\n', &mut text).map_err(HistoryError::at(&self.path))? == 0 {
+                break;
+            }
+            let mut line = Line { rest: text.trim_ascii_end(), offset_us: self.offset_us };
+            take(line.word(), &mut line).map_err(|problem| HistoryError::Format {
+                path: self.path.clone(),
+                line: number,
+                problem: problem.to_owned(),
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Line<'a> {
+    pub fn word(&mut self) -> &'a [u8] {
+        let end = self.rest.iter().position(|&byte| byte == b' ').unwrap_or(self.rest.len());
+        let (word, rest) = self.rest.split_at(end);
+        self.rest = rest.get(1..).unwrap_or_default();
+        word
+    }
+
+    pub fn number<N: TryFrom<u64>>(&mut self) -> Result<N, Problem> {
+        let word = self.word();
+        let number = word.iter().try_fold(0u64, |sum, byte| {
+            sum.checked_mul(10)?.checked_add(char::from(*byte).to_digit(10)?.into())
+        });
+        (number.filter(|_| !word.is_empty()).and_then(|number| number.try_into().ok()))
+            .ok_or("a number is missing, malformed or too large")
+    }
+
+    /// `N` numbers, or one dash.
+    pub fn optional<T, const N: usize>(&mut self) -> Result<Option<[T; N]>, Problem>
+    where
+        T: TryFrom<u64> + Copy + Default,
+    {
+        if self.rest.starts_with(b"-") {
+            self.word();
+            return Ok(None);
+        }
+        let mut numbers = [T::default(); N];
+        for number in &mut numbers {
+            *number = self.number()?;
+        }
+        Ok(Some(numbers))
+    }
+
+    /// A time, moved to the run's clock.
+    pub fn time(&mut self) -> Result<Time, Problem> {
+        let time = self.number::<Time>()?.saturating_add(self.offset_us);
+        (-NEVER..NEVER).contains(&time).then_some(time).ok_or("the time is out of range")
+    }
+
+    pub fn remark(&self) -> String {
+        String::from_utf8_lossy(self.rest).into_owned()
+    }
+}

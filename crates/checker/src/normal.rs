@@ -1,0 +1,99 @@
+//! When the promises about time are in force. Only the harness's plan can say that they are not.
+
+use std::borrow::Cow;
+
+use meridian_world::ObjectId;
+
+use crate::{
+    Excuse, Run, Scope,
+    spans::{SECOND, Span, Spans, Time, time},
+    truth::Track,
+};
+
+/// How long the cluster has to recover.
+pub(crate) const RECOVERY: Time = 5 * SECOND;
+
+pub(crate) struct Normal<'a> {
+    run: &'a Run,
+    /// What is excused for everyone.
+    common: Spans,
+    /// For each fault in order, the time in which a pause is put down to it.
+    aftermaths: Vec<Span>,
+}
+
+impl Excuse {
+    fn span(&self) -> Span {
+        time(self.from)..time(self.until) + RECOVERY
+    }
+
+    fn names(&self, id: ObjectId) -> bool {
+        matches!(&self.scope, Scope::Objects(ids) if ids.contains(&id))
+    }
+
+    fn is_of_one_client(&self) -> bool {
+        matches!(self.scope, Scope::Objects(_))
+    }
+}
+
+impl<'a> Normal<'a> {
+    pub fn new(run: &'a Run) -> Self {
+        let recoveries =
+            || run.faults.iter().map(|fault| time(fault.at)..time(fault.at) + RECOVERY);
+        let general = run.excuses.iter().filter(|excuse| excuse.scope == Scope::Everything);
+        let outages = || run.excuses.iter().filter(|excuse| !excuse.is_of_one_client());
+        let mut aftermaths: Vec<Span> = recoveries()
+            .map(|Span { start, end }| {
+                let spans = outages().map(Excuse::span);
+                let concurrent = spans.filter(|outage| outage.start <= start + SECOND);
+                start..concurrent.map(|outage| outage.end).fold(end, Time::max)
+            })
+            .collect();
+        aftermaths.sort_by_key(|aftermath| aftermath.start);
+        Self { run, common: recoveries().chain(general.map(Excuse::span)).collect(), aftermaths }
+    }
+
+    /// When whatever involves these objects is excused.
+    pub fn excused(&self, tracks: &[&Track]) -> Cow<'_, Spans> {
+        let pairs = (self.run.excuses.iter())
+            .flat_map(|excuse| tracks.iter().map(move |track| (excuse, track)));
+        let mut own = pairs.filter_map(|(excuse, track)| self.span_for(excuse, track)).peekable();
+        match own.peek() {
+            None => Cow::Borrowed(&self.common),
+            Some(_) => Cow::Owned(own.chain(self.common.iter()).collect()),
+        }
+    }
+
+    fn span_for(&self, excuse: &Excuse, track: &Track) -> Option<Span> {
+        let span = excuse.span();
+        match &excuse.scope {
+            Scope::Everything => None,
+            Scope::Objects(_) => excuse.names(track.id).then_some(span),
+            Scope::Regions(regions) => {
+                // A change from just before may still have been on its way through the region.
+                let recent = span.start - SECOND..span.end;
+                let since = track.depends_since(regions, recent, &self.run.world.land)?;
+                Some(since.max(span.start)..span.end)
+            }
+        }
+    }
+
+    /// The earliest time, from `since` on, at which the plan may have kept `avatar`'s client from
+    /// the cluster for as long as it liked.
+    pub fn cut_off_from(&self, avatar: ObjectId, since: Time) -> Option<Time> {
+        (self.run.excuses.iter())
+            .filter(|excuse| excuse.names(avatar) || !excuse.is_of_one_client())
+            .map(Excuse::span)
+            .filter(|span| span.end > since)
+            .map(|span| span.start.max(since))
+            .min()
+    }
+
+    /// How long after the fault that caused it a time of trouble for these objects ended.
+    pub fn pause(&self, trouble: &Span, tracks: &[&Track]) -> Option<Time> {
+        let is_own_doing = self.run.excuses.iter().any(|excuse| {
+            excuse.span().contains(&trouble.start) && tracks.iter().any(|t| excuse.names(t.id))
+        });
+        let aftermath = self.aftermaths.iter().rfind(|span| span.contains(&trouble.start))?;
+        (!is_own_doing).then_some(trouble.end - aftermath.start)
+    }
+}

@@ -1,0 +1,169 @@
+//! The verdict on a history.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::Serialize;
+
+/// A promise that can be broken. The first seven hold whatever fails; the rest in normal operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(into = "&str")]
+pub enum Promise {
+    /// Nothing that was acknowledged or shown is rolled back.
+    Lost,
+    /// One region owns an object, and accepts each of its versions once.
+    TwoOwners,
+    /// A change takes effect at most once, and in the order written.
+    Replayed,
+    /// A client never gets an older version after a newer one.
+    Order,
+    /// Enter, then updates, then leave.
+    Stream,
+    /// Every state sent is an accepted one, and visible from where the frame says the viewer is.
+    WrongState,
+    /// In the end every set is the rule applied to the stored world.
+    Diverged,
+    /// What has been visible for 250 ms is in the set.
+    Late,
+    /// What has been invisible for 250 ms is not.
+    Leaked,
+    /// What is in the set is fresh.
+    Stale,
+    /// No legal change or login is refused or left unanswered.
+    Refused,
+}
+
+impl Promise {
+    /// Every promise.
+    pub const ALL: [Self; 11] = {
+        use Promise::*;
+        [
+            Lost, TwoOwners, Replayed, Order, Stream, WrongState, Diverged, Late, Leaked, Stale,
+            Refused,
+        ]
+    };
+}
+
+/// A promise's key in reports.
+impl From<Promise> for &str {
+    fn from(promise: Promise) -> Self {
+        match promise {
+            Promise::Lost => "lost",
+            Promise::TwoOwners => "two_owners",
+            Promise::Replayed => "replayed",
+            Promise::Order => "order",
+            Promise::Stream => "stream",
+            Promise::WrongState => "wrong_state",
+            Promise::Diverged => "diverged",
+            Promise::Late => "late",
+            Promise::Leaked => "leaked",
+            Promise::Stale => "stale",
+            Promise::Refused => "refused",
+        }
+    }
+}
+
+/// A spread of times, in milliseconds. All are 0 if there were no samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[allow(missing_docs, reason = "the names are the percentiles")]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+    pub samples: u64,
+}
+
+/// What the checker found. The spreads of time are those of normal operation after the warm-up.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// How often each promise was broken.
+    pub violations: BTreeMap<Promise, u64>,
+    /// The first few violations of each broken promise, in words.
+    pub examples: BTreeMap<Promise, Vec<String>>,
+    /// Short misses that are misses only if changes are paired by their scheduled times.
+    pub grazing_misses: u64,
+    /// From a lasting change in a pair's visibility until the set agrees.
+    pub sight_lag_ms: Percentiles,
+    /// From a witness's move of over 100 m until the last of its set agrees.
+    pub teleport_lag_ms: Percentiles,
+    /// From a witness's login until its set is full.
+    pub login_ms: Percentiles,
+    /// From a change to an object in a set until the set has that version or a newer one.
+    pub state_age_ms: Percentiles,
+    /// From a change's scheduled time until its acknowledgement is read.
+    pub ack_ms: Percentiles,
+    /// The longest time from a fault until every set was exact and every writer answered again.
+    pub longest_pause_ms: f64,
+    /// Logins whose frames were checked.
+    pub witnesses: u64,
+    /// Those of them that were ever crowded.
+    pub crowded_witnesses: u64,
+    /// Submissions.
+    pub changes_checked: u64,
+    /// Enters, updates and leaves.
+    pub sightings_checked: u64,
+    /// Changes that were scheduled after the warm-up, and accepted.
+    pub timed_changes: u64,
+    /// Those of them that took an object from one region to another.
+    pub timed_handoffs: u64,
+    /// Objects with so many unanswered changes that their later states could not be worked out.
+    pub untraced_objects: u64,
+}
+
+impl Report {
+    /// Whether every promise was kept.
+    pub fn is_clean(&self) -> bool {
+        self.broken().next().is_none()
+    }
+
+    /// The promises that were not.
+    pub fn broken(&self) -> impl Iterator<Item = Promise> {
+        self.violations.iter().filter(|(_, count)| **count > 0).map(|(promise, _)| *promise)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "Checked {} changes, and {} sightings by {} witnesses ({} of them crowded).\n",
+            self.changes_checked, self.sightings_checked, self.witnesses, self.crowded_witnesses
+        )?;
+        writeln!(f, "  milliseconds       p50      p99    p99.9      max      samples")?;
+        for (name, Percentiles { p50, p99, p999, max, samples }) in [
+            ("sight lag", self.sight_lag_ms),
+            ("teleport lag", self.teleport_lag_ms),
+            ("login", self.login_ms),
+            ("state age", self.state_age_ms),
+            ("ack", self.ack_ms),
+        ] {
+            if samples > 0 {
+                writeln!(f, "  {name:13} {p50:8.1} {p99:8.1} {p999:8.1} {max:8.1} {samples:12}")?;
+            }
+        }
+        writeln!(f, "\nGrazing misses: {}", self.grazing_misses)?;
+        if self.longest_pause_ms > 0.0 {
+            writeln!(f, "Longest pause after a fault: {:.0} ms", self.longest_pause_ms)?;
+        }
+        if self.untraced_objects > 0 {
+            writeln!(
+                f,
+                "Objects with too many unanswered changes to trace: {}",
+                self.untraced_objects
+            )?;
+        }
+        for (promise, examples) in &self.examples {
+            writeln!(
+                f,
+                "\nBROKEN: {}, {} times",
+                <&str>::from(*promise),
+                self.violations[promise]
+            )?;
+            examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        if self.is_clean() {
+            writeln!(f, "No promise was broken.")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! Was each of an object's changes answered, in order, and refused only for a true reason?
+
+use meridian_world::Refusal;
+
+use super::{
+    Presence, Track,
+    chain::bounded,
+    guess::flaws,
+    ledger::{Answer, Quits, Submission, Verb},
+};
+use crate::{
+    Promise, Terms,
+    findings::Findings,
+    spans::{DEADLINE, NEVER, SECOND, Spans, Time, time},
+};
+
+/// How long a session must have waited in normal operation, before quitting, to be owed an answer.
+const PATIENCE: Time = SECOND;
+
+pub(super) fn check(
+    track: &Track,
+    changes: &[Submission],
+    quits: &Quits,
+    terms: &Terms,
+    findings: &mut Findings,
+) {
+    let excused = terms.normal.excused(&[track]);
+    let replaced = replacement_times(track, changes);
+    let judge = Judge { track, changes, terms, excused: &excused, replaced };
+    findings.changes += changes.len() as u64;
+    for (change, bounds) in bounded(changes) {
+        let complaint = match change.answer {
+            Answer::Accepted(version) => {
+                judge.measure(change, version, findings);
+                let before = bounds[0];
+                let what =
+                    || format!("made version {version}, but one written earlier made {before}");
+                (version < before).then(|| (Promise::Replayed, what()))
+            }
+            Answer::Refused(refusal) => judge.refusal(change, refusal, bounds, findings),
+            Answer::None => {
+                let is_owed = judge.is_owed_an_answer(change, quits.get(&change.writer).copied());
+                is_owed.then(|| (Promise::Refused, "was never answered".to_owned()))
+            }
+            Answer::Contradictory => {
+                Some((Promise::Replayed, "got two different answers".to_owned()))
+            }
+        };
+        if let Some((promise, what)) = complaint {
+            findings.broke(promise, change.scheduled, || {
+                format!("object {}: {change} {what}", track.id)
+            });
+        }
+    }
+}
+
+/// For each version, when a writer first heard of a later one.
+fn replacement_times(track: &Track, changes: &[Submission]) -> Vec<Time> {
+    let mut times = vec![NEVER; track.states.len()];
+    for change in changes {
+        let before = change.version().and_then(|version| version.checked_sub(1));
+        if let Some(time) = before.and_then(|version| times.get_mut(version as usize)) {
+            *time = change.answered;
+        }
+    }
+    for version in (1..times.len()).rev() {
+        times[version - 1] = times[version - 1].min(times[version]);
+    }
+    times
+}
+
+struct Judge<'a> {
+    track: &'a Track,
+    changes: &'a [Submission],
+    terms: &'a Terms<'a>,
+    excused: &'a Spans,
+    replaced: Vec<Time>,
+}
+
+impl Judge<'_> {
+    fn measure(&self, change: &Submission, version: u64, findings: &mut Findings) {
+        let Submission { scheduled, answered, .. } = *change;
+        if answered > scheduled + DEADLINE {
+            findings
+                .paused(self.terms.normal.pause(&(scheduled + DEADLINE..answered), &[self.track]));
+        }
+        if scheduled < time(self.terms.run.timed_from) {
+            return;
+        }
+        findings.timed_changes += 1;
+        let step = self.track.states.get((version as usize).wrapping_sub(1)..);
+        if let Some([from, to, ..]) = step
+            && from.is_present()
+            && to.is_present()
+        {
+            let land = &self.terms.run.world.land;
+            findings.timed_handoffs +=
+                u64::from(land.region_at(from.place) != land.region_at(to.place));
+        }
+        if !self.excused.touches(scheduled..answered) {
+            findings.ack.record(answered - scheduled);
+        }
+    }
+
+    fn refusal(
+        &self,
+        change: &Submission,
+        refusal: Refusal,
+        bounds: [u64; 2],
+        findings: &mut Findings,
+    ) -> Option<(Promise, String)> {
+        let may_be = |wanted: &dyn Fn(u64, Presence) -> bool| {
+            self.versions_met(change, bounds).any(|version| {
+                let presence = self.track.states[version as usize].presence;
+                presence == Presence::Doubtful || wanted(version, presence)
+            })
+        };
+        let is_new = matches!(change.verb, Verb::Create | Verb::Login);
+        // A refusal that states a fact must be true even while machines fail.
+        let is_fair = match refusal {
+            Refusal::UnknownId => !is_new && may_be(&|_, presence| presence == Presence::Absent),
+            Refusal::DuplicateId => is_new && may_be(&|_, presence| presence == Presence::Present),
+            Refusal::WrongVersion => {
+                change.expected.is_some_and(|expected| may_be(&|version, _| version != expected))
+            }
+            Refusal::Superseded => self.changes.iter().any(|other| {
+                other.verb == Verb::Login
+                    && other.writer != change.writer
+                    && other.scheduled <= change.answered + self.clock_error()
+            }),
+            Refusal::BadId | Refusal::OffLand | Refusal::BadSize | Refusal::DataTooLong => {
+                flaws(self.track.id, change, &self.terms.run.world.land).any(|flaw| flaw == refusal)
+            }
+            Refusal::Unavailable | Refusal::Forbidden | Refusal::OverLimit | Refusal::Forgotten => {
+                let trouble = change.answered..change.answered;
+                findings.paused(self.terms.normal.pause(&trouble, &[self.track]));
+                self.excused.touches(change.scheduled..change.answered + 1)
+            }
+        };
+        (!is_fair).then(|| (Promise::Refused, format!("was refused as {refusal:?} without cause")))
+    }
+
+    /// The versions that the object may have been at when `change` reached it.
+    fn versions_met(
+        &self,
+        change: &Submission,
+        [before, after]: [u64; 2],
+    ) -> impl Iterator<Item = u64> {
+        let first = self.replaced.partition_point(|at| at + self.clock_error() < change.scheduled);
+        let last = self.track.version_at(change.answered + self.clock_error());
+        before.max(first as u64)..after.min(last as u64 + 1)
+    }
+
+    fn is_owed_an_answer(&self, change: &Submission, quit: Option<Time>) -> bool {
+        let end = time(self.terms.run.end);
+        match quit.filter(|quit| *quit < end) {
+            None => !self.excused.touches(end..end + 1),
+            Some(quit) => self
+                .excused
+                .outside(change.scheduled..quit)
+                .any(|wait| wait.end - wait.start > PATIENCE),
+        }
+    }
+
+    fn clock_error(&self) -> Time {
+        self.terms.run.clock_error_us as Time
+    }
+}

@@ -1,0 +1,309 @@
+//! Lines up one object's changes by the versions that they made, from the first to the stored one.
+
+use meridian_world::{HashSet, ObjectId};
+
+use super::{
+    End, Presence, State, Track,
+    guess::{Guess, flaws},
+    ledger::{Quits, Submission},
+    stored::{Record, Stored},
+};
+use crate::{
+    Promise, Terms,
+    findings::Findings,
+    normal::RECOVERY,
+    spans::{MS, NEVER, SECOND, Time, time},
+};
+
+/// The most stories that are tried for one version, before the object is reported as untraced.
+const MAX_STORIES: usize = 100_000;
+
+/// `changes` are by writer, and then in the order written.
+pub(super) fn trace(
+    id: ObjectId,
+    changes: &[Submission],
+    quits: &Quits,
+    stored: &Stored,
+    terms: &Terms,
+    findings: &mut Findings,
+) -> Track {
+    let is_legal = |change| flaws(id, change, &terms.run.world.land).next().is_none();
+    let open =
+        bounded(changes).filter(|(change, _)| change.is_open() && is_legal(change)).collect();
+    let mut chain = Chain {
+        track: Track::new(id),
+        guesses: vec![Guess::default()],
+        open,
+        quits,
+        terms,
+        findings,
+    };
+    // Each change makes at most one version, and each login at most one more by expiring.
+    let most = 2 * changes.len() as u64;
+
+    let mut accepted: Vec<_> = changes.iter().filter_map(|c| Some((c.version()?, c))).collect();
+    accepted.sort_by_key(|(version, _)| *version);
+    let mut previous: Option<&Submission> = None;
+    for (version, change) in accepted {
+        if chain.admits(version, most, change, previous) {
+            chain.fill_until(version - 1, change.answered);
+            chain.accept(change);
+            previous = Some(change);
+        }
+    }
+    // An outbox may still hold what has long since moved on.
+    match stored.get(id).filter(|record| record.is_owned || record.version >= chain.version()) {
+        Some(record) => chain.end_stored(record, most),
+        None => chain.end_absent(stored),
+    }
+    chain.track.seal();
+    chain.track
+}
+
+/// Each change, with the versions that its writer's accepted changes made just before and after.
+pub(super) fn bounded(changes: &[Submission]) -> impl Iterator<Item = (&Submission, [u64; 2])> {
+    changes.chunk_by(|a, b| a.writer == b.writer).flat_map(|own| {
+        let (mut before, mut next) = (0, 0);
+        own.iter().enumerate().map(move |(index, change)| {
+            while next <= index || own.get(next).is_some_and(|later| later.version().is_none()) {
+                next += 1;
+            }
+            let bounds = [before, own.get(next).and_then(Submission::version).unwrap_or(u64::MAX)];
+            before = change.version().unwrap_or(before);
+            (change, bounds)
+        })
+    })
+}
+
+struct Chain<'a> {
+    track: Track,
+    /// All that the last version may be. Never empty.
+    guesses: Vec<Guess>,
+    open: Vec<(&'a Submission, [u64; 2])>,
+    quits: &'a Quits,
+    terms: &'a Terms<'a>,
+    findings: &'a mut Findings,
+}
+
+impl Chain<'_> {
+    fn version(&self) -> u64 {
+        self.track.states.len() as u64 - 1
+    }
+
+    fn last(&self) -> State {
+        self.track.states[self.version() as usize]
+    }
+
+    fn is_traced(&self) -> bool {
+        self.track.untraced_from == u64::MAX
+    }
+
+    fn broke(&mut self, promise: Promise, at: Time, what: String) {
+        self.findings.broke(promise, at, || format!("object {}: {what}", self.track.id));
+    }
+
+    /// Whether `change` can be `version`, when the last accepted change so far is `previous`.
+    fn admits(
+        &mut self,
+        version: u64,
+        most: u64,
+        change: &Submission,
+        previous: Option<&Submission>,
+    ) -> bool {
+        let at = change.answered;
+        if !(1..=most).contains(&version) {
+            self.broke(
+                Promise::Replayed,
+                at,
+                format!("{change} made version {version} of at most {most}"),
+            );
+            return false;
+        }
+        let Some(previous) = previous else { return true };
+        if version == self.version() {
+            self.broke(
+                Promise::TwoOwners,
+                at,
+                format!("both {previous} and {change} made version {version}"),
+            );
+            return false;
+        }
+        if change.answered + (self.terms.run.clock_error_us as Time) < previous.scheduled {
+            let what = format!(
+                "{change} made version {version}, and afterwards {previous} made an earlier one"
+            );
+            self.broke(Promise::Lost, previous.answered, what);
+        }
+        true
+    }
+
+    fn accept(&mut self, change: &Submission) {
+        let version = self.version();
+        if let Some(flaw) = flaws(self.track.id, change, &self.terms.run.world.land).next() {
+            self.broke(
+                Promise::WrongState,
+                change.answered,
+                format!("{change} was accepted, though {flaw}"),
+            );
+        }
+        if self.guesses.iter().any(|guess| guess.allows(change, version)) {
+            self.guesses.retain(|guess| guess.allows(change, version));
+        } else if self.is_traced() {
+            let what = format!(
+                "{change} was accepted, but can't follow version {version} ({})",
+                self.last()
+            );
+            self.broke(Promise::TwoOwners, change.answered, what);
+        }
+        self.guesses.iter_mut().for_each(|guess| guess.apply(change));
+        self.push(true);
+    }
+
+    /// Accounts for versions that no writer was told of, though a later one was known `at`.
+    fn fill_until(&mut self, version: u64, at: Time) {
+        while self.version() < version {
+            if !self.guess_next() && self.is_traced() {
+                let what = format!(
+                    "no change accounts for the version after {} ({})",
+                    self.version(),
+                    self.last()
+                );
+                self.broke(Promise::Replayed, at, what);
+                self.track.untraced_from = self.version() + 1;
+            }
+            self.push(false);
+        }
+    }
+
+    /// Moves the guesses on by one unanswered change or an expiry, if there is any that fits.
+    fn guess_next(&mut self) -> bool {
+        let version = self.version();
+        if self.is_traced() && self.guesses.len() * self.open.len() > MAX_STORIES {
+            self.findings.untraced_objects += 1;
+            self.track.untraced_from = version + 1;
+        }
+        if !self.is_traced() {
+            return false;
+        }
+        let mut next = Vec::new();
+        for guess in &self.guesses {
+            next.extend(self.earliest_expiry(guess).map(|earliest| guess.expired(earliest)));
+            for &(change, [before, after]) in &self.open {
+                if (before..after.saturating_sub(1)).contains(&version)
+                    && guess.allows(change, version)
+                {
+                    let mut changed = guess.clone();
+                    changed.apply(change);
+                    next.push(changed);
+                }
+            }
+        }
+        let is_found = !next.is_empty();
+        if is_found {
+            self.guesses = next;
+        }
+        is_found
+    }
+
+    /// When an avatar may first be removed for want of its client, if it ever may.
+    fn earliest_expiry(&self, guess: &Guess) -> Option<Time> {
+        let run = self.terms.run;
+        // Servers count from when they last heard of the client, which a fault may put earlier.
+        let slack = if run.faults.is_empty() { SECOND } else { SECOND + RECOVERY };
+        let grace = Time::from(run.world.avatar_grace_ms) * MS;
+        let abandoned = self.quits.get(&guess.player?).map(|quit| quit + grace - slack);
+        let cut_off = self.terms.normal.cut_off_from(self.track.id, guess.scheduled);
+        abandoned.into_iter().chain(cut_off).min()
+    }
+
+    /// Adds what the guesses say as the next version. Only a change that was answered has a sure time.
+    fn push(&mut self, is_answered: bool) {
+        if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced()) {
+            return self.track.states.push(only.state());
+        }
+        let mut seen = HashSet::default();
+        self.guesses.retain(|guess| seen.insert(guess.clone()));
+        let mut states: Vec<State> = self.guesses.iter().map(Guess::state).collect();
+        let outline = |state: &State| (state.presence, state.place, state.size_mm);
+        let is_agreed = states.iter().all(|state| outline(state) == outline(&states[0]));
+        let state = if is_answered && is_agreed && self.is_traced() {
+            states[0]
+        } else {
+            let earliest = states.iter().map(|state| state.from).fold(NEVER, Time::min);
+            State::bare(earliest.max(self.last().from), Presence::Doubtful)
+        };
+        self.track.states.push(state);
+        states.retain(State::is_present);
+        self.track.alternatives.insert(self.version(), states);
+    }
+
+    fn end_stored(&mut self, record: Record, most: u64) {
+        let Record { region, version, fingerprint, is_owned } = record;
+        let stored = format!("region {region} stores version {version}");
+        if version < self.version() {
+            let what =
+                format!("{stored}, but {} was acknowledged ({})", self.version(), self.last());
+            return self.broke(Promise::Lost, NEVER, what);
+        } else if version > most {
+            return self.broke(Promise::Replayed, NEVER, format!("{stored} of at most {most}"));
+        }
+        self.fill_until(version, NEVER);
+        if !self.is_traced() {
+            return;
+        }
+        let fits = |state: State| state.is_present() && state.fingerprint == fingerprint;
+        self.guesses.retain(|guess| fits(guess.state()));
+        let Some(state) = self.guesses.first().map(Guess::state) else {
+            return self.broke(
+                Promise::Lost,
+                NEVER,
+                format!("{stored}, but not as accepted ({})", self.last()),
+            );
+        };
+        if is_owned && self.terms.run.world.land.region_at(state.place) != region {
+            self.broke(
+                Promise::TwoOwners,
+                NEVER,
+                format!("{stored}, which lies in another ({state})"),
+            );
+        }
+        if let Some(alternatives) = self.track.alternatives.get_mut(&version) {
+            *alternatives = vec![state];
+        }
+        if self.guesses.iter().all(|guess| guess.scheduled == self.last().from) {
+            self.track.states[version as usize] = state;
+        }
+        let expiry = self.guesses.iter().filter_map(|guess| self.expiry_after_reading(guess)).min();
+        self.track
+            .states
+            .extend(expiry.map(|at| State::bare(at.max(self.last().from), Presence::Doubtful)));
+        self.track.end = End::Stored { version, state, may_expire: expiry.is_some() };
+    }
+
+    /// An avatar that was still stored may yet expire before the witnesses stop reading.
+    fn expiry_after_reading(&self, guess: &Guess) -> Option<Time> {
+        let is_abandoned = self.quits.contains_key(&guess.player?);
+        self.earliest_expiry(guess).filter(|at| is_abandoned && *at < time(self.terms.run.end))
+    }
+
+    fn end_absent(&mut self, stored: &Stored) {
+        let (version, last) = (self.version(), self.last());
+        if last.is_present() && !stored.has(self.terms.run.world.land.region_at(last.place)) {
+            self.track.untraced_from = self.track.untraced_from.min(version + 1);
+            return;
+        }
+        let is_gone = |guess: &Guess| !guess.state().is_present();
+        let mut may_be_gone = self.guesses.iter().any(is_gone);
+        while self.guess_next() {
+            self.push(false);
+            may_be_gone |= self.guesses.iter().any(is_gone);
+        }
+        if may_be_gone {
+            self.track.end = End::Absent;
+        } else if self.is_traced() {
+            let what =
+                format!("no region stores it, but version {version} was acknowledged ({last})");
+            self.broke(Promise::Lost, NEVER, what);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! One way in which an object's versions so far may have come about.
+//!
+//! While every change is answered there is just one. A change that never was may or may not have
+//! taken effect, and then the checker follows every story that fits the answers.
+
+use meridian_world::{Land, MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose, Refusal};
+
+use super::{
+    Presence, State,
+    ledger::{Submission, Verb, Writer},
+};
+use crate::{fingerprint, spans::Time};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Guess {
+    /// The pose and the data's CRC, unless it is deleted or not yet made.
+    body: Option<(Pose, u32)>,
+    /// The session that logged it in, if it is an avatar.
+    pub player: Option<Writer>,
+    /// When the change that led here was scheduled.
+    pub scheduled: Time,
+    /// For each writer, the last of its unanswered changes that took effect.
+    progress: Vec<(Writer, u32)>,
+}
+
+impl Guess {
+    /// Whether a region could accept `change` as the version after `version`.
+    pub fn allows(&self, change: &Submission, version: u64) -> bool {
+        let fits = match change.verb {
+            Verb::Create => self.body.is_none(),
+            Verb::Login => self.body.is_none() || self.player.is_some(),
+            Verb::Update | Verb::Delete => self.body.is_some(),
+        };
+        let is_past =
+            |&(writer, last): &(Writer, u32)| writer == change.writer && change.sequence <= last;
+        fits && change.expected.is_none_or(|expected| expected == version)
+            && !self.progress.iter().any(is_past)
+    }
+
+    pub fn apply(&mut self, change: &Submission) {
+        let (old, old_crc) = self.body.filter(|_| change.verb == Verb::Update).unwrap_or_default();
+        let pose = Pose {
+            place: change.place.unwrap_or(old.place),
+            size_mm: change.size_mm.unwrap_or(old.size_mm),
+            rotation: change.rotation.unwrap_or(old.rotation),
+        };
+        let data_crc = change.data.map_or(old_crc, |[_, crc]| crc);
+        self.body = (change.verb != Verb::Delete).then_some((pose, data_crc));
+        self.player = match change.verb {
+            Verb::Login => Some(change.writer),
+            Verb::Update => self.player,
+            Verb::Create | Verb::Delete => None,
+        };
+        self.scheduled = change.scheduled;
+        self.progress.retain(|(writer, _)| *writer != change.writer);
+        if change.is_open() {
+            self.progress.push((change.writer, change.sequence));
+            self.progress.sort_unstable();
+        }
+    }
+
+    pub fn expired(&self, earliest: Time) -> Self {
+        Self { body: None, player: None, scheduled: earliest, progress: self.progress.clone() }
+    }
+
+    pub fn state(&self) -> State {
+        let Some((pose, data_crc)) = &self.body else {
+            return State::bare(self.scheduled, Presence::Absent);
+        };
+        State {
+            from: self.scheduled,
+            place: pose.place,
+            size_mm: pose.size_mm,
+            fingerprint: fingerprint::of_parts(pose, *data_crc),
+            presence: Presence::Present,
+        }
+    }
+}
+
+/// Every reason for which `change` is illegal, whatever the object's state.
+pub(super) fn flaws(
+    id: ObjectId,
+    change: &Submission,
+    land: &Land,
+) -> impl Iterator<Item = Refusal> {
+    let [width, depth] = [land.columns, land.rows].map(|count| count * land.region_side_mm);
+    let is_off_land = (change.place)
+        .is_some_and(|place| place.x >= width || place.y >= depth || place.z > MAX_HEIGHT_MM);
+    [
+        (id.0 == 0 || id > ObjectId::MAX, Refusal::BadId),
+        (is_off_land, Refusal::OffLand),
+        (change.size_mm.is_some_and(|size| size == 0 || size > MAX_SIZE_MM), Refusal::BadSize),
+        (change.data.is_some_and(|[len, _]| len as usize > MAX_DATA_BYTES), Refusal::DataTooLong),
+    ]
+    .into_iter()
+    .filter_map(|(is_so, flaw)| is_so.then_some(flaw))
+}

@@ -1,0 +1,249 @@
+//! The writers' logs, read and sorted by object.
+
+use std::fmt;
+
+use meridian_world::{HashMap, ObjectId, Place, Refusal, Rotation};
+use rayon::prelude::*;
+use serde::{
+    Deserialize,
+    de::value::{self, StrDeserializer},
+};
+
+use crate::{
+    HistoryError,
+    history::Log,
+    line::{Line, Problem, UNKNOWN_WORD},
+    spans::{NEVER, Time, seconds},
+};
+
+/// A session: which log it is in, and its number there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Writer {
+    log: u32,
+    session: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verb {
+    Create,
+    Login,
+    Update,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Answer {
+    None,
+    Accepted(u64),
+    Refused(Refusal),
+    /// It was answered twice, and differently.
+    Contradictory,
+}
+
+/// One change, and what became of it.
+#[derive(Clone, Debug)]
+pub(super) struct Submission {
+    pub writer: Writer,
+    pub sequence: u32,
+    pub scheduled: Time,
+    pub verb: Verb,
+    pub place: Option<Place>,
+    pub size_mm: Option<u32>,
+    pub rotation: Option<Rotation>,
+    /// The data's length and CRC.
+    pub data: Option<[u32; 2]>,
+    pub expected: Option<u64>,
+    pub answer: Answer,
+    pub answered: Time,
+}
+
+impl Submission {
+    pub fn version(&self) -> Option<u64> {
+        match self.answer {
+            Answer::Accepted(version) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// Whether its writer never learned if it took effect.
+    pub fn is_open(&self) -> bool {
+        matches!(
+            self.answer,
+            Answer::None | Answer::Contradictory | Answer::Refused(Refusal::Forgotten)
+        )
+    }
+}
+
+impl fmt::Display for Submission {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { verb, sequence, writer: Writer { session, .. }, .. } = self;
+        write!(f, "{verb:?} #{sequence} of session {session} (due {})", seconds(self.scheduled))
+    }
+}
+
+pub(super) struct TurnedAway {
+    pub at: Time,
+    pub avatar: Option<ObjectId>,
+    pub why: String,
+}
+
+/// When each session that quit did so.
+pub(super) type Quits = HashMap<Writer, Time>;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    /// Each object's submissions, by writer and then in the order written.
+    pub objects: Vec<(ObjectId, Vec<Submission>)>,
+    pub quits: Quits,
+    pub turned_away: Vec<TurnedAway>,
+    slots: HashMap<ObjectId, usize>,
+}
+
+impl Ledger {
+    /// Reads all that concerns sessions, and the submissions for the ids that are `wanted`.
+    pub fn read(
+        logs: &[&Log],
+        wanted: impl Fn(ObjectId) -> bool + Sync,
+    ) -> Result<Self, HistoryError> {
+        let read_one = |(index, log): (usize, &&Log)| {
+            let mut reader = Reader { log: index as u32, ..Reader::default() };
+            log.read(|word, line| reader.take(word, line, &wanted))?;
+            Ok(reader.finish())
+        };
+        let parts: Result<Vec<Self>, _> = logs.par_iter().enumerate().map(read_one).collect();
+        let mut whole = Self::default();
+        for part in parts? {
+            whole.quits.extend(part.quits);
+            whole.turned_away.extend(part.turned_away);
+            for (id, changes) in part.objects {
+                let slot = whole.slot(id);
+                match &mut whole.objects[slot].1 {
+                    none if none.is_empty() => *none = changes,
+                    some => some.extend(changes),
+                }
+            }
+        }
+        whole.objects.par_iter_mut().with_min_len(256).for_each(|(_, changes)| {
+            changes.sort_unstable_by_key(|change| (change.writer, change.sequence));
+        });
+        Ok(whole)
+    }
+
+    fn slot(&mut self, id: ObjectId) -> usize {
+        *self.slots.entry(id).or_insert_with(|| {
+            self.objects.push((id, Vec::new()));
+            self.objects.len() - 1
+        })
+    }
+}
+
+/// Reads one log.
+#[derive(Default)]
+struct Reader {
+    log: u32,
+    ledger: Ledger,
+    sessions: HashMap<u64, Session>,
+    turned_away: Vec<(u64, Time, String)>,
+}
+
+#[derive(Default)]
+struct Session {
+    avatar: Option<ObjectId>,
+    /// For each sequence number, where in the ledger its submission is, if it is wanted.
+    submissions: Vec<Option<(u32, u32)>>,
+}
+
+impl Reader {
+    fn take(
+        &mut self,
+        word: &[u8],
+        line: &mut Line,
+        wanted: &impl Fn(ObjectId) -> bool,
+    ) -> Result<(), Problem> {
+        let at = line.time()?;
+        let writer = Writer { log: self.log, session: line.number()? };
+        let verb = match word {
+            b"update" => Verb::Update,
+            b"create" => Verb::Create,
+            b"login" => Verb::Login,
+            b"delete" => Verb::Delete,
+            b"ok" => {
+                return self.answer(writer, line.number()?, at, Answer::Accepted(line.number()?));
+            }
+            b"no" => return self.answer(writer, line.number()?, at, refusal(line.word())?),
+            b"quit" => {
+                self.ledger.quits.entry(writer).or_insert(at);
+                return Ok(());
+            }
+            b"turned-away" => {
+                self.turned_away.push((writer.session, at, line.remark()));
+                return Ok(());
+            }
+            _ => return Err(UNKNOWN_WORD),
+        };
+        let (sequence, id) = (line.number()?, ObjectId(line.number()?));
+        let session = self.sessions.entry(writer.session).or_default();
+        if sequence as usize != session.submissions.len() + 1 {
+            return Err("a session's changes must be numbered 1, 2, 3 and so on");
+        }
+        if verb == Verb::Login {
+            session.avatar = Some(id);
+        }
+        if !wanted(id) {
+            session.submissions.push(None);
+            return Ok(());
+        }
+        let slot = self.ledger.slot(id);
+        let changes = &mut self.ledger.objects[slot].1;
+        session.submissions.push(Some((slot as u32, changes.len() as u32)));
+        changes.push(Submission {
+            writer,
+            sequence,
+            scheduled: at,
+            verb,
+            place: line.optional()?.map(|[x, y, z]| Place { x, y, z }),
+            size_mm: line.optional()?.map(|[size_mm]| size_mm),
+            rotation: line.optional()?.map(|[yaw, pitch, roll]| Rotation { yaw, pitch, roll }),
+            data: line.optional()?,
+            expected: line.optional()?.map(|[version]| version),
+            answer: Answer::None,
+            answered: NEVER,
+        });
+        Ok(())
+    }
+
+    fn answer(
+        &mut self,
+        writer: Writer,
+        sequence: usize,
+        at: Time,
+        answer: Answer,
+    ) -> Result<(), Problem> {
+        let position = (self.sessions.get(&writer.session))
+            .and_then(|session| session.submissions.get(sequence.wrapping_sub(1)))
+            .ok_or("this answers a change that was not submitted")?;
+        if let Some((slot, index)) = *position {
+            let change = &mut self.ledger.objects[slot as usize].1[index as usize];
+            if change.answer == Answer::None {
+                (change.answer, change.answered) = (answer, at);
+            } else if change.answer != answer {
+                change.answer = Answer::Contradictory;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Ledger {
+        for (session, at, why) in self.turned_away {
+            let avatar = self.sessions.get(&session).and_then(|session| session.avatar);
+            self.ledger.turned_away.push(TurnedAway { at, avatar, why });
+        }
+        self.ledger
+    }
+}
+
+fn refusal(word: &[u8]) -> Result<Answer, Problem> {
+    let name = String::from_utf8_lossy(word);
+    let refusal = Refusal::deserialize(StrDeserializer::<value::Error>::new(&name));
+    refusal.map(Answer::Refused).map_err(|_| "this is not the name of a refusal")
+}

@@ -1,0 +1,205 @@
+//! One object's accepted versions, and when each was the truth.
+
+use std::{collections::BTreeMap, fmt};
+
+use meridian_world::{Land, ObjectId, Place, RegionId};
+
+use crate::{
+    rule::{Rule, distance_squared},
+    spans::{NEVER, Span, Time, seconds},
+};
+
+/// Versions are boxed in runs of this many, to rule out pairs that never come near.
+const LEG: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Present,
+    Absent,
+    /// An unanswered change or an avatar's expiry leaves open where it is, or whether it is.
+    Doubtful,
+}
+
+/// One version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct State {
+    /// When it, or a later version, was first scheduled.
+    pub from: Time,
+    pub place: Place,
+    pub size_mm: u32,
+    pub fingerprint: u32,
+    pub presence: Presence,
+}
+
+impl State {
+    pub const fn bare(from: Time, presence: Presence) -> Self {
+        Self { from, place: Place::new(0, 0, 0), size_mm: 0, fingerprint: 0, presence }
+    }
+
+    #[inline]
+    pub fn is_present(&self) -> bool {
+        self.presence == Presence::Present
+    }
+
+    #[inline]
+    pub fn is_visible_from(&self, viewer: &Self, rule: &Rule) -> bool {
+        rule.is_visible(self.size_mm, distance_squared(self.place, viewer.place))
+    }
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Place { x, y, z } = self.place;
+        match self.presence {
+            Presence::Present => write!(f, "{} mm at {x},{y},{z}", self.size_mm)?,
+            Presence::Absent if self.from == -NEVER => return write!(f, "not yet made"),
+            Presence::Absent => write!(f, "deleted")?,
+            Presence::Doubtful => write!(f, "in doubt")?,
+        }
+        write!(f, " since {}", seconds(self.from))
+    }
+}
+
+/// What reading the world back showed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum End {
+    Absent,
+    Stored {
+        version: u64,
+        state: State,
+        may_expire: bool,
+    },
+    /// Its region was not read, or what was read is a violation already.
+    Unknown,
+}
+
+pub(crate) struct Track {
+    pub id: ObjectId,
+    /// By version. Version 0 is the time before it was made.
+    pub states: Vec<State>,
+    /// For versions that are not known for sure, all that they may be if they are present.
+    pub alternatives: BTreeMap<u64, Vec<State>>,
+    /// Nothing is known from this version on.
+    pub untraced_from: u64,
+    pub end: End,
+    whole: Bounds,
+    legs: Vec<Bounds>,
+}
+
+impl Track {
+    pub fn new(id: ObjectId) -> Self {
+        Self {
+            id,
+            states: vec![State::bare(-NEVER, Presence::Absent)],
+            alternatives: BTreeMap::new(),
+            untraced_from: u64::MAX,
+            end: End::Unknown,
+            whole: Bounds::EMPTY,
+            legs: Vec::new(),
+        }
+    }
+
+    /// Called once all versions are in.
+    pub fn seal(&mut self) {
+        // The truth is the last accepted change among those scheduled so far, so a version that
+        // was scheduled after its successor is never the truth for any length of time.
+        let mut next = NEVER;
+        for state in self.states.iter_mut().rev() {
+            next = next.min(state.from);
+            state.from = next;
+        }
+        self.states.shrink_to_fit();
+        self.legs = self.states.chunks(LEG).map(Bounds::around).collect();
+        self.whole = self.legs.iter().copied().fold(Bounds::EMPTY, Bounds::union);
+    }
+
+    /// The version that is the truth at `time`.
+    pub fn version_at(&self, time: Time) -> usize {
+        self.states.partition_point(|state| state.from <= time).saturating_sub(1)
+    }
+
+    /// The state at the start of `span`, and every one that follows within it.
+    pub fn during(&self, span: Span) -> &[State] {
+        &self.states[self.version_at(span.start)..=self.version_at(span.start.max(span.end - 1))]
+    }
+
+    /// The states that `version` may be sent in: usually one, and none for a deletion.
+    #[inline]
+    pub fn possible(&self, version: u64) -> &[State] {
+        match (self.alternatives.get(&version), self.states.get(version as usize)) {
+            (Some(alternatives), _) => alternatives,
+            (None, Some(state)) if state.is_present() => std::slice::from_ref(state),
+            (None, _) => &[],
+        }
+    }
+
+    /// When within `span` the object first needs any of `regions`: by being there, or by being
+    /// made or deleted through a home that is.
+    pub fn depends_since(&self, regions: &[RegionId], span: Span, land: &Land) -> Option<Time> {
+        let states = self.during(span);
+        let is_homed = regions.contains(&land.home_of(self.id));
+        let is_there =
+            |state: &&State| state.is_present() && regions.contains(&land.region_at(state.place));
+        let is_born_or_gone = |pair: &&[State]| is_homed && !pair.iter().all(State::is_present);
+        let through_home = states.windows(2).find(is_born_or_gone).map(|pair| &pair[1]);
+        states.iter().find(is_there).into_iter().chain(through_home).map(|state| state.from).min()
+    }
+
+    /// False only if this object is surely never visible to `viewer`.
+    pub fn may_be_seen_by(&self, viewer: &Self, rule: &Rule) -> bool {
+        if !self.whole.may_be_seen_from(&viewer.whole, rule) {
+            return false;
+        }
+        let end_of = |track: &Self, leg: usize| {
+            track.states.get((leg + 1) * LEG).map_or(NEVER, |state| state.from)
+        };
+        let (mut own, mut theirs) = (0, 0);
+        while let (Some(leg), Some(from)) = (self.legs.get(own), viewer.legs.get(theirs)) {
+            if leg.may_be_seen_from(from, rule) {
+                return true;
+            } else if end_of(self, own) < end_of(viewer, theirs) {
+                own += 1;
+            } else {
+                theirs += 1;
+            }
+        }
+        false
+    }
+}
+
+/// A box around some states, with the greatest of their sizes.
+#[derive(Clone, Copy)]
+struct Bounds {
+    min: [u32; 3],
+    max: [u32; 3],
+    size_mm: u32,
+}
+
+impl Bounds {
+    const EMPTY: Self = Self { min: [u32::MAX; 3], max: [0; 3], size_mm: 0 };
+
+    fn around(states: &[State]) -> Self {
+        let point = |&State { place: Place { x, y, z }, size_mm, .. }| Self {
+            min: [x, y, z],
+            max: [x, y, z],
+            size_mm,
+        };
+        states.iter().filter(|state| state.is_present()).map(point).fold(Self::EMPTY, Self::union)
+    }
+
+    fn union(self, other: Self) -> Self {
+        Self {
+            min: [0, 1, 2].map(|axis| self.min[axis].min(other.min[axis])),
+            max: [0, 1, 2].map(|axis| self.max[axis].max(other.max[axis])),
+            size_mm: self.size_mm.max(other.size_mm),
+        }
+    }
+
+    fn may_be_seen_from(&self, viewer: &Self, rule: &Rule) -> bool {
+        let [x, y, z] = [0, 1, 2].map(|axis| {
+            let before = viewer.min[axis].saturating_sub(self.max[axis]);
+            before.max(self.min[axis].saturating_sub(viewer.max[axis]))
+        });
+        rule.is_visible(self.size_mm, distance_squared(Place::default(), Place { x, y, z }))
+    }
+}

@@ -1,0 +1,92 @@
+//! Is each object in the set at a version that is new enough?
+
+use super::{Witness, crowd::Crowd, pair::Pair};
+use crate::{
+    Promise,
+    findings::Findings,
+    spans::{DEADLINE, MS, NEVER, Span, Spans, Time, overlap, seconds, time},
+};
+
+impl Witness<'_> {
+    /// `certain` is when the pair has a verdict, and `near` when the object is among the nearest.
+    pub(super) fn check_freshness(
+        &self,
+        pair: &Pair,
+        certain: &Spans,
+        crowd: &Crowd,
+        near: &Spans,
+        findings: &mut Findings,
+    ) {
+        let Some(seen) = self.sights.of(pair.object.id) else { return };
+        let excused = self.terms.normal.excused(&[pair.viewer, pair.object]);
+        let mut entered = NEVER;
+        for (index, &(from, held)) in seen.events.iter().enumerate() {
+            let Some(held) = held else {
+                entered = NEVER;
+                continue;
+            };
+            entered = entered.min(from.max(time(self.terms.run.timed_from)));
+            let (until, next) =
+                seen.events.get(index + 1).copied().unwrap_or((self.span.end, None));
+            let newer = pair.object.states.get(held as usize + 1..).unwrap_or_default();
+
+            let delivered = newer.iter().take(next.unwrap_or(0).saturating_sub(held) as usize);
+            for state in delivered.filter(|state| state.is_present() && state.from >= entered) {
+                if !excused.touches(state.from..until) {
+                    findings.state_age.record(until - state.from);
+                }
+            }
+
+            // Holding on to a deleted object is a leak, and is counted as that.
+            let Some(due) = newer.iter().find(|state| state.is_present()).map(|state| state.from)
+            else {
+                continue;
+            };
+            if until <= due + DEADLINE {
+                continue;
+            }
+            let stretch = self.stretch(due..until);
+            let overdue = |span: Span| {
+                let mut parts = certain.inside(span);
+                parts.find_map(|part| first_overdue(due, part, stretch, crowd, near))
+            };
+            let Some(first) = overdue(from..until) else { continue };
+            findings.paused(self.terms.normal.pause(&(first..until), &[pair.viewer, pair.object]));
+            if let Some(at) = excused.outside(self.timed(&(first..until))).find_map(overdue) {
+                findings.broke(Promise::Stale, at, || {
+                    let (age_ms, until) = ((until - due) / MS, seconds(until));
+                    let crowded = if crowd.crowded.touches(at..at + 1) { "crowded " } else { "" };
+                    let story = pair.describe(at);
+                    format!("version {held} was kept {age_ms} ms past its time, until {until}; {crowded}{story}")
+                });
+            }
+        }
+    }
+
+    /// By how much the lowest budget in force during `span` stretches the deadlines.
+    fn stretch(&self, span: Span) -> f64 {
+        let default = self.terms.run.default_budget_bytes_per_s;
+        let budgets = &self.sights.budgets;
+        let first = budgets.partition_point(|(at, _)| *at <= span.start).saturating_sub(1);
+        let in_force = budgets[first..].iter().take_while(|(at, _)| *at < span.end);
+        let lowest = in_force
+            .map(|(_, budget)| *budget)
+            .filter(|budget| *budget > 0)
+            .fold(default, u32::min);
+        f64::from(default) / f64::from(lowest.max(1))
+    }
+}
+
+/// The first time in `span` by which a change scheduled for `due` should have been delivered.
+fn first_overdue(due: Time, span: Span, stretch: f64, crowd: &Crowd, near: &Spans) -> Option<Time> {
+    let stretched = |allowance: Time| due + (allowance as f64 * stretch) as Time;
+    let span = overlap(&span, &(stretched(DEADLINE)..NEVER));
+    let uncrowded = crowd.crowded.outside(span.clone()).next();
+    let prompt =
+        uncrowded.into_iter().chain(near.inside(span.clone()).next()).map(|part| part.start);
+    let rationed = crowd
+        .allowances(overlap(&span, &(stretched(Crowd::LEAST_ALLOWANCE)..NEVER)))
+        .map(|(part, allowance)| overlap(&part, &(stretched(allowance)..NEVER)))
+        .find(|part| !part.is_empty());
+    prompt.chain(rationed.map(|part| part.start)).min()
+}

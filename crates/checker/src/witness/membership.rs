@@ -1,0 +1,115 @@
+//! Is each object in the set when it should be, and only then? And how soon?
+
+use super::{
+    Arrivals, Witness,
+    pair::{Pair, Verdict},
+    sights::Seen,
+};
+use crate::{
+    Promise,
+    findings::Findings,
+    rule::distance_squared,
+    spans::{DEADLINE, MS, SECOND, Span, Spans, Time, seconds},
+};
+
+/// How long a new login has to fill its set.
+const LOGIN_DEADLINE: Time = SECOND;
+/// A grazing miss that lasts longer is a violation after all.
+const GRAZING_LIMIT: Time = 500 * MS;
+/// A longer move in one change counts as a teleport.
+const TELEPORT_MM: i64 = 100_000;
+
+impl Witness<'_> {
+    pub(super) fn check_membership(
+        &self,
+        pair: &Pair,
+        stretches: &[(Span, Verdict)],
+        arrivals: &mut Arrivals,
+        findings: &mut Findings,
+    ) {
+        let login_at = self.sights.login_at;
+        let presence = self.sights.of(pair.object.id).map(Seen::presence).unwrap_or_default();
+        let excused = self.terms.normal.excused(&[pair.viewer, pair.object]);
+        let mut before = Verdict::Either;
+        for (span, verdict) in stretches.iter().cloned() {
+            let (misses, owed_from): (Vec<Span>, _) = match verdict {
+                Verdict::Visible => {
+                    (presence.outside(span.clone()).collect(), login_at + LOGIN_DEADLINE)
+                }
+                Verdict::Hidden => (presence.inside(span.clone()).collect(), login_at),
+                Verdict::Either => (Vec::new(), login_at),
+            };
+            let owed_from = owed_from.max(span.start + DEADLINE);
+            for miss in misses.iter().filter(|miss| miss.end > owed_from) {
+                self.judge(pair, miss.start.max(owed_from)..miss.end, verdict, &excused, findings);
+            }
+
+            let is_lasting = span.end - span.start >= DEADLINE;
+            let wait = misses.first().filter(|miss| is_lasting && miss.start == span.start);
+            if let Some(wait) =
+                wait.filter(|wait| self.timed(wait) == **wait && !excused.touches((*wait).clone()))
+            {
+                let is_flip = before != Verdict::Either && wait.start >= login_at + LOGIN_DEADLINE;
+                if is_flip {
+                    findings.sight_lag.record(wait.end - wait.start);
+                }
+                if wait.start == login_at || is_flip && self.teleports_at(wait.start) {
+                    let done = arrivals.entry(wait.start).or_insert(wait.end);
+                    *done = wait.end.max(*done);
+                }
+            }
+            before = verdict;
+        }
+    }
+
+    /// `miss` is a time in which the set disagreed with a verdict of over 250 ms' standing.
+    fn judge(
+        &self,
+        pair: &Pair,
+        miss: Span,
+        verdict: Verdict,
+        excused: &Spans,
+        findings: &mut Findings,
+    ) {
+        let offence = |miss: &Span| {
+            let too_long =
+                (miss.end - miss.start > GRAZING_LIMIT).then_some(miss.start + GRAZING_LIMIT);
+            pair.first_beyond_doubt(miss, verdict).or(too_long)
+        };
+        if let Some(pause) = self.terms.normal.pause(&miss, &[pair.viewer, pair.object]) {
+            findings.paused(offence(&miss).map(|_| pause));
+        }
+        for part in excused.outside(self.timed(&miss)) {
+            let Some(at) = offence(&part) else {
+                findings.grazing_misses += 1;
+                continue;
+            };
+            let (promise, what) = match verdict {
+                Verdict::Visible => (Promise::Late, "missing from"),
+                Verdict::Hidden | Verdict::Either => (Promise::Leaked, "wrongly in"),
+            };
+            findings.broke(promise, at, || {
+                let (overdue_ms, until) = ((miss.end - miss.start) / MS, seconds(miss.end));
+                format!("{what} the set for {overdue_ms} ms, until {until}; {}", pair.describe(at))
+            });
+        }
+    }
+
+    fn teleports_at(&self, at: Time) -> bool {
+        let [from, to] =
+            [at - 1, at].map(|at| self.viewer.states[self.viewer.version_at(at)].place);
+        distance_squared(from, to) > TELEPORT_MM.pow(2)
+    }
+
+    pub(super) fn record_arrivals(&self, arrivals: Arrivals, findings: &mut Findings) {
+        let excused = self.terms.normal.excused(&[self.viewer]);
+        for (at, done) in arrivals {
+            if excused.touches(at..done + DEADLINE) {
+                continue;
+            }
+            let is_login = at == self.sights.login_at;
+            (if is_login { &mut findings.login } else { &mut findings.teleport_lag })
+                .record(done - at);
+        }
+    }
+}

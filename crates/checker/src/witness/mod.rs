@@ -1,0 +1,116 @@
+//! Holds one witness to the truth: first what is never broken, then what is owed in time.
+
+mod crowd;
+mod freshness;
+mod membership;
+mod pair;
+mod sights;
+
+use std::collections::BTreeMap;
+
+use self::{
+    crowd::Census,
+    pair::{Pair, Verdict},
+    sights::{Seen, Sights},
+};
+use crate::{
+    HistoryError, Promise, Terms,
+    findings::Findings,
+    history::Log,
+    spans::{NEVER, SECOND, Span, Spans, Time, time},
+    truth::{End, Track, Truth},
+};
+
+/// Whether a viewer is crowded depends on no more of the past than this.
+const MEMORY: Time = 10 * SECOND;
+
+pub(crate) fn check(log: &Log, truth: &Truth, terms: &Terms) -> Result<Findings, HistoryError> {
+    let mut findings = Findings::default();
+    findings.witnesses = 1;
+    let sights = Sights::read(log, truth, terms, &mut findings)?;
+    let Some(viewer) = truth.track(sights.avatar) else { return Ok(findings) };
+    let end = time(terms.run.end);
+    let start = sights.login_at.max(time(terms.run.timed_from) - MEMORY);
+    let span = start..sights.stopped_at.unwrap_or(end).clamp(start, end.max(start));
+    let witness = Witness { viewer, sights: &sights, span, terms };
+    if sights.stopped_at.is_none() {
+        witness.check_convergence(truth, &mut findings);
+    }
+    witness.check_timing(truth, &mut findings);
+    Ok(findings)
+}
+
+struct Witness<'a> {
+    viewer: &'a Track,
+    sights: &'a Sights<'a>,
+    /// The time that is looked at.
+    span: Span,
+    terms: &'a Terms<'a>,
+}
+
+impl Witness<'_> {
+    fn check_convergence(&self, truth: &Truth, findings: &mut Findings) {
+        let eye = match self.viewer.end {
+            End::Stored { state, .. } => Some(state),
+            End::Absent => None,
+            End::Unknown => return,
+        };
+        for object in &truth.tracks {
+            let (due, may_expire) = match object.end {
+                End::Stored { version, state, may_expire } => {
+                    let is_visible =
+                        eye.is_some_and(|eye| state.is_visible_from(&eye, &self.terms.rule));
+                    (is_visible.then_some(version), may_expire)
+                }
+                End::Absent => (None, false),
+                End::Unknown => continue,
+            };
+            let held = self.sights.of(object.id).and_then(Seen::held);
+            if held != due && !(may_expire && held.is_none()) {
+                let name = |version: Option<u64>| {
+                    version.map_or("nothing".into(), |v| format!("version {v}"))
+                };
+                findings.broke(Promise::Diverged, NEVER, || {
+                    let pair = Pair { viewer: self.viewer, object, rule: self.terms.rule };
+                    let story = pair.describe(NEVER - 1);
+                    format!("the set has {}, and should have {}; {story}", name(held), name(due))
+                });
+            }
+        }
+    }
+
+    fn check_timing(&self, truth: &Truth, findings: &mut Findings) {
+        let rule = self.terms.rule;
+        let pairs: Vec<Pair> = (truth.tracks.iter())
+            .filter(|object| {
+                object.may_be_seen_by(self.viewer, &rule) || self.sights.of(object.id).is_some()
+            })
+            .map(|object| Pair { viewer: self.viewer, object, rule })
+            .collect();
+
+        let mut census = Census::new(self.span.clone());
+        let mut arrivals = Arrivals::new();
+        let mut certain = Vec::with_capacity(pairs.len());
+        for pair in &pairs {
+            let stretches = pair.stretches(self.span.clone(), census.of_one_object());
+            self.check_membership(pair, &stretches, &mut arrivals, findings);
+            let known = stretches.into_iter().filter(|(_, verdict)| *verdict != Verdict::Either);
+            certain.push(known.map(|(span, _)| span).collect::<Spans>());
+        }
+        self.record_arrivals(arrivals, findings);
+
+        let crowd = census.finish(&pairs);
+        findings.crowded_witnesses += u64::from(!crowd.crowded.is_empty());
+        for (index, (pair, certain)) in pairs.iter().zip(&certain).enumerate() {
+            self.check_freshness(pair, certain, &crowd, &crowd.near(index), findings);
+        }
+    }
+
+    /// The part of `span` that follows the warm-up.
+    fn timed(&self, span: &Span) -> Span {
+        span.start.max(time(self.terms.run.timed_from))..span.end
+    }
+}
+
+/// For the login and for each teleport, by its time: when the last of the set agreed.
+type Arrivals = BTreeMap<Time, Time>;

@@ -1,0 +1,115 @@
+//! One viewer and one object: when the rule makes the object visible.
+
+use crate::{
+    rule::{Rule, distance_squared},
+    spans::{DEADLINE, NEVER, Span, Time},
+    truth::{Presence, State, Track},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Visible,
+    Hidden,
+    /// The viewer has no place, or the object's is in doubt. Nothing is owed.
+    Either,
+}
+
+/// A time in which neither of the pair changes.
+pub(super) struct Piece {
+    pub span: Span,
+    pub verdict: Verdict,
+    pub distance_squared: i64,
+    /// How many of the object's versions were scheduled at its start.
+    pub changes: u32,
+}
+
+pub(super) struct Pair<'a> {
+    pub viewer: &'a Track,
+    pub object: &'a Track,
+    pub rule: Rule,
+}
+
+impl Pair<'_> {
+    #[inline]
+    fn verdict(&self, eye: &State, state: &State, distance_squared: i64) -> Verdict {
+        match state.presence {
+            _ if !eye.is_present() => Verdict::Either,
+            Presence::Doubtful => Verdict::Either,
+            Presence::Present if self.rule.is_visible(state.size_mm, distance_squared) => {
+                Verdict::Visible
+            }
+            Presence::Present | Presence::Absent => Verdict::Hidden,
+        }
+    }
+
+    /// Walks through `span` under the literal reading, which pairs states by their scheduled times.
+    #[inline]
+    pub fn walk(&self, span: Span, mut visit: impl FnMut(Piece)) {
+        let (mut eyes, mut states) =
+            (self.viewer.during(span.clone()), self.object.during(span.clone()));
+        let next = |states: &[State]| states.get(1).map_or(NEVER, |state| state.from);
+        let (mut from, mut changes) = (span.start, 0);
+        while from < span.end {
+            let until = next(eyes).min(next(states)).min(span.end);
+            let distance_squared = distance_squared(eyes[0].place, states[0].place);
+            let verdict = self.verdict(&eyes[0], &states[0], distance_squared);
+            visit(Piece { span: from..until, verdict, distance_squared, changes });
+            (from, changes) = (until, 0);
+            while next(eyes) <= from {
+                eyes = &eyes[1..];
+            }
+            while next(states) <= from {
+                (states, changes) = (&states[1..], changes + 1);
+            }
+        }
+    }
+
+    /// `span`, cut wherever the literal verdict changes. `visit` sees every piece on the way.
+    pub fn stretches(&self, span: Span, mut visit: impl FnMut(&Piece)) -> Vec<(Span, Verdict)> {
+        let mut stretches: Vec<(Span, Verdict)> = Vec::new();
+        self.walk(span, |piece| {
+            visit(&piece);
+            match stretches.last_mut() {
+                Some((last, verdict)) if *verdict == piece.verdict => last.end = piece.span.end,
+                _ => stretches.push((piece.span, piece.verdict)),
+            }
+        });
+        stretches
+    }
+
+    /// The first time in `span` at which `verdict` holds for *every* pairing of the viewer's places
+    /// and the object's states in the last 250 ms.
+    pub fn first_beyond_doubt(&self, span: &Span, verdict: Verdict) -> Option<Time> {
+        // That can start to be so only when an old state drops out of the window.
+        let dropouts = [self.viewer, self.object].into_iter().flat_map(|track| {
+            let states = track.during(span.start - DEADLINE..span.end - DEADLINE);
+            states[1..]
+                .iter()
+                .map(|state| state.from + DEADLINE)
+                .find(|at| self.is_beyond_doubt(*at, verdict))
+        });
+        self.is_beyond_doubt(span.start, verdict).then_some(span.start).or_else(|| dropouts.min())
+    }
+
+    fn is_beyond_doubt(&self, at: Time, verdict: Verdict) -> bool {
+        let [eyes, states] =
+            [self.viewer, self.object].map(|track| track.during(at - DEADLINE..at + 1));
+        // An avatar is always where its viewer is, whichever version that is.
+        let is_own = self.viewer.id == self.object.id;
+        eyes.iter().all(|eye| {
+            let states = if is_own { std::slice::from_ref(eye) } else { states };
+            states.iter().all(|state| {
+                self.verdict(eye, state, distance_squared(eye.place, state.place)) == verdict
+            })
+        })
+    }
+
+    /// The truth about both at one time, for people.
+    pub fn describe(&self, at: Time) -> String {
+        let [viewer, object] = [self.viewer, self.object].map(|track| {
+            let version = track.version_at(at);
+            format!("{} is at version {version} ({})", track.id, track.states[version])
+        });
+        format!("viewer {viewer}, object {object}")
+    }
+}

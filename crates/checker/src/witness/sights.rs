@@ -1,0 +1,267 @@
+//! Reads a witness's log, holding each frame to the promises that no fault excuses.
+
+use meridian_world::{HashMap, ObjectId};
+
+use crate::{
+    HistoryError, Promise, Terms,
+    findings::Findings,
+    history::Log,
+    line::{Line, Problem, UNKNOWN_WORD},
+    spans::{NEVER, Spans, Time},
+    truth::{End, Presence, State, Track, Truth},
+};
+
+/// All that one witness was sent.
+#[derive(Default)]
+pub(super) struct Sights<'a> {
+    pub avatar: ObjectId,
+    pub login_at: Time,
+    pub stopped_at: Option<Time>,
+    /// When it asked for each budget.
+    pub budgets: Vec<(Time, u32)>,
+    seen: HashMap<ObjectId, Seen<'a>>,
+}
+
+/// All that it was sent about one object.
+pub(super) struct Seen<'a> {
+    track: &'a Track,
+    /// When each version came, or when the object left.
+    pub events: Vec<(Time, Option<u32>)>,
+    /// The lowest version that may come next.
+    floor: u64,
+}
+
+impl Seen<'_> {
+    pub fn held(&self) -> Option<u64> {
+        self.events.last().and_then(|(_, version)| version.map(u64::from))
+    }
+
+    /// When it was in the set. Leaving and entering in one frame is a flicker, and leaves a gap.
+    pub fn presence(&self) -> Spans {
+        let mut spans = Spans::default();
+        let (mut entered, mut left) = (None, -NEVER);
+        for &(at, version) in &self.events {
+            if version.is_some() {
+                entered.get_or_insert(at.max(left + 1));
+            } else if let Some(entered) = entered.take() {
+                left = at.max(entered + 1);
+                spans.push(entered..left);
+            }
+        }
+        entered.into_iter().for_each(|entered| spans.push(entered..NEVER));
+        spans
+    }
+}
+
+impl<'a> Sights<'a> {
+    pub fn read(
+        log: &Log,
+        truth: &'a Truth,
+        terms: &'a Terms,
+        findings: &mut Findings,
+    ) -> Result<Self, HistoryError> {
+        let sights = Self::default();
+        let mut reader =
+            Reader { sights, events: Vec::new(), avatar_version: 0, truth, terms, findings };
+        log.read(|word, line| reader.take(word, line))?;
+        Ok(reader.sights)
+    }
+
+    pub fn of(&self, id: ObjectId) -> Option<&Seen<'a>> {
+        self.seen.get(&id)
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Event {
+    Enter(Sent),
+    Update(Sent),
+    Leave,
+}
+
+#[derive(Clone, Copy)]
+struct Sent {
+    version: u64,
+    fingerprint: u32,
+}
+
+struct Reader<'a, 'f> {
+    sights: Sights<'a>,
+    /// Those of the frame that is being read.
+    events: Vec<(ObjectId, Event)>,
+    avatar_version: u64,
+    truth: &'a Truth,
+    terms: &'a Terms<'a>,
+    findings: &'f mut Findings,
+}
+
+impl Reader<'_, '_> {
+    fn take(&mut self, word: &[u8], line: &mut Line) -> Result<(), Problem> {
+        let sent = |line: &mut Line| -> Result<Sent, Problem> {
+            Ok(Sent { version: line.number()?, fingerprint: line.number()? })
+        };
+        match word {
+            b"=" => self.events.push((ObjectId(line.number()?), Event::Update(sent(line)?))),
+            b"+" => self.events.push((ObjectId(line.number()?), Event::Enter(sent(line)?))),
+            b"-" => self.events.push((ObjectId(line.number()?), Event::Leave)),
+            b"frame" => self.frame(line.time()?, line.number()?),
+            b"malformed" => {
+                let (at, avatar) = (line.time()?, self.sights.avatar);
+                let describe =
+                    || format!("viewer {avatar} got a malformed frame: {}", line.remark());
+                self.findings.broke(Promise::Stream, at, describe);
+                self.events.clear();
+            }
+            b"watch" => {
+                (self.sights.login_at, self.sights.avatar) =
+                    (line.time()?, ObjectId(line.number()?))
+            }
+            b"budget" => self.sights.budgets.push((line.time()?, line.number()?)),
+            b"stop" => self.sights.stopped_at = Some(line.time()?),
+            _ => return Err(UNKNOWN_WORD),
+        }
+        Ok(())
+    }
+
+    fn frame(&mut self, at: Time, version: u64) {
+        let avatar = self.sights.avatar;
+        let viewer = self.truth.track(avatar);
+        let eyes = viewer.map_or(&[][..], |viewer| viewer.possible(version));
+        let newest = std::mem::replace(&mut self.avatar_version, version);
+        if version < newest {
+            let describe =
+                || format!("viewer {avatar}'s frames named version {newest} of it, then {version}");
+            self.findings.broke(Promise::Order, at, describe);
+        }
+        if eyes.is_empty() && viewer.is_none_or(|viewer| version < viewer.untraced_from) {
+            let describe = || {
+                format!("viewer {avatar}'s frame names version {version} of it, which has no place")
+            };
+            self.findings.broke(
+                viewer.map_or(Promise::WrongState, |viewer| blame(viewer, version)),
+                at,
+                describe,
+            );
+        }
+
+        let mut frame =
+            Frame { at, avatar, version, eyes, terms: self.terms, findings: self.findings };
+        frame.findings.sightings += self.events.len() as u64;
+        for (id, event) in self.events.drain(..) {
+            if let Some(seen) = self.sights.seen.get_mut(&id) {
+                frame.take(seen, event);
+            } else if let Some(track) = self.truth.track(id) {
+                let seen = Seen { track, events: Vec::new(), floor: 0 };
+                frame.take(self.sights.seen.entry(id).or_insert(seen), event);
+            } else {
+                frame.broke(Promise::WrongState, id, "was sent, but nobody made it".to_owned());
+            }
+        }
+    }
+}
+
+/// Which promise is broken by showing `version` in a state that it was never accepted in.
+fn blame(track: &Track, version: u64) -> Promise {
+    let last = match track.end {
+        End::Stored { version, .. } => version,
+        End::Absent | End::Unknown => track.states.len() as u64 - 1,
+    };
+    if version > last { Promise::Lost } else { Promise::WrongState }
+}
+
+struct Frame<'a> {
+    at: Time,
+    avatar: ObjectId,
+    version: u64,
+    /// Where that version of the avatar may be.
+    eyes: &'a [State],
+    terms: &'a Terms<'a>,
+    findings: &'a mut Findings,
+}
+
+impl Frame<'_> {
+    fn broke(&mut self, promise: Promise, id: ObjectId, what: String) {
+        self.findings
+            .broke(promise, self.at, || format!("viewer {}: object {id} {what}", self.avatar));
+    }
+
+    fn take(&mut self, seen: &mut Seen, event: Event) {
+        let id = seen.track.id;
+        match (event, seen.held()) {
+            (Event::Enter(_), Some(_)) => self.broke(Promise::Stream, id, "entered twice".into()),
+            (Event::Update(_), None) => {
+                self.broke(Promise::Stream, id, "was updated outside the set".into())
+            }
+            (Event::Leave, None) => self.broke(Promise::Stream, id, "left without entering".into()),
+            (Event::Leave, Some(held)) => {
+                seen.floor = seen.floor.max(self.deletion(seen.track, held))
+            }
+            (Event::Enter(_), None) | (Event::Update(_), Some(_)) => {}
+        }
+        let (Event::Enter(sent) | Event::Update(sent)) = event else {
+            return seen.events.push((self.at, None));
+        };
+        if sent.version < seen.floor {
+            self.broke(
+                Promise::Order,
+                id,
+                format!("came at version {} after {}", sent.version, seen.floor),
+            );
+        }
+        seen.floor = seen.floor.max(sent.version);
+        seen.events.push((self.at, Some(sent.version.try_into().unwrap_or(u32::MAX))));
+        if sent.version < seen.track.untraced_from {
+            self.check_state(seen.track, sent);
+        }
+    }
+
+    /// The version that deleted an object, if nothing else can be why it left the set. Otherwise 0.
+    fn deletion(&self, track: &Track, held: u64) -> u64 {
+        let is_in_sight = |state: &State| {
+            state.is_present()
+                && self.eyes.iter().all(|eye| state.is_visible_from(eye, &self.terms.rule))
+        };
+        let since = track.states.iter().skip(held as usize).zip(held..);
+        let first_out = since
+            .take_while(|(state, _)| state.from <= self.at)
+            .find(|(state, _)| !is_in_sight(state));
+        first_out
+            .filter(|(state, _)| state.presence == Presence::Absent)
+            .map_or(0, |(_, version)| version)
+    }
+
+    fn check_state(&mut self, track: &Track, Sent { version, fingerprint }: Sent) {
+        let possible = track.possible(version);
+        let Some(state) = possible.iter().find(|state| state.fingerprint == fingerprint) else {
+            let twin = track.states.iter().position(|state| state.fingerprint == fingerprint);
+            let what = match (track.states.get(version as usize), twin) {
+                (None, _) => "which the stored world never reached".to_owned(),
+                (Some(state), None) => format!("but not as accepted ({state})"),
+                (Some(state), Some(twin)) => {
+                    format!("but in the state of {twin}, not its own ({state})")
+                }
+            };
+            return self.broke(
+                blame(track, version),
+                track.id,
+                format!("came at version {version}, {what}"),
+            );
+        };
+        if possible.len() > 1 {
+            self.findings.doubtful_sightings.insert((track.id, version, fingerprint));
+        }
+        if state.from > self.at + self.terms.run.clock_error_us as Time {
+            let what = format!("came at version {version} before that was written ({state})");
+            self.broke(Promise::WrongState, track.id, what);
+        }
+        if let [eye, ..] = self.eyes
+            && !self.eyes.iter().any(|eye| state.is_visible_from(eye, &self.terms.rule))
+        {
+            let what = format!(
+                "came at version {version} ({state}), unseen from version {} of the avatar ({eye})",
+                self.version
+            );
+            self.broke(Promise::WrongState, track.id, what);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The promises that hold whatever fails. Every story here is wholly excused, to no avail.
+
+use meridian_checker::{Excuse, Promise::*, Scope};
+use meridian_world::{Edit, ObjectId, Patch, Refusal, RegionId, Version};
+
+use crate::story::*;
+
+const CART: u64 = 2;
+const FAR_CRATE: u64 = 3;
+const GUEST: u64 = 4;
+
+/// A cart rolls about in view, and a crate is moved where nobody sees it.
+fn town() -> Story {
+    let mut story = Story::new();
+    story.run.excuses.push(Excuse { from: ms(0), until: ms(14_000), scope: Scope::Everything });
+    story.write(500, CART, create(110_000));
+    story.write(3000, CART, move_to(120_000));
+    story.write(4000, CART, move_to(130_000));
+    story.write(500, FAR_CRATE, create(250_000));
+    story.write(3000, FAR_CRATE, move_to(260_000));
+    story
+}
+
+#[test]
+fn a_good_history_passes() {
+    let report = town().serve().check(&[]);
+    assert_eq!((report.changes_checked, report.timed_handoffs), (6, 1));
+}
+
+#[test]
+fn an_acknowledged_change_that_is_not_stored_is_lost() {
+    let mut story = town().serve();
+    story.stored[2] = (RegionId(0), story.version(FAR_CRATE, 1));
+    story.check(&[Lost]);
+    story.stored.pop();
+    story.check(&[Lost]);
+}
+
+#[test]
+fn a_version_that_was_shown_and_then_rolled_back_is_lost() {
+    let mut story = town();
+    story.write(5000, CART, move_to(140_000)).answer = None;
+    story.write(6000, AVATAR, move_to(300_000));
+    story.quits.push((CART, 5010));
+    let mut story = story.serve();
+    story.check(&[]);
+    story.stored[1].1 = story.version(CART, 3);
+    story.check(&[Lost]);
+}
+
+#[test]
+fn an_object_stored_by_two_regions_has_two_owners() {
+    let mut story = town().serve();
+    story.stored.push((RegionId(0), story.version(FAR_CRATE, 1)));
+    story.check(&[TwoOwners]);
+}
+
+#[test]
+fn one_version_given_to_two_changes_means_two_owners() {
+    let mut story = town();
+    story.submit(3001, FAR_CRATE, move_to(240_000), Some(Ok(Version(2)))).session = 9;
+    story.serve().check(&[TwoOwners]);
+}
+
+#[test]
+fn a_change_accepted_at_a_version_it_did_not_expect_means_two_owners() {
+    let mut story = town();
+    story.write(5000, FAR_CRATE, move_to(270_000)).change.expected = Some(Version(1));
+    story.serve().check(&[TwoOwners]);
+}
+
+#[test]
+fn a_change_that_takes_effect_twice_is_replayed() {
+    let mut story = town();
+    story.happen(3100, FAR_CRATE, &move_to(260_000));
+    story.write(5000, FAR_CRATE, move_to(270_000));
+    story.serve().check(&[Replayed]);
+}
+
+#[test]
+fn a_refused_change_that_takes_effect_is_replayed() {
+    let mut story = town();
+    story.write(5000, FAR_CRATE, move_to(270_000)).answer = Some((5030, Err(Refusal::Unavailable)));
+    story.serve().check(&[Replayed]);
+}
+
+#[test]
+fn changes_that_take_effect_out_of_order_are_replayed() {
+    let mut story = town();
+    story.write(5001, FAR_CRATE, move_to(280_000));
+    story.write(5000, FAR_CRATE, move_to(270_000));
+    story.entries.swap(6, 7);
+    story.serve().check(&[Replayed]);
+}
+
+#[test]
+fn an_older_version_is_out_of_order_even_after_leaving_the_set() {
+    let mut story = town().serve();
+    story.frame(5000).events = vec![Event::Leave(ObjectId(CART))];
+    story.frame(5100).events = vec![Event::Enter(story.version(CART, 2))];
+    story.frame(5200).events = vec![Event::Update(story.version(CART, 3))];
+    story.check(&[Order]);
+}
+
+#[test]
+fn a_version_from_before_a_deletion_may_not_follow_it() {
+    let mut story = town();
+    story.write(5000, CART, Edit::Delete);
+    story.write(8000, CART, create(105_000));
+    let mut story = story.serve();
+    story.check(&[]);
+    story.frame(6000).events = vec![Event::Enter(story.version(CART, 3))];
+    story.frame(6100).events = vec![Event::Leave(ObjectId(CART))];
+    story.check(&[Order]);
+}
+
+#[test]
+fn events_out_of_turn_break_the_stream() {
+    let story = town().serve();
+    let stray = [
+        vec![Event::Enter(story.version(CART, 3))],
+        vec![Event::Leave(ObjectId(FAR_CRATE))],
+        vec![Event::Leave(ObjectId(CART)), Event::Update(story.version(CART, 3))],
+    ];
+    for events in stray {
+        let mut story = town().serve();
+        story.frame(5000).events = events;
+        story.check(&[Stream]);
+    }
+}
+
+#[test]
+fn a_state_that_is_one_millimetre_off_is_wrong() {
+    let mut story = town().serve();
+    let mut cart = story.version(CART, 2);
+    cart.pose.place.z += 1;
+    story.frame(3100).events = vec![Event::Update(cart)];
+    story.check(&[WrongState]);
+}
+
+#[test]
+fn a_state_that_is_exactly_on_the_threshold_is_wrong() {
+    let mut story = town();
+    story.write(5000, CART, move_to(150_000));
+    let mut story = story.serve();
+    story.frame(5000).events = vec![Event::Update(story.version(CART, 4))];
+    story.check(&[WrongState]);
+}
+
+#[test]
+fn a_set_that_never_catches_up_has_diverged() {
+    let mut story = town().serve_as_of(|_, now_ms| now_ms.min(3500));
+    story.run.excuses[0].until = ms(END_MS);
+    story.check(&[Diverged]);
+}
+
+#[test]
+fn unanswered_patches_may_take_effect_or_not_but_none_may_be_invented() {
+    let resize = |size_mm| Edit::Update(Patch { size_mm: Some(size_mm), ..Patch::default() });
+    let story = |unanswered_size_mm| {
+        let mut story = town();
+        story.submit(5000, CART, resize(3000), None).session = 9;
+        story.submit(5010, CART, resize(unanswered_size_mm), None).session = 9;
+        story.happen(5010, CART, &resize(2000));
+        story.quits.push((9, 5020));
+        story.write(6000, CART, move_to(135_000));
+        story.serve()
+    };
+    story(2000).check(&[]);
+    story(2001).check(&[Lost, WrongState]);
+}
+
+#[test]
+fn an_avatar_may_expire_only_once_its_client_has_gone() {
+    let mut story = town();
+    story.run.excuses.clear();
+    story.write(2000, GUEST, login(300_000));
+    story.happen(9000, GUEST, &Edit::Delete);
+    let mut story = story.serve();
+    story.check(&[Lost]);
+    story.quits.push((GUEST, 5000));
+    story.check(&[]);
+}
+
+#[test]
+fn a_refusal_must_be_true_even_while_machines_fail() {
+    for (edit, expected, refusal, broken) in [
+        (create(1), None, Refusal::DuplicateId, &[][..]),
+        (move_to(1), Some(Version(1)), Refusal::WrongVersion, &[]),
+        (move_to(512_000), None, Refusal::OffLand, &[]),
+        (move_to(1), None, Refusal::Unavailable, &[]),
+        (move_to(1), None, Refusal::UnknownId, &[Refused]),
+        (move_to(1), Some(Version(3)), Refusal::WrongVersion, &[Refused]),
+        (move_to(511_999), None, Refusal::OffLand, &[Refused]),
+        (move_to(1), None, Refusal::Superseded, &[Refused]),
+    ] {
+        let mut story = town();
+        let entry = story.submit(5000, CART, edit, Some(Err(refusal)));
+        (entry.session, entry.change.expected) = (9, expected);
+        story.serve().check(broken);
+    }
+}

@@ -1,0 +1,215 @@
+//! A flawless cluster on paper, whose history a test can then corrupt.
+
+use std::collections::BTreeMap;
+
+use meridian_checker::{History, Promise, Recorder, Report, Run};
+use meridian_world::{
+    Change, Data, Edit, Moment, Object, ObjectId, Outcome, Patch, Place, Pose, RegionId, Version,
+    World,
+};
+
+/// The witness. It logs in at 1 s, at x = 100 m. Things 1 m wide are seen from under 50 m.
+pub const AVATAR: u64 = 1;
+pub const END_MS: u64 = 20_000;
+
+pub fn ms(time_ms: u64) -> Moment {
+    Moment(time_ms * 1000)
+}
+
+pub fn at_x(x_mm: u32) -> Pose {
+    Pose { place: Place::new(x_mm, 0, 0), size_mm: 1000, ..Pose::default() }
+}
+
+pub fn create(x_mm: u32) -> Edit {
+    Edit::Create(at_x(x_mm), Data::from(&b"data"[..]))
+}
+
+pub fn login(x_mm: u32) -> Edit {
+    Edit::Login(at_x(x_mm), Data::default())
+}
+
+pub fn move_to(x_mm: u32) -> Edit {
+    Edit::Update(Patch { place: Some(at_x(x_mm).place), ..Patch::default() })
+}
+
+pub struct Entry {
+    pub session: u64,
+    pub at_ms: u64,
+    pub change: Change,
+    pub answer: Option<(u64, Outcome)>,
+}
+
+#[derive(Clone)]
+pub enum Event {
+    Enter(Object),
+    Update(Object),
+    Leave(ObjectId),
+}
+
+pub struct Frame {
+    pub at_ms: u64,
+    pub avatar_version: Version,
+    pub events: Vec<Event>,
+}
+
+pub struct Story {
+    pub run: Run,
+    pub entries: Vec<Entry>,
+    pub frames: Vec<Frame>,
+    pub stored: Vec<(RegionId, Object)>,
+    pub quits: Vec<(u64, u64)>,
+    pub turned_away: Vec<(u64, u64)>,
+    pub budget: u32,
+    /// Each id's versions from 1, with the times at which they took effect.
+    pub versions: BTreeMap<u64, Vec<(u64, Option<Object>)>>,
+}
+
+impl Story {
+    pub fn new() -> Self {
+        let config = "name = 'paper'\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02\n\
+                      avatar_grace_ms = 4000";
+        let mut story = Self {
+            run: Run::new(World::from_toml(config).unwrap(), ms(0), ms(END_MS)),
+            entries: Vec::new(),
+            frames: Vec::new(),
+            stored: Vec::new(),
+            quits: Vec::new(),
+            turned_away: Vec::new(),
+            budget: 0,
+            versions: BTreeMap::new(),
+        };
+        story.write(1000, AVATAR, login(100_000));
+        story
+    }
+
+    /// A change by the session that is numbered like the object. It is acknowledged 30 ms later.
+    pub fn write(&mut self, at_ms: u64, id: u64, edit: Edit) -> &mut Entry {
+        let version = self.happen(at_ms, id, &edit);
+        self.submit(at_ms, id, edit, Some(Ok(version)))
+    }
+
+    /// A change that has no effect.
+    pub fn submit(
+        &mut self,
+        at_ms: u64,
+        id: u64,
+        edit: Edit,
+        outcome: Option<Outcome>,
+    ) -> &mut Entry {
+        let change = Change { id: ObjectId(id), edit, expected: None };
+        let answer = outcome.map(|outcome| (at_ms + 30, outcome));
+        self.entries.push_mut(Entry { session: id, at_ms, change, answer })
+    }
+
+    /// An effect that no change has.
+    pub fn happen(&mut self, at_ms: u64, id: u64, edit: &Edit) -> Version {
+        let versions = self.versions.entry(id).or_default();
+        let (id, version) = (ObjectId(id), Version(versions.len() as u64 + 1));
+        let object = match edit.clone() {
+            Edit::Create(pose, data) | Edit::Login(pose, data) => {
+                Some(Object { id, version, pose, data })
+            }
+            Edit::Update(patch) => versions.last().unwrap().1.clone().map(|old| Object {
+                version,
+                pose: patch.applied_to(old.pose),
+                data: patch.data.unwrap_or(old.data),
+                id,
+            }),
+            Edit::Delete => None,
+        };
+        versions.push((at_ms, object));
+        version
+    }
+
+    pub fn version(&self, id: u64, version: usize) -> Object {
+        self.versions[&id][version - 1].1.clone().unwrap()
+    }
+
+    fn as_of(&self, id: u64, at_ms: u64) -> Option<&Object> {
+        self.versions[&id].iter().rfind(|(since_ms, _)| *since_ms <= at_ms)?.1.as_ref()
+    }
+
+    /// Sends a frame every 100 ms, with the world as it was 50 ms before, and stores the end.
+    pub fn serve(self) -> Self {
+        self.serve_as_of(|_, now_ms| now_ms - 50)
+    }
+
+    /// The same, but shows each object as it was at `shown_ms(id, now_ms)`.
+    pub fn serve_as_of(mut self, shown_ms: impl Fn(u64, u64) -> u64) -> Self {
+        let mut set: BTreeMap<u64, Version> = BTreeMap::new();
+        for at_ms in (1100..END_MS).step_by(100) {
+            let Some(avatar) = self.as_of(AVATAR, shown_ms(AVATAR, at_ms)) else { continue };
+            let is_visible = |object: &&Object| {
+                self.run.world.threshold.is_visible(&object.pose, avatar.pose.place)
+            };
+            let event = |&id: &u64| match self.as_of(id, shown_ms(id, at_ms)).filter(is_visible) {
+                None => set.remove(&id).map(|_| Event::Leave(ObjectId(id))),
+                Some(object) => match set.insert(id, object.version) {
+                    None => Some(Event::Enter(object.clone())),
+                    Some(held) => (held != object.version).then(|| Event::Update(object.clone())),
+                },
+            };
+            let events = self.versions.keys().filter_map(event).collect();
+            self.frames.push(Frame { at_ms, avatar_version: avatar.version, events });
+        }
+        let last = self.versions.keys().filter_map(|id| self.as_of(*id, END_MS)).cloned();
+        self.stored =
+            last.map(|object| (self.run.world.land.region_at(object.pose.place), object)).collect();
+        self
+    }
+
+    pub fn frame(&mut self, at_ms: u64) -> &mut Frame {
+        self.frames.iter_mut().find(|frame| frame.at_ms == at_ms).unwrap()
+    }
+
+    pub fn record(&self, recorder: &Recorder) {
+        let mut log = recorder.changes();
+        let mut sequences = BTreeMap::new();
+        for Entry { session, at_ms, change, answer } in &self.entries {
+            let sequence = *sequences.entry(session).and_modify(|last| *last += 1).or_insert(1);
+            log.submit(*session, sequence, ms(*at_ms), change);
+            if let Some((at_ms, outcome)) = answer {
+                log.answer(*session, sequence, ms(*at_ms), *outcome);
+            }
+        }
+        self.turned_away
+            .iter()
+            .for_each(|&(session, at_ms)| log.turned_away(session, ms(at_ms), "busy"));
+        self.quits.iter().for_each(|&(session, at_ms)| log.quit(session, ms(at_ms)));
+
+        let mut witness = recorder.witness(ObjectId(AVATAR), ms(1000));
+        witness.budget(ms(1000), self.budget);
+        for frame in &self.frames {
+            for event in &frame.events {
+                match event {
+                    Event::Enter(object) => witness.enter(object),
+                    Event::Update(object) => witness.update(object),
+                    Event::Leave(id) => witness.leave(*id),
+                }
+            }
+            witness.frame(ms(frame.at_ms), frame.avatar_version);
+        }
+        for region in self.run.world.land.regions() {
+            let owned = self.stored.iter().filter(|(owner, _)| *owner == region);
+            recorder.stored(
+                region,
+                &owned.map(|(_, object)| object.clone()).collect::<Vec<_>>(),
+                &[],
+            );
+        }
+    }
+
+    pub fn history(&self) -> History {
+        let recorder = Recorder::in_memory();
+        self.record(&recorder);
+        recorder.into_history(self.run.clone())
+    }
+
+    /// The checker must name exactly these promises.
+    #[track_caller]
+    pub fn check(&self, broken: &[Promise]) -> Report {
+        let report = meridian_checker::check(&self.history()).unwrap();
+        assert_eq!(report.broken().collect::<Vec<_>>(), broken, "{report}");
+        report
+    }
+}

@@ -1,0 +1,182 @@
+//! The promises of normal operation, and the figures.
+
+use std::ops::Range;
+
+use meridian_checker::{Excuse, Fault, Promise::*, Scope};
+use meridian_world::{Edit, ObjectId, Refusal, RegionId};
+
+use crate::story::*;
+
+const CART: u64 = 2;
+
+/// A cart comes into view at 3 s, moves at 5 s and goes out of view at 7 s.
+fn street() -> Story {
+    let mut story = Story::new();
+    story.write(500, CART, create(200_000));
+    story.write(3000, CART, move_to(140_000));
+    story.write(5000, CART, move_to(130_000));
+    story.write(7000, CART, move_to(200_000));
+    story
+}
+
+/// The cart stays as it was shown before `span_ms`.
+fn frozen(span_ms: Range<u64>) -> impl Fn(u64, u64) -> u64 {
+    move |id, now_ms| {
+        if id == CART && span_ms.contains(&now_ms) { span_ms.start - 50 } else { now_ms - 50 }
+    }
+}
+
+#[test]
+fn the_figures_run_from_the_scheduled_time() {
+    let mut story = street();
+    story.write(9000, AVATAR, move_to(220_000));
+    let report = story.serve_as_of(frozen(3000..3200)).check(&[]);
+    assert_eq!(
+        (report.sight_lag_ms.p50, report.sight_lag_ms.max, report.sight_lag_ms.samples),
+        (100.0, 200.0, 3)
+    );
+    assert_eq!((report.teleport_lag_ms.max, report.login_ms.max), (100.0, 100.0));
+    assert_eq!((report.state_age_ms.max, report.state_age_ms.samples), (100.0, 2));
+    assert_eq!(report.ack_ms.max, 30.0);
+}
+
+#[test]
+fn the_deadline_is_250_ms_for_entering_changing_and_leaving() {
+    for (at_ms, promise) in [(3000, &[Late][..]), (5000, &[Stale]), (7000, &[Leaked, Stale])] {
+        let mut story = street().serve_as_of(frozen(at_ms..at_ms + 200));
+        story.frame(at_ms + 200).at_ms += 50;
+        story.check(&[]);
+        story.frame(at_ms + 250).at_ms += 1;
+        story.check(promise);
+    }
+}
+
+#[test]
+fn a_deleted_object_that_lingers_has_leaked() {
+    let mut story = street();
+    story.write(9000, CART, move_to(110_000));
+    story.write(11_000, CART, Edit::Delete);
+    story.serve_as_of(frozen(11_000..11_300)).check(&[Leaked]);
+}
+
+#[test]
+fn a_flicker_within_one_frame_is_late() {
+    let mut story = street().serve();
+    story.frame(4000).events =
+        vec![Event::Leave(ObjectId(CART)), Event::Enter(story.version(CART, 2))];
+    story.check(&[Late]);
+}
+
+#[test]
+fn a_login_has_one_second() {
+    let shown_from = |first_ms| {
+        street().serve_as_of(move |_, now_ms| if now_ms < first_ms { 0 } else { now_ms - 50 })
+    };
+    assert_eq!(shown_from(2000).check(&[]).login_ms.max.floor(), 1000.0);
+    shown_from(2100).check(&[Late]);
+}
+
+#[test]
+fn a_miss_that_rests_on_the_pairing_is_grazing_until_it_lasts_500_ms() {
+    // The cart keeps just within sight of a walking viewer, whose previous place doesn't see it.
+    let convoy = |hidden_until_ms| {
+        let mut story = Story::new();
+        story.write(500, CART, create(151_000));
+        for step in 1..=20 {
+            let (at_ms, x_mm) = (2900 + 100 * u64::from(step), 100_000 + 2000 * step);
+            story.write(at_ms, AVATAR, move_to(x_mm));
+            story.write(at_ms, CART, move_to(x_mm + 49_000));
+        }
+        story.serve_as_of(
+            move |id, now_ms| if id == CART && now_ms < hidden_until_ms { 0 } else { now_ms - 50 },
+        )
+    };
+    assert_eq!(convoy(3700).check(&[]).grazing_misses, 1);
+    assert_eq!(convoy(3800).check(&[Late]).grazing_misses, 0);
+}
+
+#[test]
+fn a_fault_excuses_five_seconds_and_the_pause_is_measured() {
+    let stalled_until = |end_ms| {
+        let mut story = Story::new();
+        story.write(3000, CART, create(140_000));
+        story.run.faults.push(Fault { at: ms(2900), what: "kill server 1".into() });
+        story.serve_as_of(frozen(2900..end_ms))
+    };
+    assert_eq!(stalled_until(7900).check(&[]).longest_pause_ms, 5000.0);
+    stalled_until(8000).check(&[Late]);
+}
+
+#[test]
+fn an_excuse_covers_only_its_scope() {
+    for (scope, broken) in [
+        (Scope::Everything, &[][..]),
+        (Scope::Objects(vec![ObjectId(AVATAR)]), &[]),
+        (Scope::Objects(vec![ObjectId(CART)]), &[]),
+        (Scope::Regions(vec![RegionId(0)]), &[]),
+        (Scope::Objects(vec![ObjectId(9)]), &[Late]),
+        (Scope::Regions(vec![RegionId(1)]), &[Late]),
+    ] {
+        let mut story = street().serve_as_of(frozen(3000..4000));
+        story.run.excuses.push(Excuse { from: ms(2000), until: ms(3000), scope });
+        story.check(broken);
+    }
+}
+
+#[test]
+fn the_warm_up_is_not_timed() {
+    let mut story = street().serve_as_of(frozen(3000..4000));
+    story.run.timed_from = ms(4000);
+    assert_eq!(story.check(&[]).sight_lag_ms.max, 100.0);
+}
+
+#[test]
+fn a_legal_change_or_login_that_is_not_accepted_is_refused() {
+    for outcome in [Some(Err(Refusal::Unavailable)), None] {
+        let mut story = street();
+        story.submit(9000, CART, move_to(210_000), outcome);
+        story.serve().check(&[Refused]);
+    }
+    let mut story = street().serve();
+    story.turned_away.push((7, 9000));
+    story.check(&[Refused]);
+}
+
+#[test]
+fn a_lowered_budget_stretches_freshness_but_not_membership() {
+    let halved = |span_ms| Story { budget: 100_000, ..street().serve_as_of(frozen(span_ms)) };
+    halved(5000..5500).check(&[]);
+    halved(5000..5600).check(&[Stale]);
+    halved(3000..3300).check(&[Late]);
+}
+
+/// `count` fans change ten times a second from 3 s to 7 s. The `rank`th nearest object, counting
+/// the viewer's avatar, changes once at 5 s and is shown `delay_ms` later.
+fn concert(count: u32, rank: u32, delay_ms: u64) -> Story {
+    let mut story = Story::new();
+    for fan in 2..count + 2 {
+        let (id, x_mm) = (u64::from(fan), 100_000 + 2 * fan);
+        story.write(500, id, create(x_mm));
+        let times_ms = if fan == rank { 5000..5001 } else { 3000..7000 };
+        for at_ms in times_ms.step_by(100) {
+            story.write(at_ms, id, move_to(x_mm + (at_ms / 100 % 2) as u32));
+        }
+    }
+    story.serve_as_of(move |id, now_ms| {
+        if id == rank.into() && now_ms < 5000 + delay_ms { 1000 } else { now_ms - 50 }
+    })
+}
+
+#[test]
+fn a_crowded_viewer_is_owed_its_nearest_200_promptly_and_the_rest_in_two_seconds() {
+    assert_eq!(concert(1502, 201, 2000).check(&[]).crowded_witnesses, 1);
+    concert(1502, 201, 2100).check(&[Stale]);
+    concert(1502, 200, 300).check(&[Stale]);
+    concert(1500, 201, 300).check(&[Stale]);
+}
+
+#[test]
+fn a_larger_crowd_earns_a_second_for_each_7500() {
+    concert(18_000, 9000, 2300).check(&[]);
+    concert(18_000, 9000, 2500).check(&[Stale]);
+}
