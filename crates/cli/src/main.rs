@@ -1,5 +1,6 @@
 //! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
 
+mod check;
 mod config;
 mod create;
 mod directory;
@@ -37,6 +38,8 @@ enum Command {
     Status(status::Args),
     /// Move all that some servers have to the others.
     Drain(drain::Args),
+    /// Check a recorded history against the promises.
+    Check(check::Args),
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
     /// Generate or check a bot script.
@@ -50,6 +53,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Create(args) => create::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Check(args) => check::run(args),
         Command::Config(args) => config::run(args),
         Command::Script(args) => script::run(args),
     }
