@@ -1,0 +1,155 @@
+//! Holds the Rust codec to the files in `vectors/`, which every other SDK's tests read too.
+
+use std::fmt::Write;
+
+use meridian_protocol::{
+    PROTOCOL,
+    frame::{Event, Set},
+    join_notice,
+    wire::{self, Notice, request::Kind},
+};
+use meridian_world::{
+    Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Version, World,
+};
+use prost::Message;
+
+const FRAMES: &str = include_str!("../vectors/frames.txt");
+const MESSAGES: &str = include_str!("../vectors/messages.txt");
+
+const POSE: Pose = Pose {
+    place: Place::new(1_999_999_999, 0, 800),
+    size_mm: 1800,
+    rotation: Rotation { yaw: 65_535, pitch: 0, roll: 3 },
+};
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn unhex(text: &str) -> Vec<u8> {
+    (0..text.len())
+        .step_by(2)
+        .map(|at| u8::from_str_radix(&text[at..at + 2], 16).unwrap())
+        .collect()
+}
+
+fn describe(event: Event) -> String {
+    let (word, Object { id, version, pose, data }) = match event {
+        Event::Enter(object) => ("enter", object),
+        Event::Update(object) => ("update", object),
+        Event::Leave(id) => return format!("leave {id}"),
+    };
+    let Pose { place: Place { x, y, z }, size_mm, rotation: Rotation { yaw, pitch, roll } } = pose;
+    format!("{word} {id} v{version} ({x} {y} {z}) {size_mm} ({yaw} {pitch} {roll}) [{}]", hex(data))
+}
+
+#[test]
+fn frames_do_what_the_vectors_say() -> std::fmt::Result {
+    let (mut set, mut played) = (Set::default(), String::new());
+    for line in FRAMES.lines().filter(|line| !line.starts_with(' ')) {
+        writeln!(played, "{line}")?;
+        if line.starts_with("story") {
+            set = Set::default();
+        } else if line == "resume" {
+            let (ids, versions) = set.resume();
+            for (id, version) in ids.iter().zip(versions) {
+                writeln!(played, "  held {id} v{version}")?;
+            }
+        } else if let Some(frame) = line.strip_prefix("frame ") {
+            let mut events = String::new();
+            match set.apply(&unhex(frame), |event| events += &format!("  {}\n", describe(event))) {
+                Ok(version) => writeln!(played, "{events}  from v{version}")?,
+                Err(_) => writeln!(played, "  malformed")?,
+            }
+        }
+    }
+    assert!(played == FRAMES, "they did this instead:\n{played}");
+    Ok(())
+}
+
+fn check(name: &str, bytes: &[u8]) {
+    let line = format!("{name} {}", hex(bytes));
+    assert!(MESSAGES.lines().any(|vector| vector == line), "no vector reads: {line}");
+}
+
+#[test]
+fn requests_are_encoded_as_the_vectors_say() {
+    let hello = wire::Hello {
+        protocol: PROTOCOL,
+        token: "jéton".to_owned(),
+        ticket: vec![1, 2],
+        avatar: ObjectId::MAX.0,
+        near: Some(POSE.place.into()),
+        pass: vec![3],
+        detours: 2,
+        next_sequence: 300,
+    };
+    let watch = wire::Watch {
+        floor: vec![4],
+        held_ids: vec![1, 1 << 40],
+        held_versions: vec![200, 1],
+        budget_bytes_per_s: 50_000,
+        next_sequence: 301,
+    };
+    let zeros = Patch { size_mm: Some(0), data: Some([][..].into()), ..Patch::default() };
+    let edits = [
+        (Edit::Login(POSE, [5][..].into()), None),
+        (Edit::Create(POSE, [6][..].into()), None),
+        (Edit::Update(Patch { place: Some(Place::default()), ..zeros }), Some(Version(0))),
+        (Edit::Delete, Some(Version(9))),
+    ];
+    let changes = (1..).zip(edits).map(|(sequence, (edit, expected))| {
+        wire::Change::new(sequence, &Change { id: ObjectId(7), edit, expected })
+    });
+    for (name, kind) in [
+        ("hello", Kind::Hello(hello)),
+        ("watch", Kind::Watch(watch)),
+        ("submit", Kind::Submit(wire::Submit { answers_read: 8, changes: changes.collect() })),
+        ("read", Kind::Read(wire::Read { request: 1, id: 7 })),
+        ("scan", Kind::Scan(wire::Scan { request: 2, region: 0 })),
+        ("set_budget", Kind::SetBudget(wire::SetBudget { bytes_per_s: 0 })),
+    ] {
+        check(name, &wire::Request { kind: Some(kind) }.encode_to_vec());
+    }
+}
+
+#[test]
+fn notices_are_encoded_as_the_vectors_say() {
+    let config = "name = 'town'\nregions = [4, 2]\nregion_side_m = 256\nthreshold = 0.02";
+    let world = Some((&World::from_toml(config).unwrap()).into());
+    let object = Object { id: ObjectId(7), version: Version(2), pose: POSE, data: [5][..].into() };
+    let object = wire::Object::from(&object);
+    let forbidden = wire::Refusal::Forbidden.into();
+    let reason = wire::close::Reason::Busy.into();
+    let mut everything = Notice {
+        floor: vec![4],
+        welcome: Some(wire::Welcome { ticket: vec![1, 2], world, window: 4096, copies: 3 }),
+        redirect: Some(wire::Redirect { url: "ws://b".to_owned(), pass: vec![3] }),
+        close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),
+        readings: vec![
+            wire::Reading { request: 1, refusal: 0, object: Some(object.clone()) },
+            wire::Reading { request: 2, refusal: forbidden, object: None },
+        ],
+        scans: vec![wire::Scanned {
+            request: 3,
+            refusal: 0,
+            owned: vec![object.clone()],
+            departed: vec![object],
+            away: vec![8, 9],
+            avatars: vec![7],
+        }],
+        throttled: Some(false),
+        stopped_regions: vec![0, 5],
+        servers: vec!["ws://b".to_owned(), "ws://c".to_owned()],
+        pushed_back: Some(true),
+        ..Notice::default()
+    };
+    everything.push_answer(300, Ok(Version(1 << 40)));
+    everything.push_answer(1, Err(Refusal::BadId));
+    everything.push_answer(2, Err(Refusal::Forgotten));
+    for (name, notice) in [("sign_of_life", Notice::default()), ("everything", everything)] {
+        let mut message = Vec::new();
+        join_notice(&notice, &mut message);
+        check(name, &message);
+    }
+}
