@@ -2,9 +2,13 @@
 
 mod check;
 mod config;
+mod connection;
 mod create;
 mod directory;
 mod drain;
+mod export;
+mod import;
+mod object;
 mod script;
 mod signals;
 mod status;
@@ -40,6 +44,12 @@ enum Command {
     Drain(drain::Args),
     /// Check a recorded history against the promises.
     Check(check::Args),
+    /// Show one object, and where it is kept.
+    Object(object::Args),
+    /// Write every object of a live world to a file.
+    Export(export::Args),
+    /// Create the objects in a file.
+    Import(import::Args),
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
     /// Generate or check a bot script.
@@ -54,6 +64,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Check(args) => check::run(args),
+        Command::Object(args) => object::run(args),
+        Command::Export(args) => export::run(args),
+        Command::Import(args) => import::run(args),
         Command::Config(args) => config::run(args),
         Command::Script(args) => script::run(args),
     }

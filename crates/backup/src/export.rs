@@ -1,0 +1,96 @@
+//! Reading every object of a world that doesn't hold still.
+//!
+//! Regions are scanned one after another, so an object may cross from one not yet scanned into one
+//! that was, and be seen by neither. But its id's home always knows that it exists.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::{StreamExt, stream};
+use meridian_client::{Client, Error, Scan};
+use meridian_world::{HashMap, HashSet, Object, ObjectId, Place, Refusal, RegionId};
+
+use crate::{Backup, Item};
+
+const SCANS_AT_ONCE: usize = 4;
+const READS_AT_ONCE: usize = 64;
+/// An object that slips away from this many scans in a row is taken not to be an avatar.
+const PURSUITS: usize = 8;
+
+/// Every object that exists from start to end, once, and no older than it was at the start.
+///
+/// `on_progress` is told how many regions have been scanned.
+pub async fn export(client: &Client, on_progress: impl Fn(u64)) -> Result<Backup, Error> {
+    let land = client.world().land;
+    let mut census = Census::default();
+    census.scan(client, land.regions(), on_progress).await?;
+    let mut missed = std::mem::take(&mut census.known_to_homes);
+    for _ in 0..PURSUITS {
+        missed.retain(|id| !census.is_avatar.contains_key(id));
+        // A read gives a missed object's state, but only a scan says whether it is an avatar.
+        let places = census.read(client, &missed).await?;
+        let regions: BTreeSet<_> = places.into_iter().map(|place| land.region_at(place)).collect();
+        census.scan(client, regions, |_| ()).await?;
+    }
+    let Census { objects, is_avatar, .. } = census;
+    let item = |(id, object)| (id, Item { object, is_avatar: is_avatar.get(&id) == Some(&true) });
+    Ok(Backup { items: objects.into_iter().map(item).collect() })
+}
+
+#[derive(Default)]
+struct Census {
+    objects: BTreeMap<ObjectId, Object>,
+    /// For each object that a scan has shown with its owner.
+    is_avatar: HashMap<ObjectId, bool>,
+    known_to_homes: Vec<ObjectId>,
+}
+
+impl Census {
+    async fn scan(
+        &mut self,
+        client: &Client,
+        regions: impl IntoIterator<Item = RegionId>,
+        on_progress: impl Fn(u64),
+    ) -> Result<(), Error> {
+        let scans = stream::iter(regions).map(|region| client.scan(region));
+        let mut scans = scans.buffer_unordered(SCANS_AT_ONCE).zip(stream::iter(1..));
+        while let Some((scan, done)) = scans.next().await {
+            self.count(*scan?);
+            on_progress(done);
+        }
+        Ok(())
+    }
+
+    /// Only an owner's copy is known to be current: one in an outbox may since have been deleted.
+    fn count(&mut self, scan: Scan) {
+        let avatars: HashSet<_> = scan.avatars.into_iter().collect();
+        for object in scan.owned {
+            self.is_avatar.insert(object.id, avatars.contains(&object.id));
+            self.keep(object);
+        }
+        self.known_to_homes.extend(scan.away);
+    }
+
+    /// Returns the places of those that still exist.
+    async fn read(&mut self, client: &Client, ids: &[ObjectId]) -> Result<Vec<Place>, Error> {
+        let mut reads =
+            stream::iter(ids).map(|&id| client.read(id)).buffer_unordered(READS_AT_ONCE);
+        let mut places = Vec::new();
+        while let Some(read) = reads.next().await {
+            match read {
+                Ok(object) => {
+                    places.push(object.pose.place);
+                    self.keep(object);
+                }
+                Err(Error::Refused(Refusal::UnknownId)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(places)
+    }
+
+    fn keep(&mut self, object: Object) {
+        if self.objects.get(&object.id).is_none_or(|seen| seen.version < object.version) {
+            self.objects.insert(object.id, object);
+        }
+    }
+}

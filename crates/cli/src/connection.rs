@@ -1,0 +1,59 @@
+//! How a subcommand becomes a client of the cluster.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use meridian_client::{Client, Config};
+
+use crate::directory::Location;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// A server's address for clients [default: ask the directory]
+    #[arg(long, value_name = "URL")]
+    server: Vec<String>,
+    /// A token that may read and write every object, where the cluster asks for one.
+    #[arg(
+        long,
+        env = "MERIDIAN_TOKEN",
+        default_value = "",
+        hide_default_value = true,
+        hide_env_values = true
+    )]
+    token: String,
+    /// For wss://, the certificates to trust in place of the system's.
+    #[arg(long, value_name = "PEM")]
+    trust: Option<PathBuf>,
+    #[command(flatten)]
+    pub directory: Location,
+}
+
+impl Connection {
+    /// Connects, and does `work`.
+    pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let mut config = Config::new(&self.server);
+        if self.server.is_empty() {
+            let seats = self.directory.open()?.ledger()?.seats;
+            config.servers = seats.into_values().map(|seat| seat.profile.client_url).collect();
+        }
+        let read = |path: &PathBuf| {
+            std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+        };
+        config.trusted_pem = self.trust.as_ref().map(read).transpose()?;
+        config.token.clone_from(&self.token);
+        config.patience = Duration::from_secs(10);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async { work(Client::connect(config).await?).await })
+    }
+}
+
+/// A bar on the terminal that counts up to `total` of `unit`.
+pub fn progress(total: usize, unit: &'static str) -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} {msg}, {eta} left");
+    ProgressBar::new(total as u64)
+        .with_style(style.expect("the template is valid"))
+        .with_message(unit)
+}

@@ -1,0 +1,45 @@
+//! `meridian object`: one object's stored state, and where it is kept.
+
+use anyhow::Context;
+use meridian_world::{Object, ObjectId, Place, Rotation};
+
+use crate::connection::Connection;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The object's id.
+    id: u64,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (world, Object { id, version, pose, data }) = args.connection.run(async |client| {
+        let object = client.read(ObjectId(args.id)).await;
+        Ok((client.world(), object.with_context(|| format!("object {}", args.id))?))
+    })?;
+    let (Place { x, y, z }, Rotation { yaw, pitch, roll }) = (pose.place, pose.rotation);
+    println!("object    {id}\nversion   {version}\nplace     {x}, {y}, {z} mm");
+    let sight_mm = world.threshold.sight(pose.size_mm).radius_mm();
+    println!("size      {} mm, seen from up to {sight_mm} mm", pose.size_mm);
+    println!("rotation  yaw {yaw}, pitch {pitch}, roll {roll}");
+    println!("data      {} bytes: \"{}\"", data.len(), data.escape_ascii());
+
+    // The state is worth showing even while the directory is down.
+    let ledger = args.connection.directory.open()?.ledger().ok();
+    let ledger = ledger.filter(|ledger| ledger.world == world);
+    let regions = [("region", world.land.region_at(pose.place)), ("home", world.land.home_of(id))];
+    for (role, region) in regions {
+        print!("{role:<9} {region}");
+        if let Some(ledger) = &ledger {
+            let name = |server| ledger.seats[server].profile.name.as_str();
+            let map = ledger.map();
+            print!(
+                ", placed on {}",
+                Vec::from_iter(map.servers_of(region).iter().map(name)).join(", ")
+            );
+        }
+        println!();
+    }
+    Ok(())
+}
