@@ -9,6 +9,7 @@ mod drain;
 mod export;
 mod import;
 mod object;
+mod recover;
 mod script;
 mod signals;
 mod status;
@@ -50,6 +51,8 @@ enum Command {
     Export(export::Args),
     /// Create the objects in a file.
     Import(import::Args),
+    /// Restart regions that have lost most of their copies for good.
+    Recover(recover::Args),
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
     /// Generate or check a bot script.
@@ -67,6 +70,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Object(args) => object::run(args),
         Command::Export(args) => export::run(args),
         Command::Import(args) => import::run(args),
+        Command::Recover(args) => recover::run(args),
         Command::Config(args) => config::run(args),
         Command::Script(args) => script::run(args),
     }

@@ -49,7 +49,7 @@ fn print(status: &Status) {
     }
 }
 
-fn row(ServerStatus { id, profile, phase, health }: &ServerStatus) -> [String; 9] {
+fn row(ServerStatus { id, profile, phase, health, .. }: &ServerStatus) -> [String; 9] {
     let state = if health.is_some() { phase.to_string() } else { format!("{phase}, silent") };
     let figures = health.as_ref().map(|health| {
         let load: u64 = health.owned.iter().map(|owned| owned.load).sum();

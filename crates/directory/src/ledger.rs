@@ -9,7 +9,7 @@ use meridian_placement::{Map, Member, Servers, Site, Standing};
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Profile, Report};
+use crate::{Error, Profile, Report, Stopped};
 
 /// A world, its servers, and where its regions belong.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Ledger {
     pub world: World,
     /// Every server, running or not.
     pub seats: BTreeMap<ServerId, Seat>,
+    /// What an operator last ordered with `meridian recover`.
+    pub recoveries: Vec<Recovery>,
     /// Where each region belongs while all its servers run.
     plan: Vec<Servers>,
     /// The servers, and their domains, that the plan was made for.
@@ -37,6 +39,17 @@ pub struct Seat {
     pub profile: Profile,
     /// What it may be given.
     pub phase: Phase,
+}
+
+/// An order to restart a stopped region from one copy, and lose whatever only the others had.
+///
+/// It holds only for the very process, and the very state, that the operator was shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The survivor's process.
+    pub incarnation: u64,
+    /// What it reported.
+    pub stopped: Stopped,
 }
 
 /// Where a server is in its life.
@@ -75,6 +88,7 @@ impl Ledger {
             cluster,
             world,
             seats: BTreeMap::new(),
+            recoveries: Vec::new(),
             plan: Vec::new(),
             planned_for: BTreeMap::new(),
             founders: BTreeMap::new(),

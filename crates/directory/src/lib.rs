@@ -19,7 +19,7 @@ mod store;
 pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;
-pub use ledger::{Ledger, Phase, Seat};
+pub use ledger::{Ledger, Phase, Recovery, Seat};
 pub use membership::Membership;
 pub use report::{Health, Owned, Profile, Report, Stopped};
 pub use status::{RegionStatus, ServerStatus, Status};

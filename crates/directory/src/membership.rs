@@ -11,7 +11,7 @@ use std::{
 };
 
 use meridian_placement::Map;
-use meridian_world::{Moment, ServerId};
+use meridian_world::{Moment, RegionId, ServerId};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,17 @@ impl Membership {
     /// Sets what the next report says.
     pub fn set_health(&self, health: Health) {
         self.shared.state.lock().report.health = health;
+    }
+
+    /// Those of the stopped regions in the last health that an operator has ordered recovered.
+    pub fn recoveries(&self) -> Vec<RegionId> {
+        let State { report, known, .. } = &*self.shared.state.lock();
+        let orders = known.iter().flat_map(|known| &known.ledger.recoveries);
+        orders
+            .filter(|order| order.incarnation == report.incarnation)
+            .filter(|order| report.health.stopped.contains(&order.stopped))
+            .map(|order| order.stopped.region)
+            .collect()
     }
 
     /// Asks for this server's regions and viewers to be given to others until it is back.

@@ -68,7 +68,7 @@ pub struct Health {
     pub copies: usize,
     /// The regions that it owns.
     pub owned: Vec<Owned>,
-    /// The regions that it holds a copy of, and that have no owner.
+    /// The stopped regions of which it holds the best copy that is left.
     pub stopped: Vec<Stopped>,
 }
 
@@ -88,6 +88,8 @@ pub struct Owned {
 pub struct Stopped {
     /// Which region.
     pub region: RegionId,
-    /// The servers that it must hear from.
-    pub waiting_for: Servers,
+    /// The last entry in this server's copy of its log.
+    pub last_entry: u64,
+    /// The servers that may hold later entries, and are silent or came back empty.
+    pub missing: Servers,
 }

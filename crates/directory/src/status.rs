@@ -40,6 +40,9 @@ pub struct ServerStatus {
     pub profile: Profile,
     /// What the ledger says of it.
     pub phase: Phase,
+    /// Its process's random number. `None` if it is silent.
+    #[serde(skip)]
+    pub incarnation: Option<u64>,
     /// What it says of itself. `None` if it is silent.
     pub health: Option<Health>,
 }
@@ -80,6 +83,7 @@ impl Status {
                 id,
                 profile: seat.profile.clone(),
                 phase: seat.phase,
+                incarnation: live.get(&seat.profile.name).map(|report| report.incarnation),
                 health: live.remove(&seat.profile.name).map(|report| report.health),
             })
             .collect();
