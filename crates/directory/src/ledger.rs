@@ -94,12 +94,12 @@ impl Ledger {
             founders: BTreeMap::new(),
             next_id: ServerId(0),
         };
-        for founder in founders {
-            let id = ledger.admit(founder.profile.clone(), None, Phase::Serving);
-            ledger.founders.insert(id, founder.incarnation);
-        }
+        let seat = |founder: &Report| {
+            (ledger.admit(founder.profile.clone(), None, Phase::Serving), founder.incarnation)
+        };
+        let founders = founders.iter().map(seat).collect();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
-        ledger
+        Self { founders, ..ledger }
     }
 
     /// What servers go by.
@@ -114,13 +114,15 @@ impl Ledger {
         for servers in &mut placement {
             servers.sort_by_key(|id| !is_serving(id));
         }
+        // All founders must start from the same placement. One that missed it joins as a stranger.
+        let founders = if placement == self.plan { self.founders.clone() } else { BTreeMap::new() };
         Map {
             revision: self.revision,
             cluster: self.cluster,
             world: self.world.clone(),
             members: self.seats.iter().map(member).collect(),
             placement,
-            founders: self.founders.clone(),
+            founders,
         }
     }
 
@@ -192,6 +194,7 @@ impl Ledger {
             })
             .collect();
         self.plan = meridian_placement::plan(self.world.land, &sites, loads, &self.plan);
+        self.founders.clear();
         self.planned_for = self.available().map(|(id, domain)| (id, domain.clone())).collect();
     }
 
