@@ -1,14 +1,18 @@
 //! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
 
+mod bench;
+mod bots;
 mod check;
 mod config;
 mod connection;
 mod create;
+mod demo;
 mod directory;
 mod drain;
 mod export;
 mod import;
 mod object;
+mod progress;
 mod recover;
 mod script;
 mod signals;
@@ -33,6 +37,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster on this machine with bots in it, and show live figures.
+    Demo(demo::Args),
     /// Run a cluster on this machine, until Ctrl-C.
     Up(up::Args),
     /// Run the embedded directory on its own.
@@ -55,6 +61,10 @@ enum Command {
     Recover(recover::Args),
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
+    /// Play bots against a cluster, check every promise, and measure.
+    Bench(Box<bench::Args>),
+    /// Play bots for a `meridian bench` on another machine.
+    Bots(bots::Args),
     /// Generate or check a bot script.
     Script(script::Args),
 }
@@ -72,6 +82,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(args) => import::run(args),
         Command::Recover(args) => recover::run(args),
         Command::Config(args) => config::run(args),
+        Command::Demo(args) => demo::run(args),
+        Command::Bench(args) => bench::run(*args),
+        Command::Bots(args) => bots::run(args),
         Command::Script(args) => script::run(args),
     }
 }

@@ -37,25 +37,45 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut cluster = LocalCluster::start(args.plan()?)?;
     let stop = StopRequest::listen()?;
-    println!("Running {}\n", create::describe(&cluster.map()?));
-    for (server, (url, pid)) in cluster.urls().iter().zip(cluster.pids()).enumerate() {
-        let (name, admin) = (cluster.name(server), cluster.admin_url(server));
-        println!("  {name:<11} {url}   admin {admin}   pid {}", pid.unwrap_or(0));
-    }
-    println!("  {:<11} {}\n", "directory", cluster.directory().address());
+    announce(&mut cluster)?;
     println!(
         "Clients connect to any of the servers. Data and logs are in {}.",
         args.data.display()
     );
     println!("Ready. Ctrl-C stops it.");
     while !stop.is_made() {
-        if let Err(error) = cluster.check() {
-            ensure!(cluster.pids().iter().any(Option::is_some), error);
-            eprintln!("{error}\nThe other servers go on.");
-        }
+        look_after(&mut cluster)?;
         thread::sleep(Duration::from_millis(100));
     }
     Ok(())
+}
+
+/// Says what runs where.
+pub fn announce(cluster: &mut LocalCluster) -> anyhow::Result<()> {
+    println!("Running {}\n", create::describe(&cluster.map()?));
+    for (server, (url, pid)) in cluster.urls().iter().zip(cluster.pids()).enumerate() {
+        let (name, admin) = (cluster.name(server), cluster.admin_url(server));
+        println!("  {name:<11} {url}   admin {admin}   pid {}", pid.unwrap_or(0));
+    }
+    println!("  {:<11} {}\n", "directory", cluster.directory().address());
+    Ok(())
+}
+
+/// Tells of any server that has ended, and fails once all have.
+pub fn look_after(cluster: &mut LocalCluster) -> anyhow::Result<()> {
+    if let Err(error) = cluster.check() {
+        ensure!(cluster.pids().iter().any(Option::is_some), error);
+        eprintln!("{error}\nThe other servers go on.");
+    }
+    Ok(())
+}
+
+/// Numbers the servers' ports from `first`, unless that is 0.
+pub fn use_ports(plan: &mut ClusterPlan, first: u16) {
+    plan.directory = DirectoryPlan::Embedded { port: first.checked_sub(1) };
+    for (port, server) in (first..).zip(&mut plan.servers).filter(|_| first != 0) {
+        (server.client_port, server.admin_port) = (Some(port), Some(port + ADMIN_OFFSET));
+    }
 }
 
 impl Args {
@@ -72,13 +92,8 @@ impl Args {
         let binary = std::env::current_exe().context("can't find this program's own file")?;
         let mut plan =
             ClusterPlan::new(binary, &self.data, world, servers.unwrap_or(DEFAULT_SERVERS));
-        plan.directory = DirectoryPlan::Embedded { port: self.port.checked_sub(1) };
-        for (port, server) in (self.port..).zip(&mut plan.servers) {
-            server.args.clone_from(&self.serve);
-            if self.port != 0 {
-                (server.client_port, server.admin_port) = (Some(port), Some(port + ADMIN_OFFSET));
-            }
-        }
+        use_ports(&mut plan, self.port);
+        plan.servers.iter_mut().for_each(|server| server.args.clone_from(&self.serve));
         Ok(plan)
     }
 

@@ -26,6 +26,10 @@ pub struct ServerPlan {
     pub client_port: Option<u16>,
     /// Where operators connect.
     pub admin_port: Option<u16>,
+    /// Where other servers connect.
+    pub peer_port: Option<u16>,
+    /// Confines it to the first so many of the cores that this process may use.
+    pub cores: Option<usize>,
     /// Its failure domain.
     pub domain: Option<String>,
     /// More arguments for `meridian serve`.

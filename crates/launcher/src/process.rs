@@ -8,7 +8,10 @@ use std::{
 };
 
 use anyhow::Context;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    process::{Pid, Signal, kill_process},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
 
 /// A child that is killed when this is dropped.
 ///
@@ -53,6 +56,16 @@ impl Drop for Process {
         self.signal(Signal::KILL);
         let _ = self.child.wait();
     }
+}
+
+/// Does `work` with this thread confined to its first `count` cores, which children inherit.
+pub(crate) fn on_cores<T>(count: usize, work: impl FnOnce() -> T) -> std::io::Result<T> {
+    let (all, mut first) = (sched_getaffinity(None)?, CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).take(count).for_each(|it| first.set(it));
+    sched_setaffinity(None, &first)?;
+    let done = work();
+    sched_setaffinity(None, &all)?;
+    Ok(done)
 }
 
 /// The end of a log, for an error message.

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 
 use crate::{
     Port, ServerPlan,
-    process::{Process, last_words},
+    process::{Process, last_words, on_cores},
 };
 
 pub(crate) struct Server {
@@ -34,7 +34,7 @@ impl Server {
             name,
             client_port: Port::given_or_free(plan.client_port)?,
             admin_port: Port::given_or_free(plan.admin_port)?,
-            peer_port: Port::reserve()?,
+            peer_port: Port::given_or_free(plan.peer_port)?,
             plan,
             process: None,
             last_signal: None,
@@ -58,7 +58,8 @@ impl Server {
         command.args(["--clients", &self.client_port.address().to_string()]);
         command.args(["--admin", &self.admin_port.address().to_string()]);
         command.args(&self.plan.args).envs(self.plan.env.clone());
-        self.process = Some(Process::spawn(&mut command, &self.log)?);
+        let spawn = || Process::spawn(&mut command, &self.log);
+        self.process = Some(on_cores(self.plan.cores.unwrap_or(usize::MAX), spawn)??);
         Ok(())
     }
 

@@ -1,0 +1,148 @@
+//! A whole run: start the servers, play, inject, check, and count.
+
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use meridian_checker::{Excuse, History, Run, Scope};
+use meridian_launcher::LocalCluster;
+use meridian_placement::Map;
+use meridian_workloads::{Kind, Script};
+use meridian_world::{HashSet, Moment};
+
+use crate::{
+    Figures, Hiring, Progress, Stage, Venue, Watcher, Witnesses,
+    casting::busiest_region,
+    clock::{Clock, after},
+    conductor::Conductor,
+    crew::Crew,
+    faults::{Injected, Saboteur},
+    figures::Observed,
+    meter::Meter,
+};
+
+/// One measurement, ready to be made.
+pub struct Bench {
+    /// The `meridian` program, for servers and workers.
+    pub binary: PathBuf,
+    /// The servers.
+    pub venue: Venue,
+    /// The workers.
+    pub hiring: Hiring,
+    /// How many avatars to check in full. Without this, the usual number.
+    pub witnesses: Option<Witnesses>,
+    /// Draws the witnesses, and the targets of faults.
+    pub seed: u64,
+    /// When the script overloads the servers on purpose.
+    pub overload_ms: Option<Range<u32>>,
+    /// An empty folder for the history.
+    pub history: PathBuf,
+}
+
+impl Bench {
+    /// Plays `script`, and checks all that the bots saw.
+    ///
+    /// A broken promise is a figure. An error means that there are no figures.
+    pub fn run(&self, script: Script, watcher: Watcher) -> Result<Figures> {
+        watcher(Progress::at(Stage::StartingServers))?;
+        let (run, observed) = self.record(script, watcher)?;
+        watcher(Progress::at(Stage::Checking))?;
+        let report = meridian_checker::check(&History::complete(&self.history, &run)?)?;
+        Ok(Figures::new(&run, observed, report))
+    }
+
+    fn record(&self, script: Script, watcher: Watcher) -> Result<(Run, Observed)> {
+        let clock = Clock::start();
+        let (mut cluster, saboteur, urls) = match &self.venue {
+            Venue::Joined { urls, .. } => (None, None, urls.clone()),
+            Venue::Local(local) => {
+                let (cluster, proxy) = local.open(&self.binary, &script.world)?;
+                let saboteur = Saboteur::new(clock, proxy, busiest_region(&script), self.seed);
+                let urls = cluster.urls();
+                (Some(cluster), Some(saboteur), urls)
+            }
+        };
+        let (crew, meter) = (Crew::new(clock, Some(&self.history)), Meter::default());
+        let map = cluster.as_ref().map(LocalCluster::map).transpose()?;
+        let mut conductor =
+            Conductor { clock, crew, watcher, cluster: cluster.as_mut(), map, saboteur, meter };
+
+        let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
+        let witnesses = witnesses.choose(&script, self.seed);
+        let set_up = conductor.set_up(&self.binary, &self.hiring, &script, &witnesses, &urls)?;
+        let refused = set_up.tally.refused;
+        ensure!(
+            refused == 0,
+            "{refused} spawns were refused; the world must be empty, and healthy"
+        );
+
+        let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
+        // This process's memory counts as the directory's, so the tracks must go.
+        let Script { world, tracks, .. } = script;
+        drop(tracks);
+        let start = conductor.start()?;
+        let timed = after(start, timed_ms.start)..after(start, timed_ms.end);
+        if let (Some(saboteur), Venue::Local(local)) = (&mut conductor.saboteur, &self.venue) {
+            saboteur.schedule(&local.faults, &timed);
+        }
+        conductor.play(start, timed_ms)?;
+        let end = conductor.settle()?;
+
+        let Conductor { crew, saboteur, meter, .. } = conductor;
+        let (totals, clock_error_us) = crew.finish()?;
+        let Injected { faults, excuses } = self.injected(saboteur, &clock, start)?;
+        // A server that never came back would otherwise go unnoticed behind the other two copies.
+        cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
+
+        let run = Run { clock_error_us, faults, excuses, ..Run::new(world, timed.start, end) };
+        let usage =
+            totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
+        let (servers, timed) = (urls.len(), timed.end - timed.start);
+        Ok((run, Observed { seed: self.seed, servers, viewers, timed, totals, usage }))
+    }
+
+    fn injected(
+        &self,
+        saboteur: Option<Saboteur>,
+        clock: &Clock,
+        start: Moment,
+    ) -> Result<Injected> {
+        let mut injected = match &self.venue {
+            Venue::Joined { fault_log: Some(path), .. } => Injected::read(path, clock)?,
+            _ => saboteur.map(Saboteur::finish).unwrap_or_default(),
+        };
+        injected.excuses.extend(self.overload_ms.as_ref().map(|span| Excuse {
+            from: after(start, span.start),
+            until: after(start, span.end),
+            scope: Scope::Everything,
+        }));
+        Ok(injected)
+    }
+}
+
+/// Plays `script` against the cluster that `map` describes, and neither records nor checks anything.
+pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Result<()> {
+    let urls: Vec<_> = map.members.values().map(|member| member.client_url.clone()).collect();
+    let (clock, map) = (Clock::start(), Some(map.clone()));
+    let (crew, meter) = (Crew::new(clock, None), Meter::default());
+    let mut conductor =
+        Conductor { clock, crew, watcher, cluster: None, map, saboteur: None, meter };
+    conductor.set_up(binary, &Hiring::default(), script, &HashSet::default(), &urls)?;
+    let start = conductor.start()?;
+    conductor.play(start, 0..script.duration_ms)
+}
+
+/// How many avatars are logged in, as a mean over the timed part.
+fn mean_viewers(script: &Script) -> u64 {
+    const SAMPLES: u32 = 10;
+    let step_ms = (script.duration_ms - script.warmup_ms) / SAMPLES;
+    let count_at = |sample| {
+        let t_ms = script.warmup_ms + sample * step_ms + step_ms / 2;
+        let avatars = script.tracks.iter().filter(|track| track.kind == Kind::Avatar);
+        let present = avatars.filter(|track| track.place_at(t_ms).is_some());
+        present.map(|track| track.id).collect::<HashSet<_>>().len() as u64
+    };
+    (0..SAMPLES).map(count_at).sum::<u64>() / u64::from(SAMPLES)
+}

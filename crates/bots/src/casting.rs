@@ -1,0 +1,188 @@
+//! Dealing a script's tracks out to workers.
+
+use anyhow::{Result, ensure};
+use meridian_workloads::{Kind, Script, Step, Track};
+use meridian_world::{HashSet, ObjectId, RegionId};
+
+use crate::link::{Role, Share};
+
+// What one worker is given. Each keeps it to well under half a core, so that it stays on time.
+const CHANGES_PER_S_A_WORKER: f64 = 120_000.0;
+const VIEWERS_A_WORKER: f64 = 2_000.0;
+const WITNESSES_A_WORKER: f64 = 120.0;
+/// A viewer that is looking for a server holds up to five sockets, and a process may have 20,000.
+const MAX_AVATARS_A_WORKER: usize = 3_900;
+const CHANGES_PER_S_A_CONNECTION: f64 = 10_000.0;
+/// So that an object and its rivals are written to on different connections.
+const LANES_FOR_RIVALS: usize = 3;
+
+/// All the tracks of one id. They stay together, since they must know of each other.
+type Actor<'a> = &'a [Track];
+
+/// A script's ids, by the role of the workers that will play them.
+pub struct Casting<'a> {
+    script: &'a Script,
+    /// Each role, its actors, and how many workers it gets.
+    roles: [(Role, Vec<Actor<'a>>, usize); 3],
+}
+
+impl<'a> Casting<'a> {
+    /// Casts for exactly `workers` workers, or for as many as the load needs.
+    pub fn new(
+        script: &'a Script,
+        witnesses: &HashSet<ObjectId>,
+        workers: Option<usize>,
+    ) -> Result<Self> {
+        let actors = script.tracks.chunk_by(|one, next| one.id == next.id);
+        let (avatars, objects): (Vec<_>, Vec<_>) =
+            actors.partition(|actor| actor.iter().any(|track| track.kind == Kind::Avatar));
+        let (witnesses, viewers): (Vec<_>, Vec<_>) =
+            avatars.into_iter().partition(|actor| witnesses.contains(&actor[0].id));
+        let loads = [
+            changes_per_s(script, objects.iter().copied().flatten()) / CHANGES_PER_S_A_WORKER,
+            viewers.len() as f64 / VIEWERS_A_WORKER,
+            witnesses.len() as f64 / WITNESSES_A_WORKER,
+        ];
+        // There is always a writer, which reads the stored world back.
+        let [for_viewers, for_witnesses] =
+            [&viewers, &witnesses].map(|avatars| avatars.len().div_ceil(MAX_AVATARS_A_WORKER));
+        let mut counts = [1, for_viewers, for_witnesses];
+        let fewest = counts.iter().sum();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let wanted = loads.iter().map(|load| load.ceil() as usize).sum::<usize>();
+        let workers = workers.unwrap_or(wanted.min(cores).max(fewest));
+        ensure!(workers >= fewest, "this script needs at least {fewest} workers");
+        for _ in fewest..workers {
+            let strain = |&role: &usize| loads[role] / counts[role].max(1) as f64;
+            let worst = (0..3).max_by(|a, b| strain(a).total_cmp(&strain(b))).unwrap_or(0);
+            counts[worst] += 1;
+        }
+        let roles = [
+            (Role::Writers, objects, counts[0]),
+            (Role::Viewers, viewers, counts[1]),
+            (Role::Witnesses, witnesses, counts[2]),
+        ];
+        Ok(Self { script, roles })
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.roles.iter().map(|(_, _, workers)| workers).sum()
+    }
+
+    /// Every worker's share, writers first.
+    ///
+    /// An object is driven through the server `near` where it spawns, as a physics host would be
+    /// placed. An avatar knows no such thing: it knocks anywhere, and is redirected.
+    pub fn shares(self, urls: &[String], near: impl Fn(RegionId) -> usize) -> Vec<Share> {
+        let script = self.script;
+        let mut shares = Vec::new();
+        for (role, mut actors, workers) in self.roles {
+            let entry = |actor: &Actor| match (role, actor[0].keys.first()) {
+                (Role::Writers, Some(key)) => near(script.world.land.region_at(key.place)),
+                _ => actor[0].share(urls.len()),
+            };
+            let weight = |actor: &Actor| match role {
+                Role::Writers => changes_per_s(script, actor.iter()) + 0.01,
+                _ => 1.0,
+            };
+            if role == Role::Writers {
+                // So that each worker needs connections to few servers.
+                actors.sort_by_cached_key(entry);
+            }
+            let mut hands = vec![(Vec::new(), Vec::new()); workers];
+            let (total, mut dealt) = (actors.iter().map(weight).sum::<f64>(), 0.0);
+            for actor in &actors {
+                let worker = (dealt / total * workers as f64) as usize;
+                let (tracks, entries) = &mut hands[worker.min(workers - 1)];
+                tracks.extend_from_slice(actor);
+                entries.resize(tracks.len(), entry(actor));
+                dealt += weight(actor);
+            }
+            shares.extend(hands.into_iter().map(|(tracks, entries)| Share {
+                lanes: lanes(script, &tracks, &entries),
+                script: Script { tracks, world: script.world.clone(), ..*script },
+                entries,
+                urls: urls.to_vec(),
+                part: None,
+                role,
+            }));
+        }
+        shares
+    }
+}
+
+/// Enough connections to a server for the busiest server's load.
+fn lanes(script: &Script, tracks: &[Track], entries: &[usize]) -> usize {
+    let mut loads = vec![0.0; entries.iter().max().map_or(0, |last| last + 1)];
+    for (track, &entry) in tracks.iter().zip(entries) {
+        loads[entry] += changes_per_s(script, [track].into_iter());
+    }
+    let busiest = loads.into_iter().fold(0.0, f64::max);
+    let has_rivals = tracks.iter().any(|track| matches!(track.kind, Kind::Rival { .. }));
+    let fewest = if has_rivals { LANES_FOR_RIVALS } else { 1 };
+    fewest.max((busiest / CHANGES_PER_S_A_CONNECTION).ceil() as usize)
+}
+
+/// About how many changes a second these tracks make, over the whole script.
+fn changes_per_s<'a>(script: &Script, tracks: impl Iterator<Item = &'a Track>) -> f64 {
+    let legs = tracks.flat_map(|track| track.keys.windows(2));
+    let thousandths =
+        legs.filter(|leg| leg[0].t_ms < script.duration_ms).map(|leg| match leg[1].step {
+            Step::Glide { .. }
+                if (leg[0].place, leg[0].size_mm) == (leg[1].place, leg[1].size_mm) =>
+            {
+                0
+            }
+            Step::Glide { hz } => {
+                u64::from(leg[1].t_ms.min(script.duration_ms) - leg[0].t_ms) * u64::from(hz)
+            }
+            _ => 1000,
+        });
+    thousandths.sum::<u64>() as f64 / f64::from(script.duration_ms.max(1))
+}
+
+/// The region that takes the most changes in the middle of the timed part.
+pub fn busiest_region(script: &Script) -> RegionId {
+    let (land, middle_ms) = (script.world.land, script.warmup_ms.midpoint(script.duration_ms));
+    let mut loads = vec![0.0; land.region_count()];
+    for track in &script.tracks {
+        if let Some(place) = track.place_at(middle_ms) {
+            loads[land.region_at(place).index()] += changes_per_s(script, [track].into_iter());
+        }
+    }
+    land.regions().max_by(|a, b| loads[a.index()].total_cmp(&loads[b.index()])).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_workloads::{Recipe, Workload};
+    use meridian_world::HashMap;
+
+    use super::*;
+    use crate::Witnesses;
+
+    #[test]
+    fn every_track_is_dealt_once_and_an_id_stays_with_one_worker() {
+        let script = Recipe { scale: 0.05, ..Recipe::new(Workload::Churn) }.generate().unwrap();
+        let casting = Casting::new(&script, &Witnesses(50).choose(&script, 1), Some(9)).unwrap();
+        let shares = casting.shares(&["a".into(), "b".into()], |region| region.index() % 2);
+        assert_eq!(shares.len(), 9);
+
+        let (mut workers, mut dealt) = (HashMap::default(), Vec::new());
+        for (worker, share) in shares.iter().enumerate() {
+            for track in &share.script.tracks {
+                assert_eq!(*workers.entry(track.id).or_insert(worker), worker);
+                assert_eq!(track.kind == Kind::Avatar, share.role != Role::Writers);
+                dealt.push(track.clone());
+            }
+        }
+        dealt.sort_by_key(|track| track.id);
+        assert!(dealt == script.tracks);
+    }
+
+    #[test]
+    fn the_concert_is_the_busiest_region() {
+        let script = Recipe { scale: 0.05, ..Recipe::new(Workload::Concert) }.generate().unwrap();
+        assert_eq!(busiest_region(&script), RegionId(5));
+    }
+}

@@ -1,0 +1,208 @@
+//! Taking workers through a script: set-up, the warm-up, the timed part, and the settling after it.
+
+use std::{ops::Range, path::Path, thread, time::Duration};
+
+use anyhow::{Result, ensure};
+use meridian_launcher::LocalCluster;
+use meridian_placement::Map;
+use meridian_workloads::{Kind, Script};
+use meridian_world::{HashSet, Moment, ObjectId, RegionId};
+
+use crate::{
+    Hiring,
+    casting::Casting,
+    clock::{Clock, after},
+    crew::Crew,
+    faults::Saboteur,
+    link::{Order, Phase, Pulse},
+    meter::Meter,
+};
+
+const TURN: Duration = Duration::from_millis(100);
+/// Time for the last logins' sets to fill, and for every worker to hear when the script starts.
+const LEAD: Duration = Duration::from_secs(1);
+/// Set-up has failed once nothing has been answered for this long.
+const STALL: Duration = Duration::from_secs(60);
+/// The world has settled once no change is waiting, and no viewer was sent anything for this long.
+const QUIET: Duration = Duration::from_secs(1);
+/// How long the promises give a cluster after a fault.
+const RECOVERY: Duration = Duration::from_secs(5);
+/// What hasn't settled by then is left for the checker to name.
+const SETTLING_LIMIT: Duration = Duration::from_secs(30);
+const SCAN_LIMIT: Duration = Duration::from_secs(60);
+/// Witnesses go on reading for this long after the scan, as the checker requires.
+const LAST_LOOK: Duration = Duration::from_millis(600);
+
+/// What a run is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Stage {
+    StartingServers,
+    AwaitingWorkers,
+    SettingUp,
+    WarmingUp,
+    Timed,
+    Settling,
+    Scanning,
+    Checking,
+}
+
+/// How a run stands.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// What it is doing.
+    pub stage: Stage,
+    /// How much of that is done, from 0 to 1.
+    pub done: f64,
+    /// What the bots say.
+    pub pulse: Pulse,
+    /// The last fault that was injected.
+    pub fault: Option<String>,
+}
+
+impl Progress {
+    pub(crate) fn at(stage: Stage) -> Self {
+        Self { stage, done: 0.0, pulse: Pulse::default(), fault: None }
+    }
+}
+
+/// Is told of a run's progress several times a second. Its error ends the run.
+pub type Watcher<'a> = &'a mut dyn FnMut(Progress) -> Result<()>;
+
+pub struct Conductor<'a> {
+    pub clock: Clock,
+    pub crew: Crew,
+    pub watcher: Watcher<'a>,
+    /// The servers, if they are this process's children.
+    pub cluster: Option<&'a mut LocalCluster>,
+    /// Where regions belong, if that is known.
+    pub map: Option<Map>,
+    pub saboteur: Option<Saboteur>,
+    pub meter: Meter,
+}
+
+impl Conductor<'_> {
+    /// Hires workers, and waits until all that spawns at 0 is in place.
+    pub fn set_up(
+        &mut self,
+        binary: &Path,
+        hiring: &Hiring,
+        script: &Script,
+        witnesses: &HashSet<ObjectId>,
+        urls: &[String],
+    ) -> Result<Pulse> {
+        let casting = Casting::new(script, witnesses, hiring.workers)?;
+        let wanted = casting.worker_count() + hiring.meters;
+        self.crew.hire(binary, hiring, casting.worker_count(), |hired| {
+            let done = hired as f64 / wanted as f64;
+            (self.watcher)(Progress { done, ..Progress::at(Stage::AwaitingWorkers) })
+        })?;
+        let near = |region: RegionId| match &self.map {
+            Some(map) => map.servers_of(region)[0].0 as usize % urls.len(),
+            None => region.index() * urls.len() / script.world.land.region_count(),
+        };
+        self.crew.deal(casting.shares(urls, near))?;
+
+        let owned = script.tracks.iter().filter(|track| !matches!(track.kind, Kind::Rival { .. }));
+        let spawns =
+            owned.filter(|track| track.keys.first().is_some_and(|key| key.t_ms == 0)).count();
+        let (mut answered, mut answered_at) = (0, self.clock.now());
+        loop {
+            let pulse = self.turn(Stage::SettingUp, answered as f64 / spawns.max(1) as f64)?;
+            if pulse.phase >= Phase::InPlace {
+                return Ok(pulse);
+            }
+            if pulse.tally.accepted + pulse.tally.refused > answered {
+                (answered, answered_at) =
+                    (pulse.tally.accepted + pulse.tally.refused, self.clock.now());
+            }
+            ensure!(
+                self.clock.now() - answered_at < STALL,
+                "set-up has stalled, with {answered} of {spawns} spawns answered by {}",
+                urls.join(", ")
+            );
+        }
+    }
+
+    /// Says when the script's time 0 is, and returns that moment.
+    pub fn start(&mut self) -> Result<Moment> {
+        let start = self.clock.now() + LEAD;
+        self.crew.tell_all(&Order::Start(start))?;
+        Ok(start)
+    }
+
+    /// Returns once the script, which began at `start`, has been played.
+    pub fn play(&mut self, start: Moment, timed_ms: Range<u32>) -> Result<()> {
+        let timed = after(start, timed_ms.start)..after(start, timed_ms.end);
+        self.wait(Stage::WarmingUp, start..timed.start)?;
+        self.wait(Stage::Timed, timed)?;
+        self.sample();
+        Ok(())
+    }
+
+    /// Waits for the last answers and frames, reads the stored world, and says when the run ended.
+    pub fn settle(&mut self) -> Result<Moment> {
+        let began = self.clock.now();
+        let last_fault = self.saboteur.as_ref().and_then(|it| it.faults().last().map(|it| it.at));
+        let earliest = last_fault.map_or(began, |at| at + RECOVERY);
+        let (mut updates, mut busy_at) = (0, began);
+        while (self.clock.now() - busy_at < QUIET || self.clock.now() < earliest)
+            && self.clock.now() - began < SETTLING_LIMIT
+        {
+            let pulse = self.turn(Stage::Settling, 0.0)?;
+            if pulse.phase < Phase::Played || pulse.unanswered > 0 || pulse.tally.updates > updates
+            {
+                (updates, busy_at) = (pulse.tally.updates, self.clock.now());
+            }
+        }
+        self.crew.scan()?;
+        let began = self.clock.now();
+        while self.crew.scanner().phase < Phase::Scanned {
+            ensure!(self.clock.now() - began < SCAN_LIMIT, "the stored world can't be read back");
+            self.turn(Stage::Scanning, 0.0)?;
+        }
+        let scanned = self.clock.now();
+        self.wait(Stage::Scanning, scanned..scanned + LAST_LOOK)?;
+        Ok(self.clock.now())
+    }
+
+    fn wait(&mut self, stage: Stage, span: Range<Moment>) -> Result<()> {
+        while self.clock.now() < span.end {
+            if stage == Stage::Timed {
+                self.sample();
+            }
+            let done = (self.clock.now() - span.start).div_duration_f64(span.end - span.start);
+            self.turn_until(stage, done, span.end)?;
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, stage: Stage, done: f64) -> Result<Pulse> {
+        self.turn_until(stage, done, Moment(u64::MAX))
+    }
+
+    /// Does what is due, tells the watcher, and sleeps a little.
+    fn turn_until(&mut self, stage: Stage, done: f64, latest: Moment) -> Result<Pulse> {
+        let pulse = self.crew.pulse()?;
+        let mut next = latest.min(self.clock.now() + TURN);
+        if let Some(cluster) = &mut self.cluster {
+            cluster.check()?;
+            if let Some(saboteur) = &mut self.saboteur {
+                if saboteur.next_moment().is_some_and(|due| due <= self.clock.now()) {
+                    self.crew.tell_all(&Order::CutOff(saboteur.act(cluster, &pulse)?))?;
+                }
+                next = next.min(saboteur.next_moment().unwrap_or(next));
+            }
+        }
+        let fault = self.saboteur.as_ref().and_then(|it| Some(it.faults().last()?.what.clone()));
+        (self.watcher)(Progress { stage, done, pulse: pulse.clone(), fault })?;
+        thread::sleep(next - self.clock.now());
+        Ok(pulse)
+    }
+
+    fn sample(&mut self) {
+        if let Some(cluster) = &self.cluster {
+            self.meter.record_cluster(self.clock.now(), cluster);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The conductor's side of its workers.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    io::{ErrorKind, Write},
+    net::{SocketAddr, TcpListener},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::mpsc::{self, Receiver, SyncSender},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use meridian_world::Moment;
+
+use crate::{
+    clock::Clock,
+    link::{GREETING, Link, Order, Pulse, Role, Share, Totals, Word},
+};
+
+const PINGS: usize = 32;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// A worker whose machine has stopped never closes its connection.
+const SILENCE: Duration = Duration::from_secs(120);
+
+/// Where workers come from.
+#[derive(Clone, Debug, Default)]
+pub struct Hiring {
+    /// Wait here for workers that were started by hand. Without it, they are started as children.
+    pub listen: Option<SocketAddr>,
+    /// How many play. Without it, as many as the load needs.
+    pub workers: Option<usize>,
+    /// How many more only measure the servers of their machines.
+    pub meters: usize,
+}
+
+struct Member {
+    link: Link,
+    is_meter: bool,
+    offset: Offset,
+    pulse: Pulse,
+    totals: Option<Totals>,
+}
+
+/// What to add to a worker's clock to get the conductor's.
+#[derive(Clone, Copy, Default)]
+struct Offset {
+    us: i64,
+    error_us: u64,
+}
+
+/// The workers of one run. Children end when it is dropped, and others when they notice.
+pub struct Crew {
+    clock: Clock,
+    members: Vec<Member>,
+    sender: SyncSender<(usize, Word)>,
+    words: Receiver<(usize, Word)>,
+    children: Vec<Child>,
+    history: Option<PathBuf>,
+}
+
+impl Crew {
+    /// A crew of nobody yet. With a `history` folder, all that it does is recorded there.
+    pub fn new(clock: Clock, history: Option<&Path>) -> Self {
+        let (sender, words) = mpsc::sync_channel(1024);
+        let history = history.map(Path::to_owned);
+        Self { clock, members: Vec::new(), sender, words, children: Vec::new(), history }
+    }
+
+    /// Starts or awaits the workers, calling `on_wait` with how many are there so far.
+    pub fn hire(
+        &mut self,
+        binary: &Path,
+        hiring: &Hiring,
+        workers: usize,
+        mut on_wait: impl FnMut(usize) -> Result<()>,
+    ) -> Result<()> {
+        let address = hiring.listen.unwrap_or(([127, 0, 0, 1], 0).into());
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("can't listen on {address}"))?;
+        listener.set_nonblocking(true)?;
+        let wanted = workers + hiring.meters;
+        for number in (0..wanted).filter(|_| hiring.listen.is_none()) {
+            self.spawn(binary, listener.local_addr()?, number >= workers)?;
+        }
+        while self.members.len() < wanted {
+            match listener.accept() {
+                Ok((stream, _)) => self.greet(Link::new(stream)?)?,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => thread::sleep(ACCEPT_PAUSE),
+                Err(error) => return Err(error.into()),
+            }
+            for child in &mut self.children {
+                ensure!(child.try_wait()?.is_none(), "a worker ended before it began");
+            }
+            on_wait(self.members.len())?;
+        }
+        self.members.sort_by_key(|member| member.is_meter);
+        let meters = self.members.iter().filter(|member| member.is_meter).count();
+        ensure!(meters == hiring.meters, "{meters} meters came, not {}", hiring.meters);
+        Ok(())
+    }
+
+    fn spawn(&mut self, binary: &Path, address: SocketAddr, is_meter: bool) -> Result<()> {
+        let mut command = Command::new(binary);
+        // In a group of its own, Ctrl-C reaches only the conductor, which then tidies up.
+        command.arg("bots").arg(address.to_string()).stdin(Stdio::null()).process_group(0);
+        command.args(is_meter.then_some("--meter"));
+        if let Some(history) = &self.history {
+            command.arg("--history").arg(history);
+        }
+        self.children.push(command.spawn().context("can't start a worker")?);
+        Ok(())
+    }
+
+    fn greet(&mut self, mut link: Link) -> Result<()> {
+        link.give_up_after(SILENCE)?;
+        let Word::Hello { greeting, is_meter } = link.receive()? else {
+            bail!("a worker said no hello")
+        };
+        ensure!(greeting == GREETING, "a worker is `{greeting}`, and this is `{GREETING}`");
+        let (offset, pulse) = (Offset::default(), Pulse::default());
+        self.members.push(Member { link, is_meter, offset, pulse, totals: None });
+        Ok(())
+    }
+
+    /// Sets every worker's clock, and has it set up its share.
+    pub fn deal(&mut self, mut shares: Vec<Share>) -> Result<()> {
+        while shares.len() < self.members.len() {
+            shares.push(shares[0].without_tracks(Role::Meter));
+        }
+        for member in &mut self.members {
+            member.offset = measure_offset(&mut member.link, self.clock)?;
+        }
+        for (number, (member, mut share)) in self.members.iter_mut().zip(shares).enumerate() {
+            share.part = self.history.as_ref().filter(|_| !member.is_meter).map(|_| part(number));
+            member
+                .link
+                .send(&Order::Take { offset_us: member.offset.us, share: Box::new(share) })?;
+            let (link, sender) = (member.link.try_clone()?, self.sender.clone());
+            thread::spawn(move || listen(number, link, &sender));
+        }
+        Ok(())
+    }
+
+    pub fn tell_all(&mut self, order: &Order) -> Result<()> {
+        self.members.iter_mut().try_for_each(|member| member.link.send(order))
+    }
+
+    /// Has one writer read the stored world back.
+    pub fn scan(&mut self) -> Result<()> {
+        self.members[0].link.send(&Order::Scan)
+    }
+
+    /// The pulse of the worker that scans.
+    pub fn scanner(&self) -> &Pulse {
+        &self.members[0].pulse
+    }
+
+    /// How things stand with all the workers together.
+    pub fn pulse(&mut self) -> Result<Pulse> {
+        while let Ok((number, word)) = self.words.try_recv() {
+            self.hear(number, word)?;
+        }
+        Ok(Pulse::of_all(self.members.iter().map(|member| &member.pulse)))
+    }
+
+    /// Collects the logs and totals, and says by how much any two clocks may have differed.
+    pub fn finish(mut self) -> Result<(Vec<Totals>, u64)> {
+        self.tell_all(&Order::Finish)?;
+        while self.members.iter().any(|member| member.totals.is_none()) {
+            let (number, word) = self.words.recv()?;
+            self.hear(number, word)?;
+        }
+        let mut worst_error_us = 0;
+        for member in &mut self.members {
+            // The clock was set at the start, so any offset that it has now is drift.
+            let drift = measure_offset(&mut member.link, self.clock)?;
+            let error_us = member.offset.error_us.max(drift.us.unsigned_abs() + drift.error_us);
+            worst_error_us = worst_error_us.max(error_us);
+        }
+        self.tell_all(&Order::Finish)?;
+        let totals = self.members.iter_mut().filter_map(|member| member.totals.take());
+        Ok((totals.collect(), 2 * worst_error_us))
+    }
+
+    fn hear(&mut self, number: usize, word: Word) -> Result<()> {
+        match word {
+            Word::Pulse(pulse) => self.members[number].pulse = pulse,
+            Word::Finished(totals) => self.members[number].totals = Some(*totals),
+            Word::Log { name, bytes } => self.append_log(number, &name, &bytes)?,
+            Word::Failed(why) => bail!("worker {number} failed: {why}"),
+            Word::Hello { .. } | Word::Pong(_) => bail!("worker {number} spoke out of turn"),
+        }
+        Ok(())
+    }
+
+    fn append_log(&self, number: usize, name: &str, bytes: &[u8]) -> Result<()> {
+        let is_plain = Path::new(name).file_name() == Some(OsStr::new(name));
+        ensure!(is_plain, "worker {number} sent a log named {name:?}");
+        let folder = self.history.as_ref().context("no logs were asked for")?.join(part(number));
+        fs::create_dir_all(&folder)
+            .and_then(|()| fs::File::options().create(true).append(true).open(folder.join(name)))
+            .and_then(|mut file| file.write_all(bytes))
+            .with_context(|| format!("can't write in {}", folder.display()))
+    }
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        for child in &mut self.children {
+            // Either fails only if the child is gone already.
+            _ = child.kill();
+            _ = child.wait();
+        }
+    }
+}
+
+fn part(number: usize) -> String {
+    format!("worker-{number}")
+}
+
+/// A worker reads its clock at some point of a round trip, so the shortest trip tells the most.
+fn measure_offset(link: &mut Link, clock: Clock) -> Result<Offset> {
+    let mut best = Offset { us: 0, error_us: u64::MAX };
+    for _ in 0..PINGS {
+        let Moment(asked) = clock.now();
+        link.send(&Order::Ping)?;
+        let Word::Pong(Moment(theirs)) = link.receive()? else { bail!("a worker ignored a ping") };
+        let error_us = (clock.now().0 - asked).div_ceil(2);
+        if error_us < best.error_us {
+            best = Offset { us: (asked + error_us).wrapping_sub(theirs) as i64, error_us };
+        }
+    }
+    Ok(best)
+}
+
+/// Passes a worker's words on, up to and with its last.
+fn listen(number: usize, mut link: Link, sender: &SyncSender<(usize, Word)>) {
+    loop {
+        let word = link.receive().unwrap_or_else(|error| Word::Failed(format!("{error:#}")));
+        let is_last = matches!(word, Word::Finished(_) | Word::Failed(_));
+        if sender.send((number, word)).is_err() || is_last {
+            return;
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Fault plans, as files. docs/benchmarking.md gives the format.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use toml::Spanned;
+
+const BUILT_IN: [(&str, &str); 7] = [
+    ("kill", include_str!("../../plans/kill.toml")),
+    ("pause", include_str!("../../plans/pause.toml")),
+    ("partition", include_str!("../../plans/partition.toml")),
+    ("wipe", include_str!("../../plans/wipe.toml")),
+    ("rollback", include_str!("../../plans/rollback.toml")),
+    ("blackout", include_str!("../../plans/blackout.toml")),
+    ("mixed", include_str!("../../plans/mixed.toml")),
+];
+/// The proxy needs threads for every pair of servers.
+const MAX_SERVERS_TO_PARTITION: usize = 32;
+
+/// What to do to a cluster, and when.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultPlan {
+    /// The steps are taken again after this long, for as long as the run lasts.
+    repeat_every_s: Option<Seconds>,
+    steps: Vec<Spanned<Step>>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Step {
+    /// From the end of the warm-up.
+    at_s: Seconds,
+    #[serde(rename = "do")]
+    pub harm: Harm,
+    pub to: Target,
+    /// How long until it is healed. Without this, never.
+    pub for_s: Option<Seconds>,
+    /// For a partition: from how many other servers. Without this, from all.
+    pub peers: Option<usize>,
+    /// For a partition: whether clients lose the server too.
+    #[serde(default)]
+    pub clients: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Harm {
+    Kill,
+    Pause,
+    /// A kill, and the disk comes back empty.
+    Wipe,
+    /// No fault: a copy of the disk as it is, running or not.
+    Copy,
+    /// A kill, and the disk comes back as its last copy.
+    Rollback,
+    /// A partition both ways.
+    Cut,
+    /// It is heard, and hears nothing.
+    Deafen,
+    /// It hears, and is not heard.
+    Mute,
+}
+
+impl Harm {
+    pub fn is_partition(self) -> bool {
+        matches!(self, Self::Cut | Self::Deafen | Self::Mute)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[serde(
+    expecting = "`to` is any, all, same, busiest-owner, busiest-view-server, or a list of numbers"
+)]
+pub enum Target {
+    /// A healthy server, drawn from the run's seed.
+    Any,
+    All,
+    /// The target of the step before.
+    Same,
+    /// The owner of the region that takes the most changes.
+    BusiestOwner,
+    /// The server with the most viewers just then.
+    BusiestViewServer,
+    #[serde(untagged)]
+    Servers(Vec<usize>),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "f64")]
+pub struct Seconds(pub Duration);
+
+impl TryFrom<f64> for Seconds {
+    type Error = &'static str;
+
+    fn try_from(seconds: f64) -> Result<Self, Self::Error> {
+        let is_sane = (0.0..=1e6).contains(&seconds);
+        is_sane
+            .then(|| Self(Duration::from_secs_f64(seconds)))
+            .ok_or("times run from 0 to 1,000,000 s")
+    }
+}
+
+impl FaultPlan {
+    /// The built-in plan of this name, or else the file, checked for a cluster of `servers`.
+    pub fn load(name: &str, servers: usize) -> Result<Self> {
+        let text = match BUILT_IN.iter().find(|(built_in, _)| *built_in == name) {
+            Some((_, text)) => (*text).to_owned(),
+            None => fs::read_to_string(name).with_context(|| {
+                let names = BUILT_IN.map(|(name, _)| name).join(", ");
+                format!("the fault plan `{name}` is neither a file nor one of {names}")
+            })?,
+        };
+        Self::parse(&text, servers).with_context(|| format!("the fault plan `{name}` is wrong"))
+    }
+
+    fn parse(text: &str, servers: usize) -> Result<Self> {
+        let plan: Self = toml::from_str(text)?;
+        let is_endless = plan.repeat_every_s.is_some_and(|every| every.0 < Duration::from_secs(1));
+        ensure!(!is_endless, "repeat_every_s is at least 1");
+        for (position, step) in plan.steps.iter().enumerate() {
+            let line = text[..step.span().start].matches('\n').count() + 1;
+            let earlier: Vec<_> = plan.steps[..position].iter().map(Spanned::get_ref).collect();
+            step.get_ref().validate(&earlier, servers).with_context(|| format!("line {line}"))?;
+        }
+        Ok(plan)
+    }
+
+    /// Whether the servers' links must go through the proxy.
+    pub(crate) fn has_partitions(&self) -> bool {
+        self.steps.iter().any(|step| step.get_ref().harm.is_partition())
+    }
+
+    /// The steps that there is room for in a timed part of this length, with their times.
+    pub(crate) fn steps_within(&self, timed: Duration) -> Vec<(Duration, Step)> {
+        let next_round = |begin: &Duration| Some(*begin + self.repeat_every_s?.0);
+        let rounds = std::iter::successors(Some(Duration::ZERO), next_round);
+        let steps = rounds.take_while(|begin| *begin < timed).flat_map(|begin| {
+            self.steps
+                .iter()
+                .map(move |step| (begin + step.get_ref().at_s.0, step.get_ref().clone()))
+        });
+        // A step may depend on any before it, so none is taken after one was left out.
+        steps
+            .take_while(|(at, step)| *at + step.for_s.map_or(Duration::ZERO, |it| it.0) < timed)
+            .collect()
+    }
+}
+
+impl Step {
+    fn validate(&self, earlier: &[&Step], servers: usize) -> Result<()> {
+        let is_in_order = earlier.last().is_none_or(|last| last.at_s.0 <= self.at_s.0);
+        ensure!(is_in_order, "steps go in order of time");
+        ensure!(
+            self.to != Target::Same || !earlier.is_empty(),
+            "the first step can't be to `same`"
+        );
+        if let Target::Servers(numbers) = &self.to {
+            let are_known = !numbers.is_empty() && numbers.iter().all(|&number| number < servers);
+            ensure!(are_known, "the servers are numbered from 0 to {}", servers - 1);
+        }
+        let has_copy = earlier.iter().any(|step| step.harm == Harm::Copy);
+        ensure!(self.harm != Harm::Rollback || has_copy, "a rollback needs a copy before it");
+        if self.harm.is_partition() {
+            let range = 2..=MAX_SERVERS_TO_PARTITION;
+            ensure!(range.contains(&servers), "partitions need from 2 to {} servers", range.end());
+        } else {
+            ensure!(
+                self.peers.is_none() && !self.clients,
+                "only partitions take `peers` or `clients`"
+            );
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_built_in_plan_has_enough_faults_in_a_minute_and_more_in_two() {
+        for (name, _) in BUILT_IN {
+            let plan = FaultPlan::load(name, 6).unwrap();
+            let faults = |seconds| {
+                let steps = plan.steps_within(Duration::from_secs(seconds));
+                steps.iter().filter(|(_, step)| step.harm != Harm::Copy).count()
+            };
+            assert!(faults(60) >= if name == "blackout" { 2 } else { 5 }, "{name}");
+            assert_eq!(faults(120), 2 * faults(60), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_mistake_is_named_with_its_line() {
+        for (step, words) in [
+            ("at_s = 2, do = 'burn', to = 'any'", "unknown variant `burn`"),
+            ("at_s = 2, do = 'kill', to = 'nobody'", "`to` is any"),
+            ("at_s = -2, do = 'kill', to = 'any'", "times run from 0"),
+            ("at_s = 0, do = 'kill', to = 'any'", "in order of time"),
+            ("at_s = 2, do = 'kill', to = [3]", "from 0 to 2"),
+            ("at_s = 2, do = 'rollback', to = 'any'", "needs a copy"),
+            ("at_s = 2, do = 'kill', to = 'any', clients = true", "only partitions"),
+        ] {
+            let text =
+                format!("steps = [\n{{ at_s = 1, do = 'pause', to = [2] }},\n{{ {step} }},\n]");
+            let error = format!("{:#}", FaultPlan::parse(&text, 3).unwrap_err());
+            assert!(error.contains("line 3") && error.contains(words), "{error}");
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Carrying a fault plan out, and noting exactly what it excuses.
+
+use std::{
+    collections::VecDeque,
+    fs,
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use meridian_checker::{Excuse, Fault, Scope};
+use meridian_launcher::LocalCluster;
+use meridian_placement::Map;
+use meridian_world::{Moment, RegionId, ServerId};
+use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
+
+use super::{
+    FaultPlan, Injected,
+    plan::{Harm, Step, Target},
+    proxy::{Proxy, Way},
+};
+use crate::{clock::Clock, link::Pulse};
+
+/// A fault that has not been healed.
+struct Outage {
+    step: Step,
+    server: usize,
+    until: Option<Moment>,
+    ways: Vec<Way>,
+}
+
+pub struct Saboteur {
+    clock: Clock,
+    proxy: Option<Proxy>,
+    steps: VecDeque<(Moment, Step)>,
+    outages: Vec<Outage>,
+    last_targets: Vec<usize>,
+    busiest_region: RegionId,
+    rng: StdRng,
+    /// The regions that have no majority, and since when.
+    stopped: Option<(Moment, Scope)>,
+    injected: Injected,
+}
+
+impl Saboteur {
+    pub fn new(clock: Clock, proxy: Option<Proxy>, busiest_region: RegionId, seed: u64) -> Self {
+        Self {
+            clock,
+            proxy,
+            steps: VecDeque::new(),
+            outages: Vec::new(),
+            last_targets: Vec::new(),
+            busiest_region,
+            rng: StdRng::seed_from_u64(seed),
+            stopped: None,
+            injected: Injected::default(),
+        }
+    }
+
+    pub fn schedule(&mut self, plan: &FaultPlan, timed: &Range<Moment>) {
+        let steps = plan.steps_within(timed.end - timed.start).into_iter();
+        self.steps = steps.map(|(at, step)| (timed.start + at, step)).collect();
+    }
+
+    /// When there is next something to do or to undo.
+    pub fn next_moment(&self) -> Option<Moment> {
+        let healings = self.outages.iter().filter_map(|outage| outage.until);
+        healings.chain(self.steps.front().map(|(at, _)| *at)).min()
+    }
+
+    /// Does and undoes whatever is due. Returns the servers that clients must then not reach.
+    pub fn act(&mut self, cluster: &mut LocalCluster, pulse: &Pulse) -> Result<Vec<String>> {
+        let (now, map) = (self.clock.now(), cluster.map()?);
+        for outage in self.outages.extract_if(.., |it| it.until.is_some_and(|until| until <= now)) {
+            match outage.step.harm {
+                Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.restart(outage.server)?,
+                Harm::Pause => cluster.resume(outage.server),
+                Harm::Copy | Harm::Cut | Harm::Deafen | Harm::Mute => {}
+            }
+        }
+        while let Some((_, step)) = self.steps.pop_front_if(|(at, _)| *at <= now) {
+            self.last_targets = self.aim(&step.to, &cluster.urls(), &map, pulse);
+            self.strike(&step, cluster, &map)?;
+        }
+        if let Some(proxy) = &self.proxy {
+            proxy.cut(self.outages.iter().flat_map(|outage| &outage.ways).copied().collect());
+        }
+        self.note_stopped_regions(now, &map);
+        let urls = cluster.urls();
+        let without_clients = self.outages.iter().filter(|outage| outage.step.clients);
+        Ok(without_clients.map(|outage| urls[outage.server].clone()).collect())
+    }
+
+    fn aim(&mut self, target: &Target, urls: &[String], map: &Map, pulse: &Pulse) -> Vec<usize> {
+        let is_healthy = |server: &usize| self.outages.iter().all(|it| it.server != *server);
+        let all = 0..urls.len();
+        let one = match target {
+            Target::All => return all.collect(),
+            Target::Same => return self.last_targets.clone(),
+            Target::Servers(servers) => return servers.clone(),
+            Target::Any => all.filter(is_healthy).choose(&mut self.rng),
+            Target::BusiestOwner => {
+                map.servers_of(self.busiest_region).iter().map(|id| id.0 as usize).find(is_healthy)
+            }
+            Target::BusiestViewServer => {
+                all.filter(is_healthy).max_by_key(|&server| pulse.viewers.get(&urls[server]))
+            }
+        };
+        one.into_iter().collect()
+    }
+
+    fn strike(&mut self, step: &Step, cluster: &mut LocalCluster, map: &Map) -> Result<()> {
+        let (at, servers) = (self.clock.now(), self.last_targets.clone());
+        if step.harm == Harm::Copy {
+            let copy = |&server| copy_afresh(cluster.data_dir(server), &copy_of(cluster, server));
+            return servers.iter().try_for_each(copy).context("can't copy a server's disk");
+        }
+        self.injected.faults.push(Fault { at, what: describe(step, &servers) });
+        for &server in &servers {
+            match step.harm {
+                Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.kill(server),
+                Harm::Pause => cluster.pause(server),
+                Harm::Copy | Harm::Cut | Harm::Deafen | Harm::Mute => {}
+            }
+            let ways = ways_to_cut(step, server, &servers, map);
+            let until = step.for_s.map(|span| at + span.0);
+            self.outages.push(Outage { step: step.clone(), server, until, ways });
+        }
+        for &server in &servers {
+            let disk = cluster.data_dir(server);
+            match step.harm {
+                Harm::Wipe => fs::remove_dir_all(disk),
+                Harm::Rollback => copy_afresh(&copy_of(cluster, server), disk),
+                _ => Ok(()),
+            }
+            .with_context(|| format!("can't replace the disk of server {server}"))?;
+        }
+        Ok(())
+    }
+
+    /// A fault excuses 5 s. Only a region without a majority is excused for longer.
+    fn note_stopped_regions(&mut self, now: Moment, map: &Map) {
+        let is_out = |id: &&ServerId| {
+            self.outages.iter().any(|it| it.server == id.0 as usize && it.step.peers.is_none())
+        };
+        let has_no_majority = |region: &RegionId| {
+            let servers = map.servers_of(*region);
+            2 * servers.iter().filter(is_out).count() >= servers.len()
+        };
+        let regions: Vec<_> = map.world.land.regions().filter(has_no_majority).collect();
+        self.end_excuse(self.clock.now());
+        self.stopped = match regions.len() {
+            0 => None,
+            count if count == map.placement.len() => Some((now, Scope::Everything)),
+            _ => Some((now, Scope::Regions(regions))),
+        };
+    }
+
+    fn end_excuse(&mut self, until: Moment) {
+        let excuse = self.stopped.take().map(|(from, scope)| Excuse { from, until, scope });
+        self.injected.excuses.extend(excuse);
+    }
+
+    pub fn faults(&self) -> &[Fault] {
+        &self.injected.faults
+    }
+
+    pub fn finish(mut self) -> Injected {
+        self.end_excuse(self.clock.now());
+        self.injected
+    }
+}
+
+/// A partial partition takes the peers that hold the most regions in common with `server`.
+fn ways_to_cut(step: &Step, server: usize, same_side: &[usize], map: &Map) -> Vec<Way> {
+    let mut peers: Vec<_> = (0..map.members.len()).filter(|it| !same_side.contains(it)).collect();
+    peers.sort_by_cached_key(|&peer| {
+        let pair = [server, peer].map(|position| ServerId(position as u32));
+        map.placement.iter().filter(|servers| !pair.iter().all(|id| servers.contains(id))).count()
+    });
+    peers.truncate(step.peers.unwrap_or(usize::MAX));
+    let ways = peers.into_iter().flat_map(|peer| match step.harm {
+        Harm::Cut => vec![(server, peer), (peer, server)],
+        Harm::Deafen => vec![(peer, server)],
+        Harm::Mute => vec![(server, peer)],
+        _ => Vec::new(),
+    });
+    ways.collect()
+}
+
+fn describe(step: &Step, servers: &[usize]) -> String {
+    let servers: Vec<_> = servers.iter().map(usize::to_string).collect();
+    let mut what = format!("{:?} server {}", step.harm, servers.join(", ")).to_lowercase();
+    what.extend(step.peers.map(|peers| format!(" from {peers} of its peers")));
+    what.extend(step.clients.then_some(" and its clients"));
+    what + &step.for_s.map_or(" for good".to_owned(), |span| format!(" for {:?}", span.0))
+}
+
+fn copy_of(cluster: &LocalCluster, server: usize) -> PathBuf {
+    cluster.data_dir(server).with_extension("copy")
+}
+
+/// Makes `to` a copy of the folder `from`, file by file, as a careless backup would.
+fn copy_afresh(from: &Path, to: &Path) -> io::Result<()> {
+    let entries = fs::read_dir(from)?;
+    if to.exists() {
+        fs::remove_dir_all(to)?;
+    }
+    fs::create_dir(to)?;
+    for entry in entries {
+        let (from, to) = entry.map(|entry| (entry.path(), to.join(entry.file_name())))?;
+        let copied =
+            if from.is_dir() { copy_afresh(&from, &to) } else { fs::copy(from, to).map(drop) };
+        // A running server may delete a file at any moment.
+        if copied.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound) {
+            return copied;
+        }
+    }
+    Ok(())
+}

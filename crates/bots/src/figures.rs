@@ -1,0 +1,171 @@
+//! What a run found, for programs and for people.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use hdrhistogram::Histogram;
+use meridian_checker::{Percentiles, Report, Run};
+use serde::Serialize;
+
+use crate::{Tally, Usage, link::Totals};
+
+/// A run says nothing about the servers if over one change in a hundred left later than this.
+const MAX_LATENESS_MS: f64 = 20.0;
+
+/// What was counted outside the history.
+pub(crate) struct Observed {
+    pub seed: u64,
+    pub servers: usize,
+    pub viewers: u64,
+    pub timed: Duration,
+    pub totals: Vec<Totals>,
+    pub usage: Option<Usage>,
+}
+
+/// A run's figures. docs/benchmarking.md defines each; rates are means over the timed part.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
+pub struct Figures {
+    pub valid: bool,
+    pub workload: String,
+    pub seed: u64,
+    pub servers: usize,
+    pub workers: usize,
+    pub timed_s: f64,
+    pub viewers: u64,
+    pub changes_per_s: f64,
+    pub handoffs_per_s: f64,
+    pub updates_per_s: f64,
+    pub moves_per_s: f64,
+    pub faults_injected: usize,
+    pub faults: Vec<String>,
+    pub server_cores: Option<f64>,
+    pub busiest_server_cores: Option<f64>,
+    pub server_rss_mb: Option<f64>,
+    pub bytes_per_update: f64,
+    pub viewer_bytes_per_s_max: f64,
+    pub bot_lateness_ms: Percentiles,
+    pub clock_error_ms: f64,
+    pub broken_sessions: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    pub report: Report,
+}
+
+impl Figures {
+    pub(crate) fn new(run: &Run, observed: Observed, report: Report) -> Self {
+        let Observed { seed, servers, viewers, timed, totals, usage } = observed;
+        let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
+        for worker in &totals {
+            tally += worker.tally;
+            for (why, count) in &worker.broken_sessions {
+                *broken_sessions.entry(why.clone()).or_default() += count;
+            }
+        }
+        let per_s = |count: u64| count as f64 / timed.as_secs_f64().max(0.001);
+        let bot_lateness_ms = lateness(&totals);
+        let faults = run.faults.iter();
+        Self {
+            valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS,
+            workload: run.world.name.clone(),
+            seed,
+            servers,
+            workers: totals.len(),
+            timed_s: timed.as_secs_f64(),
+            viewers,
+            changes_per_s: per_s(report.timed_changes),
+            handoffs_per_s: per_s(report.timed_handoffs),
+            updates_per_s: per_s(tally.updates),
+            moves_per_s: per_s(tally.moves),
+            faults_injected: run.faults.len(),
+            faults: faults
+                .map(|it| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what))
+                .collect(),
+            server_cores: usage.map(|usage| usage.cores),
+            busiest_server_cores: usage.map(|usage| usage.busiest_cores),
+            server_rss_mb: usage.map(|usage| usage.rss_bytes as f64 / 1e6),
+            bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
+            viewer_bytes_per_s_max: per_s(
+                totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
+            ),
+            bot_lateness_ms,
+            clock_error_ms: run.clock_error_us as f64 / 1000.0,
+            broken_sessions,
+            report,
+        }
+    }
+
+    /// Why the run has failed, if it has.
+    pub fn failure(&self) -> Option<String> {
+        let broken: Vec<&str> = self.report.broken().map(Into::into).collect();
+        let failures = [
+            (!broken.is_empty()).then(|| format!("promises were broken: {}", broken.join(", "))),
+            (!self.broken_sessions.is_empty()).then(|| "sessions ended unasked".to_owned()),
+            (!self.valid).then(|| {
+                format!(
+                    "the run is invalid, since the bots fell behind their schedule (p99 {:.0} ms, \
+                     limit {MAX_LATENESS_MS}); lighten the load, or add --workers",
+                    self.bot_lateness_ms.p99
+                )
+            }),
+        ];
+        failures.into_iter().flatten().reduce(|first, next| format!("{first}; {next}"))
+    }
+}
+
+fn lateness(totals: &[Totals]) -> Percentiles {
+    let mut all = Histogram::<u64>::new(2).expect("two digits is a legal precision");
+    for &(lateness_us, count) in totals.iter().flat_map(|worker| &worker.lateness_us) {
+        // The histogram grows to take any value.
+        _ = all.record_n(lateness_us, count);
+    }
+    let [p50, p99, p999, max] =
+        [0.5, 0.99, 0.999, 1.0].map(|it| all.value_at_quantile(it) as f64 / 1000.0);
+    Percentiles { p50, p99, p999, max, samples: all.len() }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { workload, servers, seed, timed_s, viewers, workers, .. } = self;
+        writeln!(f, "{workload} on {servers} servers, seed {seed}, timed for {timed_s:.0} s\n")?;
+        writeln!(
+            f,
+            "  load     {viewers} viewers; {} changes, {} handoffs and {} changes of server a second",
+            short(self.changes_per_s),
+            short(self.handoffs_per_s),
+            short(self.moves_per_s),
+        )?;
+        writeln!(
+            f,
+            "  sent     {} updates a second, of {:.1} bytes; the busiest viewer got {:.1} kB/s",
+            short(self.updates_per_s),
+            self.bytes_per_update,
+            self.viewer_bytes_per_s_max / 1000.0,
+        )?;
+        match (self.server_cores, self.busiest_server_cores, self.server_rss_mb) {
+            (Some(cores), Some(busiest), Some(rss_mb)) => writeln!(
+                f,
+                "  servers  {cores:.2} cores (the busiest {busiest:.2}), {rss_mb:.0} MB; {:.0} viewers a core",
+                *viewers as f64 / cores,
+            )?,
+            _ => writeln!(f, "  servers  not measured: see --meters")?,
+        }
+        writeln!(
+            f,
+            "  bots     {workers} workers, {:.1} ms behind schedule at p99; clocks agree within {:.2} ms",
+            self.bot_lateness_ms.p99, self.clock_error_ms,
+        )?;
+        self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
+        for (why, count) in &self.broken_sessions {
+            writeln!(f, "  BROKEN   {count} sessions: {why}")?;
+        }
+        write!(f, "\n{}", self.report)
+    }
+}
+
+/// A rate in about three digits, such as `46.2M`.
+pub fn short(rate: f64) -> String {
+    match rate {
+        ..10_000.0 => format!("{rate:.0}"),
+        ..1_000_000.0 => format!("{:.1}k", rate / 1e3),
+        _ => format!("{:.1}M", rate / 1e6),
+    }
+}

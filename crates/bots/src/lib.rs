@@ -1,0 +1,44 @@
+//! Bots that play a script against a cluster over real sockets. docs/benchmarking.md is the guide.
+//!
+//! A [`Bench`] is one run. Its conductor deals the script out to worker processes, on this machine
+//! or on others, and injects the faults. Each worker plays its share and records a part of the
+//! history. Then the checker judges the whole, and its verdict is among the [`Figures`].
+
+mod bench;
+mod casting;
+mod clock;
+mod conductor;
+mod crew;
+mod faults;
+mod figures;
+mod link;
+mod meter;
+mod tally;
+mod venue;
+mod witnesses;
+mod worker;
+
+pub use bench::{Bench, play};
+pub use conductor::{Progress, Stage, Watcher};
+pub use crew::Hiring;
+pub use faults::FaultPlan;
+pub use figures::{Figures, short};
+pub use link::{Phase, Pulse};
+pub use meter::{Meter, Usage};
+pub use tally::Tally;
+pub use venue::{LocalVenue, Venue};
+pub use witnesses::Witnesses;
+pub use worker::work;
+
+/// A temporary folder for a history. It is in memory where there is room, so that writing it
+/// doesn't compete with the servers' fsyncs.
+pub fn history_folder() -> std::io::Result<tempfile::TempDir> {
+    const MEMORY: &str = "/dev/shm";
+    const ROOM_BYTES: u64 = 16 << 30;
+    let mut folder = tempfile::Builder::new();
+    folder.prefix("meridian-history-");
+    match rustix::fs::statvfs(MEMORY) {
+        Ok(room) if room.f_bavail * room.f_frsize >= ROOM_BYTES => folder.tempdir_in(MEMORY),
+        _ => folder.tempdir(),
+    }
+}

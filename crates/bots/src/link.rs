@@ -1,0 +1,184 @@
+//! What a run's conductor and its workers tell each other. It is all data: tracks, times and logs.
+
+use std::{
+    collections::BTreeMap,
+    io::{Read, Write},
+    net::TcpStream,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use meridian_workloads::Script;
+use meridian_world::Moment;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Usage, tally::Tally};
+
+/// Both ends must be the same release, since these messages have no versions of their own.
+pub const GREETING: &str = concat!("meridian bots ", env!("CARGO_PKG_VERSION"));
+const MAX_MESSAGE_BYTES: u32 = 1 << 30;
+
+/// From the conductor to a worker, in the order in which they come.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// Read your clock.
+    Ping,
+    /// Put your clock forward by this much, and set up this share.
+    Take { offset_us: i64, share: Box<Share> },
+    /// The script's time 0 is at this moment.
+    Start(Moment),
+    /// From now on, exactly these servers are cut off from their clients.
+    CutOff(Vec<String>),
+    /// Read the stored world into the history.
+    Scan,
+    /// Stop reading, and hand in your totals and logs.
+    Finish,
+}
+
+/// From a worker to the conductor.
+#[derive(Serialize, Deserialize)]
+pub enum Word {
+    Hello {
+        greeting: String,
+        is_meter: bool,
+    },
+    Pong(Moment),
+    Pulse(Pulse),
+    /// The next piece of one log, from a worker that has no folder in common with the conductor.
+    Log {
+        name: String,
+        bytes: Vec<u8>,
+    },
+    Finished(Box<Totals>),
+    Failed(String),
+}
+
+/// One worker's part of a run.
+#[derive(Serialize, Deserialize)]
+pub struct Share {
+    pub role: Role,
+    /// Only this worker's tracks.
+    pub script: Script,
+    pub urls: Vec<String>,
+    /// For each track, which of `urls` its connection tries first.
+    pub entries: Vec<usize>,
+    /// How many connections to one server drive objects.
+    pub lanes: usize,
+    /// The name of this worker's part of the history. Without one, nothing is recorded.
+    pub part: Option<String>,
+}
+
+impl Share {
+    /// A share of the same run, with nothing to play.
+    pub fn without_tracks(&self, role: Role) -> Self {
+        let script = Script { tracks: Vec::new(), world: self.script.world.clone(), ..self.script };
+        Self { role, script, urls: Vec::new(), entries: Vec::new(), lanes: 1, part: None }
+    }
+}
+
+/// Each worker does one kind of work, so that decoding never delays reading, nor reading writing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Drives objects over shared connections.
+    Writers,
+    /// Plays avatars, and only counts what their frames hold.
+    Viewers,
+    /// Plays avatars, and records all that they are sent.
+    Witnesses,
+    /// Plays nothing, and measures the servers on its machine.
+    Meter,
+}
+
+/// How far a worker has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// Whatever spawns at 0 is not all in place.
+    #[default]
+    SettingUp,
+    /// It is.
+    InPlace,
+    /// The script's last change has been submitted.
+    Played,
+    /// The stored world has been read.
+    Scanned,
+}
+
+/// How things stand. Workers send one several times a second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The phase of the slowest worker.
+    pub phase: Phase,
+    /// Everything since set-up began.
+    pub tally: Tally,
+    /// Changes that are waiting for their answers.
+    pub unanswered: u64,
+    /// How many viewers each server has, by its URL.
+    pub viewers: BTreeMap<String, u64>,
+}
+
+impl Pulse {
+    /// The pulse of several workers together.
+    pub fn of_all<'a>(pulses: impl Iterator<Item = &'a Pulse>) -> Self {
+        let mut all = Self { phase: Phase::Scanned, ..Self::default() };
+        for pulse in pulses {
+            all.phase = all.phase.min(pulse.phase);
+            all.tally += pulse.tally;
+            all.unanswered += pulse.unanswered;
+            for (url, viewers) in &pulse.viewers {
+                *all.viewers.entry(url.clone()).or_default() += viewers;
+            }
+        }
+        all
+    }
+}
+
+/// What a worker counted over the timed part.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub tally: Tally,
+    pub busiest_viewer_bytes: u64,
+    /// How many changes left how many microseconds behind their schedule.
+    pub lateness_us: Vec<(u64, u64)>,
+    /// Why sessions ended that the script did not end, each with its count. Over the whole run.
+    pub broken_sessions: BTreeMap<String, u64>,
+    /// What a meter measured.
+    pub usage: Option<Usage>,
+}
+
+/// A connection that carries whole messages. It blocks.
+pub struct Link(TcpStream);
+
+impl Link {
+    pub fn new(stream: TcpStream) -> Result<Self> {
+        stream.set_nonblocking(false)?;
+        stream.set_nodelay(true)?;
+        Ok(Self(stream))
+    }
+
+    /// Makes it an error to hear nothing for this long.
+    pub fn give_up_after(&self, silence: Duration) -> Result<()> {
+        Ok(self.0.set_read_timeout(Some(silence))?)
+    }
+
+    /// A second handle, so that one thread can read while another writes.
+    pub fn try_clone(&self) -> Result<Self> {
+        Ok(Self(self.0.try_clone()?))
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        let mut bytes = postcard::to_extend(message, vec![0; 4])?;
+        let length = u32::try_from(bytes.len() - 4).context("a share is too big; add workers")?;
+        bytes[..4].copy_from_slice(&length.to_le_bytes());
+        self.0.write_all(&bytes).context("the other process has gone")
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let mut length = [0; 4];
+        self.0.read_exact(&mut length).context("the other process has gone")?;
+        let length = u32::from_le_bytes(length);
+        ensure!(length <= MAX_MESSAGE_BYTES, "a message is too long; add workers");
+        let mut bytes = Vec::new();
+        (&self.0).take(length.into()).read_to_end(&mut bytes)?;
+        postcard::from_bytes(&bytes).context("the other process is not this release of meridian")
+    }
+}

@@ -1,0 +1,61 @@
+//! The cluster that a run plays against.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use meridian_launcher::{ClusterPlan, LocalCluster};
+use meridian_world::World;
+
+use crate::{FaultPlan, faults::proxy::Proxy};
+
+/// Which servers to measure.
+#[derive(Clone, Debug)]
+pub enum Venue {
+    /// New ones, on this machine.
+    Local(LocalVenue),
+    /// Those of a running cluster, whose world is the script's and is still empty.
+    Joined {
+        /// Objects are driven through these servers, so name them all.
+        urls: Vec<String>,
+        /// Where faults that are injected from outside are logged. It is read after the run.
+        fault_log: Option<PathBuf>,
+    },
+}
+
+/// How to start servers for one run.
+#[derive(Clone, Debug)]
+pub struct LocalVenue {
+    /// How many.
+    pub servers: usize,
+    /// A new folder for their data and logs.
+    pub folder: PathBuf,
+    /// More arguments for each `meridian serve`.
+    pub serve_args: Vec<String>,
+    /// Confines them all to this many cores.
+    pub cores: Option<usize>,
+    /// What to do to them.
+    pub faults: FaultPlan,
+}
+
+impl LocalVenue {
+    /// Starts the servers, behind a proxy if the fault plan needs one.
+    pub(crate) fn open(
+        &self,
+        binary: &Path,
+        world: &World,
+    ) -> Result<(LocalCluster, Option<Proxy>)> {
+        let proxy = self.faults.has_partitions().then(|| Proxy::start(self.servers)).transpose()?;
+        let mut plan = ClusterPlan::new(binary, &self.folder, world.clone(), self.servers);
+        for (number, server) in plan.servers.iter_mut().enumerate() {
+            server.cores = self.cores;
+            server.args.clone_from(&self.serve_args);
+            if let Some(proxy) = &proxy {
+                server.peer_port = Some(proxy.address_of(number).port());
+                server
+                    .args
+                    .extend(proxy.routes(number).map(|(to, at)| format!("--route={to}={at}")));
+            }
+        }
+        Ok((LocalCluster::start(plan)?, proxy))
+    }
+}

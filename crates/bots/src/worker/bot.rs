@@ -1,0 +1,195 @@
+//! One session, and what it writes in the books.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_checker::{ChangeLog, Recorder, SightLog};
+use meridian_client::{CloseReason, Config, ConnectionId, Error, Event, Session, Status};
+use meridian_world::{Change, Edit, HashMap, Moment, ObjectId, Outcome, Place, RegionId, Version};
+
+use super::{eyes::Eyes, lines::News};
+use crate::tally::Tally;
+
+/// Longer than any outage that a fault plan would sit through.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// What all the bots of one worker count and record.
+#[derive(Default)]
+pub struct Books {
+    pub recorder: Option<Recorder>,
+    pub changes: Option<ChangeLog>,
+    pub tally: Tally,
+    pub is_timed: bool,
+    pub broken_sessions: BTreeMap<String, u64>,
+    /// The newest version that any bot has heard of, for the ids that guarded rivals write to.
+    pub newest: HashMap<ObjectId, Version>,
+    /// How often each avatar has logged in.
+    pub logins: HashMap<ObjectId, u32>,
+    /// The regions that have yet to be read back, by the number of their request.
+    pub scans: HashMap<u64, RegionId>,
+}
+
+/// An avatar's session, or a shared one that drives objects.
+pub struct Bot<E> {
+    pub session: Session<E>,
+    pub avatar: Option<ObjectId>,
+    /// What it was sent during the timed part.
+    pub timed_bytes: u64,
+    number: u64,
+    sights: Option<SightLog>,
+    has_connected: bool,
+    is_leaving: bool,
+}
+
+impl<E: Eyes> Bot<E> {
+    /// Begins to connect, trying `urls` in order.
+    pub fn new(
+        number: usize,
+        urls: Vec<String>,
+        avatar: Option<(ObjectId, Place)>,
+        now: Moment,
+    ) -> Self {
+        let config = Config { avatar, patience: PATIENCE, ..Config::new(urls) };
+        Self {
+            session: Session::new(config, rand::random(), now),
+            avatar: avatar.map(|(id, _)| id),
+            timed_bytes: 0,
+            number: number as u64,
+            sights: None,
+            has_connected: false,
+            is_leaving: false,
+        }
+    }
+
+    /// Submits a change that was due at `scheduled`, unless the session is over.
+    pub fn submit(&mut self, scheduled: Moment, change: &Change, books: &mut Books) {
+        let sequence = match self.session.submit(change.clone()) {
+            Ok(sequence) => sequence,
+            Err(full @ Error::Full) => return self.note_broken(scheduled, &full, books),
+            Err(_) => return,
+        };
+        if let Some(log) = &mut books.changes {
+            log.submit(self.number, sequence, scheduled, change);
+        }
+        if let Edit::Login(..) = change.edit {
+            *books.logins.entry(change.id).or_default() += 1;
+            let recorder = books.recorder.as_ref().filter(|_| E::CAN_WITNESS);
+            self.sights = recorder.map(|recorder| recorder.witness(change.id, scheduled));
+        }
+        self.is_leaving |= change.edit == Edit::Delete && self.avatar.is_some();
+    }
+
+    /// Asks for all that `region` stores, to go in the history.
+    pub fn scan(&mut self, region: RegionId, books: &mut Books) {
+        // A scan that can't be sent stays open, and the conductor gives up on it.
+        books.scans.insert(self.session.scan(region).unwrap_or(0), region);
+    }
+
+    pub fn handle_news(&mut self, now: Moment, id: ConnectionId, news: News, books: &mut Books) {
+        let message = match news {
+            News::Opened => return self.session.handle_opened(id),
+            News::Closed(problem) => return self.session.handle_closed(now, id, &problem),
+            News::Message(message) => message,
+        };
+        let look = |eyes: &mut E, frame: &[u8]| eyes.look(now, frame, self.sights.as_mut());
+        books.tally.updates += self.session.handle_message(now, id, message, look).unwrap_or(0);
+        if self.avatar.is_some() {
+            let bytes = wire_bytes(message);
+            books.tally.bytes += bytes;
+            self.timed_bytes += if books.is_timed { bytes } else { 0 };
+        }
+    }
+
+    /// Writes down all that the session has to tell.
+    pub fn take_events(&mut self, now: Moment, books: &mut Books) {
+        while let Some(event) = self.session.poll_event() {
+            match event {
+                Event::Answered { sequence, id, outcome } => {
+                    self.note_answer(now, sequence, id, outcome, books);
+                }
+                Event::Scanned { request, result } => {
+                    match (books.scans.remove(&request), result, &books.recorder) {
+                        (Some(region), Ok(scan), Some(recorder)) => {
+                            recorder.stored(region, &scan.owned, &scan.departed);
+                        }
+                        (Some(region), Err(_), _) => self.scan(region, books),
+                        _ => {}
+                    }
+                }
+                Event::Status(Status::Connected { .. }) => {
+                    books.tally.moves += u64::from(self.has_connected);
+                    self.has_connected = true;
+                }
+                Event::Status(Status::TurnedAway { reason, .. }) => {
+                    if let Some(log) = &mut books.changes {
+                        log.turned_away(self.number, now, reason.as_str_name());
+                    }
+                }
+                Event::Ended(error) => self.note_end(now, &error, books),
+                Event::Status(_) | Event::Read { .. } => {}
+            }
+        }
+    }
+
+    fn note_answer(
+        &mut self,
+        now: Moment,
+        sequence: u64,
+        id: ObjectId,
+        outcome: Outcome,
+        books: &mut Books,
+    ) {
+        if let Some(log) = &mut books.changes {
+            log.answer(self.number, sequence, now, outcome);
+        }
+        if let Ok(version) = outcome {
+            books.tally.accepted += 1;
+            if let Some(newest) = books.newest.get_mut(&id) {
+                *newest = version.max(*newest);
+            }
+        } else {
+            books.tally.refused += 1;
+            // A viewer whose login was refused will never see anything.
+            if self.avatar.is_some() && sequence == 1 {
+                self.session.stop();
+            }
+        }
+    }
+
+    fn note_end(&mut self, now: Moment, error: &Error, books: &mut Books) {
+        // Of two logins, either may reach the avatar's owner first, and either may log it out.
+        let has_twin = self.avatar.and_then(|id| books.logins.get(&id)).is_some_and(|&n| n > 1);
+        let is_scripted = match error {
+            Error::Closed { reason: CloseReason::Superseded, .. } => has_twin,
+            Error::Closed { reason: CloseReason::AvatarGone, .. } => self.is_leaving || has_twin,
+            other => *other == Error::Stopped,
+        };
+        if !is_scripted {
+            self.note_broken(now, error, books);
+        }
+        if let Some(log) = &mut books.changes {
+            log.quit(self.number, now);
+        }
+        if let Some(sights) = self.sights.take() {
+            sights.stop(now);
+        }
+    }
+
+    fn note_broken(&self, now: Moment, error: &Error, books: &mut Books) {
+        let why = error.to_string();
+        if let Some(log) = &mut books.changes {
+            log.turned_away(self.number, now, &why);
+        }
+        *books.broken_sessions.entry(why).or_default() += 1;
+    }
+}
+
+/// A server's message with its WebSocket header.
+fn wire_bytes(message: &[u8]) -> u64 {
+    let length = message.len() as u64;
+    length
+        + match length {
+            0..126 => 2,
+            126..65_536 => 4,
+            _ => 10,
+        }
+}

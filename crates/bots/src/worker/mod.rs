@@ -1,0 +1,187 @@
+//! A worker: one process, with one busy thread, that plays one share of a run.
+
+mod bot;
+mod eyes;
+mod lines;
+mod troupe;
+
+use std::{
+    fs,
+    io::Read,
+    net::TcpStream,
+    ops::Range,
+    path::Path,
+    sync::mpsc::{self, TryRecvError},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use meridian_checker::Recorder;
+use meridian_protocol::frame::{Set, Skimmer};
+use meridian_world::Moment;
+
+use self::troupe::Troupe;
+use crate::{
+    clock::{Clock, after},
+    link::{GREETING, Link, Order, Phase, Pulse, Role, Share, Totals, Word},
+    meter::{Meter, Sample},
+};
+
+const PULSE_EVERY: Duration = Duration::from_millis(100);
+const SAMPLE_EVERY: Duration = Duration::from_millis(250);
+/// How long a worker that was started before its conductor waits for it.
+const CONNECT_ATTEMPTS: u32 = 600;
+const CONNECT_PAUSE: Duration = Duration::from_millis(500);
+const LOG_PIECE_BYTES: u64 = 1 << 20;
+
+/// What a worker does between taking its share and finishing.
+trait Work {
+    fn obey(&mut self, order: Order);
+    /// Does what there is to do, and says when to come again.
+    fn turn(&mut self, now: Moment) -> Result<Moment>;
+    fn pulse(&self) -> Result<Pulse>;
+    fn finish(self) -> Totals;
+}
+
+/// Works for the conductor at `address` until its run is over.
+///
+/// Logs go straight to `history` if that is the conductor's own folder. Otherwise they are kept
+/// here while the run lasts, and sent afterwards.
+pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()> {
+    let mut link = connect(address)?;
+    link.send(&Word::Hello { greeting: GREETING.to_owned(), is_meter })?;
+    let mut clock = Clock::start();
+    loop {
+        match link.receive()? {
+            Order::Ping => link.send(&Word::Pong(clock.now()))?,
+            Order::Take { offset_us, share } => {
+                clock = clock.shifted(offset_us);
+                let totals = play(*share, clock, history, &mut link);
+                let failed = |error| Word::Failed(format!("{error:#}"));
+                link.send(&totals.map_or_else(failed, |it| Word::Finished(Box::new(it))))?;
+            }
+            _ => return Ok(()),
+        }
+    }
+}
+
+fn connect(address: &str) -> Result<Link> {
+    let mut stream = TcpStream::connect(address);
+    for _ in 0..CONNECT_ATTEMPTS {
+        if stream.is_ok() {
+            break;
+        }
+        thread::sleep(CONNECT_PAUSE);
+        stream = TcpStream::connect(address);
+    }
+    Link::new(stream.with_context(|| format!("no `meridian bench --listen` is at {address}"))?)
+}
+
+fn play(share: Share, clock: Clock, history: Option<&Path>, link: &mut Link) -> Result<Totals> {
+    const OWN_PART: &str = "part";
+    let own_folder = history.is_none().then(crate::history_folder).transpose()?;
+    let recorder = match (&share.part, history, &own_folder) {
+        (Some(part), Some(folder), _) => Some(Recorder::create(folder, part)?),
+        (Some(_), _, Some(folder)) => Some(Recorder::create(folder.path(), OWN_PART)?),
+        _ => None,
+    };
+    let totals = match share.role {
+        Role::Meter => run(Metering::new(&share), clock, link),
+        Role::Witnesses => run(Troupe::<Set>::new(share, clock, recorder.clone())?, clock, link),
+        _ => run(Troupe::<Skimmer>::new(share, clock, recorder.clone())?, clock, link),
+    }?;
+    if let Some(recorder) = recorder {
+        recorder.finish()?;
+        if let Some(folder) = own_folder {
+            send_logs(&folder.path().join(OWN_PART), link)?;
+        }
+    }
+    Ok(totals)
+}
+
+/// It sleeps between turns rather than wait on its sockets. That batches the reads, and spares the
+/// servers the cost of waking it, which across a real network they would not pay.
+fn run(mut work: impl Work, clock: Clock, link: &mut Link) -> Result<Totals> {
+    let orders = listen(link.try_clone()?);
+    let mut next_pulse = Moment(0);
+    loop {
+        match orders.try_recv() {
+            Ok(Order::Finish) => return Ok(work.finish()),
+            Ok(order) => work.obey(order),
+            Err(TryRecvError::Empty) => {}
+            Err(TryRecvError::Disconnected) => bail!("the conductor has gone"),
+        }
+        let now = clock.now();
+        if now >= next_pulse {
+            next_pulse = now + PULSE_EVERY;
+            link.send(&Word::Pulse(work.pulse()?))?;
+        }
+        thread::sleep(work.turn(now)? - clock.now());
+    }
+}
+
+/// Passes orders on, up to and with the one to finish.
+fn listen(mut link: Link) -> mpsc::Receiver<Order> {
+    let (sender, orders) = mpsc::sync_channel(16);
+    thread::spawn(move || {
+        while let Ok(order) = link.receive() {
+            let is_last = matches!(order, Order::Finish);
+            if sender.send(order).is_err() || is_last {
+                return;
+            }
+        }
+    });
+    orders
+}
+
+fn send_logs(folder: &Path, link: &mut Link) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let mut file = fs::File::open(entry.path())?;
+        let mut bytes = Vec::new();
+        while (&mut file).take(LOG_PIECE_BYTES).read_to_end(&mut bytes)? > 0 {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            link.send(&Word::Log { name, bytes: std::mem::take(&mut bytes) })?;
+        }
+    }
+    Ok(())
+}
+
+/// The work of measuring this machine's servers over the timed part.
+struct Metering {
+    timed_ms: Range<u32>,
+    timed: Range<Moment>,
+    meter: Meter,
+}
+
+impl Metering {
+    fn new(share: &Share) -> Self {
+        let timed_ms = share.script.warmup_ms..share.script.duration_ms;
+        Self { timed_ms, timed: Range::default(), meter: Meter::default() }
+    }
+}
+
+impl Work for Metering {
+    fn obey(&mut self, order: Order) {
+        if let Order::Start(start) = order {
+            self.timed = after(start, self.timed_ms.start)..after(start, self.timed_ms.end);
+        }
+    }
+
+    fn turn(&mut self, now: Moment) -> Result<Moment> {
+        if self.timed.contains(&now) {
+            self.meter.record(now, Sample::of_all_servers());
+        }
+        Ok(now + SAMPLE_EVERY)
+    }
+
+    fn pulse(&self) -> Result<Pulse> {
+        // Nobody need ever wait for a meter.
+        Ok(Pulse { phase: Phase::Scanned, ..Pulse::default() })
+    }
+
+    fn finish(self) -> Totals {
+        Totals { usage: self.meter.usage(), ..Totals::default() }
+    }
+}

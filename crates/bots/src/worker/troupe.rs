@@ -1,0 +1,274 @@
+//! The bots of one worker, playing their tracks on time.
+
+use std::{collections::BTreeMap, io, mem, time::Duration};
+
+use anyhow::{Result, ensure};
+use hdrhistogram::Histogram;
+use meridian_checker::Recorder;
+use meridian_workloads::{Kind, Schedule, Timed};
+use meridian_world::{Change, HashMap, Moment, Version};
+
+use super::{
+    Work,
+    bot::{Books, Bot},
+    eyes::Eyes,
+    lines::Lines,
+};
+use crate::{
+    clock::{Clock, after},
+    link::{Order, Phase, Pulse, Role, Share, Totals},
+    tally::Tally,
+};
+
+/// Changes that are due within one such span share a message.
+const SUBMIT_EVERY: Duration = Duration::from_millis(2);
+const TIMEOUTS_EVERY: Duration = Duration::from_millis(20);
+/// Set-up is the only part that waits for answers: a worker keeps this many spawns under way.
+const OPEN_CREATES: u64 = 8192;
+const OPEN_LOGINS: u64 = 64;
+/// A bot is told this many servers, as a game would be. They name the others.
+const KNOWN_SERVERS: usize = 4;
+
+pub struct Troupe<E> {
+    share: Share,
+    clock: Clock,
+    schedule: Schedule,
+    start: Option<Moment>,
+    /// Each track's bot, once it has begun.
+    players: Vec<Option<usize>>,
+    bots: Vec<Bot<E>>,
+    /// The bots that drive objects, by their first server and their lane.
+    shared: HashMap<(usize, usize), usize>,
+    lines: Lines,
+    books: Books,
+    /// The bot and the scheduled time of each change that has not yet been put on its socket.
+    unsent: Vec<(usize, Moment)>,
+    next_submit: Moment,
+    next_timeouts: Moment,
+    lateness_us: Histogram<u64>,
+    timed: Tally,
+    tally_last_turn: Tally,
+    has_begun_scan: bool,
+}
+
+impl<E: Eyes> Troupe<E> {
+    pub fn new(share: Share, clock: Clock, recorder: Option<Recorder>) -> Result<Self> {
+        let tracks = &share.script.tracks;
+        let guarded =
+            tracks.iter().filter(|it| matches!(it.kind, Kind::Rival { guarded: true, .. }));
+        let newest = guarded.map(|track| (track.id, Version(0))).collect();
+        let changes = recorder.as_ref().map(Recorder::changes);
+        Ok(Self {
+            clock,
+            schedule: Schedule::new(&share.script, |_| true),
+            start: None,
+            players: vec![None; tracks.len()],
+            bots: Vec::new(),
+            shared: HashMap::default(),
+            lines: Lines::new()?,
+            books: Books { recorder, changes, newest, ..Books::default() },
+            unsent: Vec::new(),
+            next_submit: Moment(0),
+            next_timeouts: Moment(0),
+            lateness_us: Histogram::new(2)?,
+            timed: Tally::default(),
+            tally_last_turn: Tally::default(),
+            has_begun_scan: false,
+            share,
+        })
+    }
+
+    /// Submits whatever is due, whether or not earlier changes have been answered.
+    fn submit_due(&mut self, now: Moment) {
+        if now < self.next_submit {
+            return;
+        }
+        self.next_submit = now + SUBMIT_EVERY;
+        match self.start {
+            None => self.set_up(now),
+            Some(start) => {
+                let now_ms = (now - start).as_millis() as u32;
+                while let Some((track, Timed { t_ms, change })) = self.schedule.pop_due(now_ms) {
+                    self.submit(track, after(start, t_ms), change);
+                }
+            }
+        }
+        let mut unsent = mem::take(&mut self.unsent);
+        unsent.iter().for_each(|&(bot, _)| self.attend(bot, now));
+        let sent = self.clock.now();
+        for (_, scheduled) in unsent.drain(..).filter(|_| self.books.is_timed) {
+            // The histogram grows to take any value.
+            _ = self.lateness_us.record((sent - scheduled).as_micros() as u64);
+        }
+        self.unsent = unsent;
+    }
+
+    fn set_up(&mut self, now: Moment) {
+        let limit = if self.share.role == Role::Writers { OPEN_CREATES } else { OPEN_LOGINS };
+        for _ in self.unanswered()..limit {
+            let Some((track, timed)) = self.schedule.pop_due(0) else { return };
+            self.submit(track, now, timed.change);
+        }
+    }
+
+    fn submit(&mut self, track: usize, scheduled: Moment, mut change: Change) {
+        let bot = self.players[track].unwrap_or_else(|| self.cast(track, &change));
+        let kind = self.share.script.tracks[track].kind;
+        if let Kind::Rival { guarded: true, .. } = kind {
+            change.expected = self.books.newest.get(&change.id).copied();
+        }
+        self.bots[bot].submit(scheduled, &change, &mut self.books);
+        self.unsent.push((bot, scheduled));
+    }
+
+    /// Finds or makes the bot for a track that is about to begin with `first`.
+    fn cast(&mut self, position: usize, first: &Change) -> usize {
+        let (track, entry) = (&self.share.script.tracks[position], self.share.entries[position]);
+        let avatar = first.edit.place().filter(|_| track.kind == Kind::Avatar);
+        let new = self.bots.len();
+        let bot = match avatar {
+            Some(_) => new,
+            None => *self.shared.entry((entry, track.connection(self.share.lanes))).or_insert(new),
+        };
+        if bot == new {
+            let avatar = avatar.map(|place| (track.id, place));
+            self.bots.push(Bot::new(new, self.urls_from(entry), avatar, self.clock.now()));
+        }
+        self.players[position] = Some(bot);
+        bot
+    }
+
+    fn urls_from(&self, entry: usize) -> Vec<String> {
+        let urls = &self.share.urls;
+        urls.iter().cycle().skip(entry).take(urls.len().min(KNOWN_SERVERS)).cloned().collect()
+    }
+
+    /// Does all that a bot's session wants done.
+    fn attend(&mut self, number: usize, now: Moment) {
+        let bot = &mut self.bots[number];
+        bot.take_events(now, &mut self.books);
+        while let Some(action) = bot.session.poll_action() {
+            self.lines.act(number, action);
+        }
+    }
+
+    /// Reads the lines that have news, and looks at the schedule between any two.
+    fn read(&mut self) -> io::Result<bool> {
+        let has_more = self.lines.poll()?;
+        while let Some(line) = self.lines.next_ready() {
+            let (bot, books, clock) = (&mut self.bots[line.bot], &mut self.books, &self.clock);
+            let mut now = clock.now();
+            self.lines.read(line, |news| {
+                // Taken after the read, so that nothing seems to have arrived before it did.
+                now = clock.now();
+                bot.handle_news(now, line.connection, news, books);
+            });
+            self.attend(line.bot, now);
+            self.submit_due(now);
+        }
+        Ok(has_more)
+    }
+
+    fn handle_timeouts(&mut self, now: Moment) {
+        if now < self.next_timeouts {
+            return;
+        }
+        self.next_timeouts = now + TIMEOUTS_EVERY;
+        for number in 0..self.bots.len() {
+            let session = &mut self.bots[number].session;
+            if session.next_timeout().is_some_and(|due| due <= now) {
+                session.handle_timeout(now);
+                self.attend(number, now);
+            }
+        }
+    }
+
+    fn keep_time(&mut self, now: Moment) {
+        let since = self.books.tally - mem::replace(&mut self.tally_last_turn, self.books.tally);
+        if self.books.is_timed {
+            self.timed += since;
+        }
+        let script = &self.share.script;
+        let timed = |start| after(start, script.warmup_ms)..after(start, script.duration_ms);
+        self.books.is_timed = self.start.is_some_and(|start| timed(start).contains(&now));
+    }
+
+    fn scan(&mut self) {
+        let (number, now) = (self.bots.len(), self.clock.now());
+        let mut bot = Bot::new(number, self.urls_from(0), None, now);
+        self.share.script.world.land.regions().for_each(|it| bot.scan(it, &mut self.books));
+        self.bots.push(bot);
+        self.attend(number, now);
+        self.has_begun_scan = true;
+    }
+
+    fn unanswered(&self) -> u64 {
+        let sessions = self.bots.iter().map(|bot| &bot.session).filter(|it| it.end().is_none());
+        sessions.map(|session| session.unanswered() as u64).sum()
+    }
+
+    fn phase(&self) -> Phase {
+        match (self.start, self.schedule.next_ms()) {
+            _ if self.has_begun_scan && self.books.scans.is_empty() => Phase::Scanned,
+            (Some(_), None) => Phase::Played,
+            (None, next_ms) if next_ms == Some(0) || self.unanswered() > 0 => Phase::SettingUp,
+            _ => Phase::InPlace,
+        }
+    }
+}
+
+impl<E: Eyes> Work for Troupe<E> {
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Start(start) => self.start = Some(start),
+            Order::CutOff(urls) => self.lines.cut_off(urls),
+            Order::Scan => self.scan(),
+            Order::Ping | Order::Take { .. } | Order::Finish => {}
+        }
+    }
+
+    fn turn(&mut self, now: Moment) -> Result<Moment> {
+        self.keep_time(now);
+        self.submit_due(now);
+        if self.read()? {
+            return Ok(now);
+        }
+        // Only once all is read, or a worker that was held up would take servers for silent.
+        self.handle_timeouts(now);
+        Ok(self.next_submit)
+    }
+
+    fn pulse(&self) -> Result<Pulse> {
+        if let Some(theirs) = self.bots.first().and_then(|bot| bot.session.world()) {
+            let ours = &self.share.script.world;
+            ensure!(
+                (theirs.land, theirs.threshold) == (ours.land, ours.threshold),
+                "the cluster's world is not the script's; start one with this config:\n{}",
+                ours.to_toml()
+            );
+        }
+        let mut viewers = BTreeMap::<&str, u64>::new();
+        for bot in self.bots.iter().filter(|bot| bot.avatar.is_some()) {
+            if let Some(url) = bot.session.url() {
+                *viewers.entry(url).or_default() += 1;
+            }
+        }
+        Ok(Pulse {
+            phase: self.phase(),
+            tally: self.books.tally,
+            unanswered: self.unanswered(),
+            viewers: viewers.into_iter().map(|(url, count)| (url.to_owned(), count)).collect(),
+        })
+    }
+
+    fn finish(self) -> Totals {
+        let lateness = self.lateness_us.iter_recorded();
+        Totals {
+            tally: self.timed,
+            busiest_viewer_bytes: self.bots.iter().map(|bot| bot.timed_bytes).max().unwrap_or(0),
+            lateness_us: lateness.map(|it| (it.value_iterated_to(), it.count_at_value())).collect(),
+            broken_sessions: self.books.broken_sessions,
+            usage: None,
+        }
+    }
+}

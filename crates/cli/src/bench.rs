@@ -1,0 +1,182 @@
+//! `meridian bench`: plays bots against a cluster, checks every promise, and measures.
+
+use std::{
+    env, fs,
+    net::SocketAddr,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgGroup, value_parser};
+use meridian_bots::{Bench, FaultPlan, Hiring, LocalVenue, Venue, Witnesses};
+use meridian_workloads::{Recipe, Script, Workload};
+use tempfile::TempDir;
+
+use crate::progress::ProgressLine;
+
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("what").args(["workload", "script"]).required(true)))]
+#[command(group(ArgGroup::new("where").args(["servers", "join"]).required(true)))]
+pub struct Args {
+    /// A built-in workload.
+    workload: Option<Workload>,
+    /// Play this script folder instead.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans"])]
+    script: Option<PathBuf>,
+    /// The land's side, in regions [default: 8 for city, otherwise 4]
+    #[arg(long, value_name = "N")]
+    side: Option<u32>,
+    /// Multiplies the population.
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    scale: f64,
+    /// Decides the workload, the witnesses and the faults' targets [default: a fresh one]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// How long to run after the warm-up [default: 150 for surge, otherwise 60]
+    #[arg(long, value_name = "N")]
+    seconds: Option<u32>,
+    /// The avatars in a concert or crowd [default: 20,000 times the scale]
+    #[arg(long, value_name = "N")]
+    fans: Option<u32>,
+    /// How many avatars to check in full [default: 200, and at least four a server]
+    #[arg(long, value_name = "N|all")]
+    witnesses: Option<Witnesses>,
+    /// Keep the history in this new folder, for `meridian check`.
+    #[arg(long, value_name = "DIR")]
+    record: Option<PathBuf>,
+    /// Write the figures to this file too.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    #[command(flatten)]
+    local: Local,
+    #[command(flatten)]
+    elsewhere: Elsewhere,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Servers on this machine")]
+#[group(conflicts_with = "join")]
+struct Local {
+    /// Start this many.
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    servers: Option<u16>,
+    /// A file, or kill, pause, partition, wipe, rollback, blackout or mixed.
+    #[arg(long, value_name = "PLAN")]
+    faults: Option<String>,
+    /// Confine them all to this many cores.
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    server_cores: Option<u16>,
+    /// One more argument for each `meridian serve`. May be repeated.
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    serve_arg: Vec<String>,
+    /// Keep their data and logs in this new folder [default: a temporary one, in /var/tmp]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Other machines")]
+struct Elsewhere {
+    /// Use a running cluster, whose world is still empty. Name all its servers, with commas.
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    join: Vec<String>,
+    /// A log of the faults that are injected into that cluster. It is read after the run.
+    #[arg(long, value_name = "FILE", conflicts_with = "servers")]
+    fault_log: Option<PathBuf>,
+    /// Start no workers, and wait here for those of `meridian bots`.
+    #[arg(long, value_name = "ADDRESS", requires = "workers")]
+    listen: Option<SocketAddr>,
+    /// How many processes play the bots [default: as many as the load needs]
+    #[arg(long, value_name = "N")]
+    workers: Option<usize>,
+    /// How many more measure the joined servers, one on each of their machines.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "servers")]
+    meters: usize,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    // Short enough to type, and to survive any JSON reader.
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let (script, overload_ms) = args.script(seed)?;
+    let history = Folder::new(args.record.as_deref(), meridian_bots::history_folder)?;
+    let data = Folder::new(args.local.data.as_deref(), folder_on_a_real_disk)?;
+    let Elsewhere { listen, workers, meters, .. } = args.elsewhere;
+    let bench = Bench {
+        binary: env::current_exe()?,
+        venue: args.venue(&data.path)?,
+        hiring: Hiring { listen, workers, meters },
+        witnesses: args.witnesses,
+        seed,
+        overload_ms,
+        history: history.path.clone(),
+    };
+    eprintln!("{}, seed {seed}", script.world.name);
+    let mut line = ProgressLine::new()?;
+    let figures = bench.run(script, &mut |progress| line.show(&progress));
+    drop(line);
+
+    let figures = figures?;
+    print!("{figures}");
+    if let Some(path) = &args.json {
+        let json = serde_json::to_string_pretty(&figures)? + "\n";
+        fs::write(path, json).with_context(|| format!("can't write {}", path.display()))?;
+    }
+    figures.failure().map_or(Ok(()), |failure| bail!(failure))
+}
+
+impl Args {
+    /// The script, and when it means to overload the servers.
+    fn script(&self, seed: u64) -> Result<(Script, Option<Range<u32>>)> {
+        if let Some(folder) = &self.script {
+            return Ok((Script::read(folder)?, None));
+        }
+        let Self { workload, side, scale, seconds, fans, .. } = *self;
+        let workload = workload.context("name a workload")?;
+        let recipe = Recipe { workload, side, scale, seed, seconds, fans };
+        Ok((recipe.generate()?, recipe.surge_ms()))
+    }
+
+    fn venue(&self, folder: &Path) -> Result<Venue> {
+        let (local, Elsewhere { join, fault_log, .. }) = (&self.local, &self.elsewhere);
+        let Some(servers) = local.servers.map(usize::from) else {
+            let odd = join.iter().find(|url| !url.starts_with("ws://"));
+            ensure!(odd.is_none(), "--join takes URLs such as ws://127.0.0.1:7400");
+            return Ok(Venue::Joined { urls: join.clone(), fault_log: fault_log.clone() });
+        };
+        let faults =
+            local.faults.as_ref().map(|name| FaultPlan::load(name, servers)).transpose()?;
+        Ok(Venue::Local(LocalVenue {
+            servers,
+            folder: folder.to_owned(),
+            serve_args: local.serve_arg.clone(),
+            cores: local.server_cores.map(usize::from),
+            faults: faults.unwrap_or_default(),
+        }))
+    }
+}
+
+/// An empty folder: the one that the user named, or else one that is removed with this.
+struct Folder {
+    path: PathBuf,
+    _temporary: Option<TempDir>,
+}
+
+impl Folder {
+    fn new(named: Option<&Path>, temporary: fn() -> std::io::Result<TempDir>) -> Result<Self> {
+        let Some(path) = named else {
+            let folder = temporary().context("can't make a temporary folder")?;
+            return Ok(Self { path: folder.path().to_owned(), _temporary: Some(folder) });
+        };
+        let entries = fs::create_dir_all(path).and_then(|()| fs::read_dir(path));
+        let mut entries = entries.with_context(|| format!("can't use {}", path.display()))?;
+        ensure!(entries.next().is_none(), "{} is not empty; name a new folder", path.display());
+        Ok(Self { path: path.to_owned(), _temporary: None })
+    }
+}
+
+/// /tmp is often in memory, where an fsync costs nothing and the figures would flatter.
+fn folder_on_a_real_disk() -> std::io::Result<TempDir> {
+    let mut folder = tempfile::Builder::new();
+    folder.prefix("meridian-bench-").tempdir_in("/var/tmp").or_else(|_| folder.tempdir())
+}
