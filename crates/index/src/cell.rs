@@ -25,6 +25,8 @@ pub(crate) struct Cell {
     /// By slot, in whole words. Eyes keep the list that they last saw, so it is copied on write.
     pub keys: Arc<Vec<Key>>,
     pub blocks: Vec<Block>,
+    /// The low byte of each key.
+    pub tags: Vec<[u8; WORD]>,
     /// The slots in use.
     taken: Mask,
     /// Those whose object no longer reaches this cell, and those for which that was so at the last
@@ -51,6 +53,7 @@ impl Cell {
             origin,
             keys: Arc::default(),
             blocks: Vec::with_capacity(keys.len().div_ceil(WORD)),
+            tags: Vec::new(),
             taken: Mask::default(),
             away: Mask::default(),
             long_away: Mask::default(),
@@ -154,6 +157,7 @@ impl Cell {
             at += self.taken.words[at..].iter().take_while(|&&word| word == u64::MAX).count();
             if at == self.blocks.len() {
                 self.blocks.push(Block::EMPTY);
+                self.tags.push([0; WORD]);
                 keys.extend([key; WORD]);
                 for mask in [&mut self.taken, &mut self.away, &mut self.long_away] {
                     mask.grow(at + 1);
@@ -163,7 +167,7 @@ impl Cell {
             let body = bodies.get(key);
             self.blocks[at].set(slot, offset(body.place, self.origin), body.sight);
             self.taken.insert(slot);
-            keys[slot] = key;
+            (keys[slot], self.tags[at][slot % WORD]) = (key, key as u8);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One viewer's set, and how it changes from look to look.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use meridian_world::Place;
 
@@ -10,7 +10,8 @@ use crate::{
     cell::Cell,
     columns::offset,
     lanes::{Lanes, with_lanes},
-    mask::slots,
+    mask::{WORD, slots},
+    rank::{self, Order, Scores},
 };
 
 /// What one viewer saw when it last looked. It owns all of that, so it may skip any number of
@@ -24,6 +25,8 @@ pub struct Eye {
     keys: Arc<Vec<Key>>,
     looked: Round,
     seen: Mask,
+    /// For each [`Order`], the score that last parted the best from the rest.
+    cutoffs: [f32; 2],
 }
 
 /// What changed between an eye's last two looks. One serves any number of eyes in turn.
@@ -37,6 +40,7 @@ pub struct Look {
     seen: Mask,
     /// By key, one more than its old slot. All zero between looks.
     old_slots: Vec<u32>,
+    scores: Vec<Scores>,
 }
 
 impl Eye {
@@ -49,6 +53,32 @@ impl Eye {
     #[inline]
     pub fn key(&self, slot: Slot) -> Key {
         self.keys[slot]
+    }
+
+    /// Replaces `keys` with the objects in `mask`, which is a part of the set.
+    pub fn list(&self, mask: &Mask, keys: &mut Vec<Key>) {
+        // Four at a time, wanted or not, since a guess at each loop's end costs more than that.
+        const RUN: usize = 4;
+        let count = mask.len();
+        keys.resize(count + RUN, 0);
+        with_lanes!(_lanes => {
+            let (out, mut end) = (keys.as_mut_slice(), 0);
+            for (keys, &word) in self.keys.as_chunks::<WORD>().0.iter().zip(&mask.words) {
+                let (mut rest, mut at) = (word, end);
+                end += word.count_ones() as usize;
+                loop {
+                    for key in &mut out[at..at + RUN] {
+                        *key = keys[rest.trailing_zeros() as usize % WORD];
+                        rest &= rest.wrapping_sub(1);
+                    }
+                    at += RUN;
+                    if rest == 0 {
+                        break;
+                    }
+                }
+            }
+        });
+        keys.truncate(count);
     }
 
     /// Takes an object out of the set, so that it enters again at the next look that sees it.
@@ -71,6 +101,21 @@ impl Eye {
         if !Arc::ptr_eq(&self.keys, &cell.keys) {
             self.keys = Arc::clone(&cell.keys);
         }
+    }
+
+    pub(crate) fn best(
+        &mut self,
+        cell: &Cell,
+        order: Order,
+        wanted: RangeInclusive<usize>,
+        look: &mut Look,
+        best: &mut Mask,
+    ) {
+        let (from, cutoff) = (offset(self.place, cell.origin), &mut self.cutoffs[order as usize]);
+        with_lanes!(lanes => {
+            rank::score(order, &cell.blocks, from, &mut look.scores);
+            rank::pick(lanes, (&look.scores, &self.seen), wanted, cutoff, best);
+        });
     }
 
     fn compare_by_slot(&mut self, cell: &Cell, look: &mut Look) {

@@ -1,14 +1,20 @@
 //! The index as a whole: objects on edges, and the cells that viewers stand in.
 
+use std::ops::RangeInclusive;
+
 use meridian_world::{HashMap, Place, World};
 
 use crate::{
-    Eye, Key, Look, Square, Tuning,
+    Eye, Key, Look, Mask, Order, Square, Tuning,
     bodies::{Bodies, Body},
     cell::{Cell, PATIENCE},
     edges::{Edges, Side},
     grid::{Grid, Reach},
+    lanes::{Lanes, with_lanes},
 };
+
+/// How many lots [`Index::lots`] deals objects into.
+pub const LOTS: u8 = 64;
 
 /// Objects, indexed by where they can be seen from. All places must be on the world's land.
 #[derive(Debug)]
@@ -99,6 +105,34 @@ impl Index {
     pub fn look(&self, eye: &mut Eye, look: &mut Look) {
         let square = self.grid.square_at(eye.place);
         eye.look(square, self.prepared(square), &self.bodies, look);
+    }
+
+    /// After a look: puts in `best` a `wanted` number of the objects in view, the first in `order`.
+    ///
+    /// There are fewer if there are no more, or if the rest begin with a tie too large to take.
+    /// Ranks are as exact as an `f32`.
+    pub fn best(
+        &self,
+        eye: &mut Eye,
+        order: Order,
+        wanted: RangeInclusive<usize>,
+        look: &mut Look,
+        best: &mut Mask,
+    ) {
+        eye.best(self.prepared(self.grid.square_at(eye.place)), order, wanted, look, best);
+    }
+
+    /// After a look: puts in `lots` the slots whose key's remainder by [`LOTS`] is one of `count`
+    /// numbers from `first`, going round. An object's lot is the same in every cell.
+    pub fn lots(&self, eye: &Eye, first: u8, count: u8, lots: &mut Mask) {
+        let tags = &self.prepared(self.grid.square_at(eye.place)).tags;
+        lots.words.resize(tags.len(), 0);
+        with_lanes!(lanes => for (word, &(mut tags)) in lots.words.iter_mut().zip(tags) {
+            for tag in &mut tags {
+                *tag = (tag.wrapping_sub(first) % LOTS).wrapping_sub(count);
+            }
+            *word = lanes.top_bits(tags);
+        });
     }
 
     fn prepared(&self, square: Square) -> &Cell {

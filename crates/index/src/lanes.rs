@@ -12,6 +12,9 @@ pub(crate) type Row = [f32; LANES];
 pub(crate) trait Lanes: Copy {
     /// One bit for each lane in which `left <= right`.
     fn at_most(self, left: Row, right: Row) -> u64;
+
+    /// One bit for each byte that has its top bit set.
+    fn top_bits(self, bytes: [u8; 64]) -> u64;
 }
 
 /// Compiles `body` once for each instruction set, and runs the best that this processor has.
@@ -48,11 +51,16 @@ impl Lanes for Portable {
     fn at_most(self, left: Row, right: Row) -> u64 {
         (0..LANES).fold(0, |bits, lane| bits | u64::from(left[lane] <= right[lane]) << lane)
     }
+
+    #[inline(always)]
+    fn top_bits(self, bytes: [u8; 64]) -> u64 {
+        bytes.iter().rfold(0, |bits, byte| bits << 1 | u64::from(byte >> 7))
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use std::arch::x86_64::{__m256, _CMP_LE_OQ};
+    use std::arch::x86_64::{__m256, __m256i, _CMP_LE_OQ};
 
     use pulp::{
         bytemuck::cast,
@@ -66,6 +74,11 @@ mod x86 {
         fn at_most(self, left: Row, right: Row) -> u64 {
             self.avx512f._mm512_cmp_ps_mask::<_CMP_LE_OQ>(cast(left), cast(right)).into()
         }
+
+        #[inline(always)]
+        fn top_bits(self, bytes: [u8; 64]) -> u64 {
+            self.avx512bw._mm512_movepi8_mask(cast(bytes))
+        }
     }
 
     impl Lanes for V3 {
@@ -75,6 +88,12 @@ mod x86 {
             let low = self.avx._mm256_cmp_ps::<_CMP_LE_OQ>(left[0], right[0]);
             let high = self.avx._mm256_cmp_ps::<_CMP_LE_OQ>(left[1], right[1]);
             (self.avx._mm256_movemask_ps(low) | self.avx._mm256_movemask_ps(high) << 8) as u64
+        }
+
+        #[inline(always)]
+        fn top_bits(self, bytes: [u8; 64]) -> u64 {
+            let [low, high]: [__m256i; 2] = cast(bytes);
+            cast([self.avx2._mm256_movemask_epi8(low), self.avx2._mm256_movemask_epi8(high)])
         }
     }
 
@@ -87,6 +106,7 @@ mod x86 {
         fn check(lanes: Option<impl Lanes>, left: Row, right: Row) {
             let Some(lanes) = lanes else { return };
             assert_eq!(lanes.at_most(left, right), Portable.at_most(left, right));
+            assert_eq!(lanes.top_bits(cast(left)), Portable.top_bits(cast(left)));
         }
 
         proptest! {

@@ -41,11 +41,13 @@ mod grid;
 mod index;
 mod lanes;
 mod mask;
+mod rank;
 
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
-pub use index::Index;
+pub use index::{Index, LOTS};
 pub use mask::{Mask, Slot};
+pub use rank::Order;
 
 /// The caller's name for an object. Tables are indexed by it, so keep the numbers dense.
 pub type Key = u32;

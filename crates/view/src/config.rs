@@ -1,0 +1,34 @@
+//! The view's settings.
+
+use crate::Step;
+
+/// How often viewers are served, and how much.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// How often [`View::step`](crate::View::step) is called. It is the view's only clock.
+    pub step_ms: u32,
+    /// Each viewer is due once in so many steps.
+    pub steps_per_tick: u32,
+    /// The budget of a viewer that asks for no less.
+    pub budget_bytes_per_s: u32,
+}
+
+impl Config {
+    /// The budget for which freshness is promised. A lower one stretches the limits in proportion.
+    pub const FULL_BUDGET_BYTES_PER_S: u32 = 200_000;
+
+    pub(crate) fn tick(&self) -> Step {
+        self.steps_per_tick.into()
+    }
+
+    /// The whole steps in a span of time.
+    pub(crate) fn steps_in(&self, span_ms: u32) -> Step {
+        (span_ms / self.step_ms).into()
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { step_ms: 20, steps_per_tick: 5, budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S }
+    }
+}

@@ -1,0 +1,185 @@
+//! One viewer's frame: look, admit, ration, write.
+
+use meridian_index::{Key, Look, Mask, Order};
+use meridian_protocol::frame::{Rebind, Writer};
+use meridian_world::{Object, RegionId, Stamp};
+
+use crate::{
+    Step, View, Viewer,
+    admission::{Awaited, Gate, Moves},
+    objects::LINGER,
+    ration::{LARGEST, NEAREST, Share},
+};
+
+/// More enters than this are an arrival, and are put in order of distance.
+const ORDINARY_ENTERS: usize = 64;
+
+/// Working memory for [`View::write_frame`]. Keep one for each thread.
+#[derive(Debug, Default)]
+pub struct Scratch {
+    look: Look,
+    moves: Moves,
+    awaited: Awaited,
+    /// The updates to send, by whether the client was up to date at its last frame.
+    fresh: Mask,
+    aged: Mask,
+    chosen: Mask,
+    nearest: Mask,
+    keys: Vec<Key>,
+    missed: Vec<Key>,
+}
+
+impl Scratch {
+    /// The regions that have held something back, each with the floor that it has yet to pass.
+    pub fn drain_awaited(&mut self) -> impl Iterator<Item = (RegionId, Stamp)> {
+        self.awaited.drain()
+    }
+}
+
+/// What a frame held. All is 0 if there was nothing to say, and so no frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    /// Its length.
+    pub bytes: usize,
+    /// Objects that came into view.
+    pub enters: usize,
+    /// Updates and rebinds.
+    pub updates: usize,
+    /// Objects that went out of view.
+    pub leaves: usize,
+}
+
+impl View {
+    /// Appends the viewer's frame to `out`, if it was in the last step and has anything to be told.
+    ///
+    /// Nothing may have changed since that step. The client must get every frame that is written.
+    pub fn write_frame(
+        &self,
+        viewer: &mut Viewer,
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Written {
+        let is_aimed = viewer.aimed == self.now && viewer.looked < self.now;
+        let Some(avatar) = viewer.avatar_key.filter(|_| is_aimed) else {
+            return Written::default();
+        };
+        let mut gate =
+            Gate { objects: &self.objects, feeds: &self.feeds, awaited: &mut scratch.awaited };
+        let is_newcomer = self.objects.entry(avatar).born > viewer.looked;
+        if is_newcomer && !viewer.admission.allows(avatar, &mut gate) {
+            return Written::default();
+        }
+        scratch.moves.clear();
+        self.forget_reused_keys(viewer, &mut scratch.moves);
+        self.index.look(&mut viewer.eye, &mut scratch.look);
+        scratch.moves.leaves.extend(scratch.look.left());
+        let entered = scratch.look.entered_slots();
+        viewer.admission.admit(entered, &mut viewer.eye, &mut gate, &mut scratch.moves);
+
+        let since = [std::mem::replace(&mut viewer.looked, self.now), viewer.ration.oldest()];
+        self.choose_updates(viewer, avatar, scratch);
+        let written = self.write(viewer, &self.objects.entry(avatar).object, since, scratch, out);
+        viewer.ration.spend(written.bytes);
+        written
+    }
+
+    /// After a long enough sleep, a handle that the client holds may be another object's.
+    fn forget_reused_keys(&self, viewer: &mut Viewer, moves: &mut Moves) {
+        if self.now - viewer.looked < LINGER {
+            return;
+        }
+        for slot in viewer.eye.seen().clone().iter() {
+            let key = viewer.eye.key(slot);
+            if self.objects.entry(key).born > viewer.looked {
+                moves.leaves.push(key);
+                viewer.eye.forget(slot);
+                viewer.owed.remove(slot);
+            }
+        }
+    }
+
+    fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
+        scratch.look.carry(&viewer.eye, &mut viewer.owed);
+        scratch.look.carry(&viewer.eye, &mut viewer.largest);
+        scratch.aged.copy(&viewer.owed);
+        scratch.fresh.copy(scratch.look.changed());
+        scratch.fresh.subtract(&scratch.aged);
+        viewer.owed.unite(&scratch.fresh);
+        match viewer.ration.plan(self.now, scratch.look.changed().len(), viewer.owed.len()) {
+            None => viewer.owed.clear(),
+            Some(share) => {
+                self.choose_share(viewer, avatar, share, scratch);
+                scratch.fresh.intersect(&scratch.chosen);
+                scratch.aged.intersect(&scratch.chosen);
+                viewer.owed.subtract(&scratch.chosen);
+            }
+        }
+    }
+
+    fn choose_share(&self, viewer: &mut Viewer, avatar: Key, share: Share, scratch: &mut Scratch) {
+        let Viewer { eye, largest, avatar_slot, .. } = viewer;
+        let Scratch { look, chosen, nearest, .. } = scratch;
+        self.index.lots(eye, share.first_lot, share.lots, chosen);
+        if share.nearest {
+            self.index.best(eye, Order::Nearest, NEAREST, look, nearest);
+            chosen.unite(nearest);
+        }
+        if share.pick_largest {
+            self.index.best(eye, Order::Largest, LARGEST, look, largest);
+        }
+        if share.largest {
+            chosen.unite(largest);
+        }
+        // The frame is seen from the avatar's newest version, however many share its very place.
+        let is_avatar = |&slot: &usize| eye.seen().contains(slot) && eye.key(slot) == avatar;
+        if let Some(slot) = [*avatar_slot].into_iter().chain(eye.seen().iter()).find(is_avatar) {
+            *avatar_slot = slot;
+            chosen.insert(slot);
+        }
+    }
+
+    /// `since` has the steps at which the client's fresh and aged objects were last all current.
+    fn write(
+        &self,
+        viewer: &Viewer,
+        avatar: &Object,
+        since: [Step; 2],
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Written {
+        let Scratch { moves, fresh, aged, keys, missed, .. } = scratch;
+        let (start, updates) = (out.len(), fresh.len() + aged.len());
+        let written = Written {
+            bytes: 0,
+            enters: moves.enters.len(),
+            updates: updates + moves.rebinds.len(),
+            leaves: moves.drops.len() + moves.leaves.len(),
+        };
+        if written == Written::default() {
+            return written;
+        }
+        let object = |key: Key| &self.objects.entry(key).object;
+        if moves.enters.len() > ORDINARY_ENTERS {
+            let distance = |&key: &Key| object(key).pose.place.distance_squared(avatar.pose.place);
+            moves.enters.sort_by_cached_key(distance);
+        }
+        let rebind =
+            |&(position, handle, carry)| Rebind { position, handle, object: object(handle), carry };
+        let mut writer = Writer::new(out, avatar.version)
+            .drops(&moves.drops)
+            .leaves(&moves.leaves)
+            .rebinds(moves.rebinds.iter().map(rebind))
+            .enters(moves.enters.iter().map(|&key| (key, object(key))))
+            .updates(updates);
+        for (mask, since) in [fresh, aged].into_iter().zip(since) {
+            let age = self.records.age(self.now - since);
+            viewer.eye.list(mask, keys);
+            writer.shared(self.records.table(age), keys, missed);
+            for key in missed.drain(..) {
+                let history = &self.objects.entry(key).history;
+                writer.update(key, object(key), history.drift(age), history.data_changed > since);
+            }
+        }
+        Written { bytes: out.len() - start, ..written }
+    }
+}

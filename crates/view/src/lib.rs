@@ -1,0 +1,28 @@
+//! Viewers, their budgets, and the frames that keep their sets exact.
+//!
+//! A mirror puts objects into a [`View`] as its [`Scene`](meridian_feed::Scene). Then at each
+//! [`View::step`] some viewers are due, and [`View::write_frame`] tells each how its set has changed.
+//!
+//! Enters and leaves always go at once. An update is encoded when the change comes in, and from
+//! there on is only copied. A viewer that can't be sent every update is owed them: one bit an
+//! object, so a slow client costs no more memory than a quick one.
+
+mod admission;
+mod config;
+mod frame;
+mod objects;
+mod ration;
+mod records;
+mod stagger;
+mod view;
+mod viewer;
+
+pub use config::Config;
+pub use frame::{Scratch, Written};
+pub use meridian_feed::Source;
+pub use meridian_index::Key;
+pub use view::View;
+pub use viewer::Viewer;
+
+/// Counts calls of [`View::step`], from 1. A change belongs to the step that comes after it.
+type Step = u64;

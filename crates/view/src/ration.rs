@@ -1,0 +1,182 @@
+//! Which of the updates that a viewer is owed go into this frame.
+//!
+//! Most viewers get them all. A crowded one gets its nearest objects every tick, those that look
+//! largest a few times a second, and the rest in turn: objects are dealt into lots, and a hand goes
+//! round the lots just fast enough to keep the promise. So nothing starves, an object's last change
+//! always arrives, and no priority is kept for any pair.
+
+use std::{collections::VecDeque, ops::RangeInclusive};
+
+use meridian_index::LOTS;
+
+use crate::{Config, Step};
+
+/// The promise is for 200. The rest is slack, and room for the search to stop early.
+pub(crate) const NEAREST: RangeInclusive<usize> = 208..=272;
+pub(crate) const LARGEST: RangeInclusive<usize> = 192..=320;
+
+/// The promise allows rationing from 15,000, and for 5 s after. Our count is never above the truth.
+const CROWDED_CHANGES_PER_S: usize = 16_000;
+const CALM_MS: u32 = 2_000;
+
+/// The promise is 2 s, or 1 s for each 7,500 changing objects. The rest is for their way here.
+const LAP_MS: f32 = 1_600.0;
+const CHANGING_PER_LAP: f32 = 15_000.0;
+
+/// Of the 250 ms that a lower budget stretches, the part that an update may spend waiting.
+const WAIT_MS: f32 = 150.0;
+const LARGEST_EVERY_MS: u32 = 400;
+const PICK_LARGEST_EVERY_MS: u32 = 1_600;
+
+const LEAST_BUDGET_BYTES_PER_S: u32 = 1_000;
+/// What a frame costs beyond its own bytes: a notice with its floor and answers, and framing.
+const ENVELOPE_BYTES: usize = 64;
+const TYPICAL_UPDATE_BYTES: f32 = 10.0;
+/// How many seconds' budget may be saved up, and how many owed for enters that couldn't wait.
+const CREDIT_S: RangeInclusive<f32> = -10.0..=0.5;
+
+/// Which owed updates to send, if not all.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Share {
+    pub first_lot: u8,
+    pub lots: u8,
+    pub nearest: bool,
+    pub largest: bool,
+    pub pick_largest: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Ration {
+    config: Config,
+    budget_bytes_per_s: f32,
+    credit_bytes: f32,
+    /// For each frame of the last second: the step after which it counts, and how many changed.
+    recent: VecDeque<(Step, usize)>,
+    now: Step,
+    crowded_until: Step,
+    throttled_until: Step,
+    /// The last step after which nothing was owed.
+    paid: Step,
+    /// Made when first needed, since most viewers never need one.
+    rota: Option<Box<Rota>>,
+}
+
+/// When each kind of object last had its turn.
+#[derive(Debug)]
+struct Rota {
+    /// Where the hand is, in lots.
+    hand: f32,
+    lots: [Step; LOTS as usize],
+    nearest: Step,
+    largest: Step,
+    picked_largest: Step,
+}
+
+impl Ration {
+    pub fn new(config: Config, budget_bytes_per_s: u32, now: Step) -> Self {
+        let mut ration = Self {
+            config,
+            budget_bytes_per_s: 0.0,
+            credit_bytes: 0.0,
+            recent: VecDeque::new(),
+            now,
+            crowded_until: 0,
+            throttled_until: 0,
+            paid: now,
+            rota: None,
+        };
+        ration.set_budget(budget_bytes_per_s);
+        ration
+    }
+
+    pub fn set_budget(&mut self, bytes_per_s: u32) {
+        let most = self.config.budget_bytes_per_s;
+        let asked = if bytes_per_s == 0 { most } else { bytes_per_s.min(most) };
+        self.budget_bytes_per_s = asked.max(LEAST_BUDGET_BYTES_PER_S) as f32;
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.now < self.throttled_until
+    }
+
+    /// A step at which, or since which, the client has had the newest state of every object.
+    pub fn oldest(&self) -> Step {
+        self.rota.as_ref().map_or(0, |rota| rota.lots[rota.hand as usize]).max(self.paid)
+    }
+
+    /// Plans the frame of step `now`, given how many objects in view have `changed` since the last
+    /// and how many are `owed` with them. `None` means that all are sent.
+    pub fn plan(&mut self, now: Step, changed: usize, owed: usize) -> Option<Share> {
+        let since = std::mem::replace(&mut self.now, now);
+        let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
+        self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
+        let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
+        let is_crowded = self.is_crowded(since, changed, stretch);
+        let is_affordable =
+            stretch <= 1.0 || self.credit_bytes >= owed as f32 * TYPICAL_UPDATE_BYTES;
+        if owed == 0 || (is_affordable && !is_crowded) {
+            self.paid = now;
+            return None;
+        }
+        self.throttled_until = now + self.config.steps_in(CALM_MS);
+
+        // A turn that falls between two frames waits for the second, hence the tick less.
+        let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
+        let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
+        let crowded_lap_ms =
+            LAP_MS * (changed as f32 / CHANGING_PER_LAP).max(1.0) * stretch.max(1.0);
+        let lap_ms = if is_crowded { crowded_lap_ms } else { wait_ms };
+        let (config, has_credit) = (self.config, self.credit_bytes > 0.0);
+        let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now)));
+        let (first_lot, lots) = rota.turn(elapsed_ms / lap_ms, now);
+        let every = |span_ms: u32, last: &mut Step| {
+            let is_time = now - *last >= config.steps_in(span_ms);
+            *last = if is_time { now } else { *last };
+            is_time
+        };
+        let is_stinted = stretch > 1.0 && !has_credit;
+        let nearest = every(if is_stinted { wait_ms as u32 } else { 0 }, &mut rota.nearest);
+        let largest = has_credit && every(LARGEST_EVERY_MS, &mut rota.largest);
+        let pick_largest = largest && every(PICK_LARGEST_EVERY_MS, &mut rota.picked_largest);
+        Some(Share { first_lot, lots, nearest, largest, pick_largest })
+    }
+
+    /// Counts a frame against the budget.
+    pub fn spend(&mut self, frame_bytes: usize) {
+        self.earn(-((frame_bytes + ENVELOPE_BYTES) as f32));
+    }
+
+    fn earn(&mut self, bytes: f32) {
+        let [least, most] = [CREDIT_S.start(), CREDIT_S.end()].map(|s| s * self.budget_bytes_per_s);
+        self.credit_bytes = (self.credit_bytes + bytes).clamp(least, most);
+    }
+
+    fn is_crowded(&mut self, since: Step, changed: usize, stretch: f32) -> bool {
+        self.recent.push_back((since, changed));
+        let second_ago = self.now.saturating_sub(self.config.steps_in(1_000));
+        while self.recent.pop_front_if(|(since, _)| *since < second_ago).is_some() {}
+        let changes_per_s: usize = self.recent.iter().map(|(_, changed)| changed).sum();
+        // An operator who raises the budget puts rationing off in proportion.
+        if changes_per_s as f32 * stretch.min(1.0) > CROWDED_CHANGES_PER_S as f32 {
+            self.crowded_until = self.now + self.config.steps_in(CALM_MS);
+        }
+        self.now < self.crowded_until
+    }
+}
+
+impl Rota {
+    /// Hands start at different lots, so that an unlucky object isn't late for everyone at once.
+    fn new(now: Step) -> Self {
+        let hand = (now % Step::from(LOTS)) as f32;
+        Self { hand, lots: [0; _], nearest: 0, largest: 0, picked_largest: 0 }
+    }
+
+    /// Moves the hand on by some `laps`. Returns the first lot that it passes, and how many.
+    fn turn(&mut self, laps: f32, now: Step) -> (u8, u8) {
+        let (first, end) = (self.hand as u8, self.hand + laps.min(1.0) * f32::from(LOTS));
+        let count = (end as u8 - first).min(LOTS);
+        (first..first + count).for_each(|lot| self.lots[usize::from(lot % LOTS)] = now);
+        self.hand = f32::from((first + count) % LOTS) + end.fract().min(0.999);
+        (first, count)
+    }
+}

@@ -1,0 +1,60 @@
+//! Which step of the tick each viewer is served in.
+//!
+//! A cell is brought up to date for every step in which one of its viewers is due, so neighbours
+//! go together. But steps should be even, so a crowd is spread over them all.
+
+use meridian_index::Square;
+use meridian_world::HashMap;
+
+use crate::Step;
+
+/// How many viewers of one cell go together before another step is used.
+const BATCH: u32 = 128;
+
+/// A viewer's cell, and its step of the tick.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seat {
+    pub square: Square,
+    phase: usize,
+}
+
+/// How many viewers have each phase: in all, and in each cell.
+#[derive(Debug)]
+pub(crate) struct Stagger {
+    all: Vec<u32>,
+    cells: HashMap<Square, Vec<u32>>,
+}
+
+impl Stagger {
+    pub fn new(tick: Step) -> Self {
+        Self { all: vec![0; tick as usize], cells: HashMap::default() }
+    }
+
+    pub fn take_seat(&mut self, square: Square) -> Seat {
+        let here = self.cells.entry(square).or_insert_with(|| vec![0; self.all.len()]);
+        let cost = |&phase: &usize| {
+            let has_room = (1..BATCH).contains(&here[phase]);
+            (!has_room, here[phase] >= BATCH, self.all[phase])
+        };
+        let phase = (0..self.all.len()).min_by_key(cost).expect("a tick has at least one step");
+        here[phase] += 1;
+        self.all[phase] += 1;
+        Seat { square, phase }
+    }
+
+    pub fn leave(&mut self, Seat { square, phase }: Seat) {
+        self.all[phase] -= 1;
+        if let Some(here) = self.cells.get_mut(&square) {
+            here[phase] -= 1;
+            if here.iter().all(|&count| count == 0) {
+                self.cells.remove(&square);
+            }
+        }
+    }
+
+    /// The seat's first step after `now`.
+    pub fn next_turn(&self, seat: Seat, now: Step) -> Step {
+        let tick = self.all.len() as Step;
+        now + tick - (now + tick - seat.phase as Step) % tick
+    }
+}

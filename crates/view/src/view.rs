@@ -1,0 +1,165 @@
+//! The mirror's objects, indexed and encoded for all of a server's viewers.
+
+use meridian_feed::Scene;
+use meridian_index::{Eye, Index, Mask};
+use meridian_world::{Data, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World};
+
+use crate::{
+    Config, Key, Source, Step, Viewer,
+    admission::{Admission, Feeds},
+    objects::Objects,
+    ration::Ration,
+    records::Records,
+    stagger::Stagger,
+};
+
+/// An arrival that takes longer is waiting for a stalled feed, and haste won't help it.
+const HURRY_MS: u32 = 1_000;
+
+/// All that one server's viewers share.
+#[derive(Debug)]
+pub struct View {
+    config: Config,
+    pub(crate) index: Index,
+    pub(crate) objects: Objects,
+    pub(crate) records: Records,
+    pub(crate) feeds: Feeds,
+    stagger: Stagger,
+    /// The last step taken.
+    pub(crate) now: Step,
+}
+
+impl View {
+    /// A view with no objects and no viewers.
+    pub fn new(world: &World, config: Config) -> Self {
+        Self {
+            config,
+            index: Index::new(world),
+            objects: Objects::default(),
+            records: Records::new(&config),
+            feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
+            stagger: Stagger::new(config.tick()),
+            now: 0,
+        }
+    }
+
+    /// The newest state of an object in the mirror.
+    pub fn get(&self, id: ObjectId) -> Option<&Object> {
+        self.objects.find(id, None).map(|key| &self.objects.entry(key).object)
+    }
+
+    /// Where the viewer's avatar is, if it is in the mirror.
+    pub fn place_of(&self, viewer: &Viewer) -> Option<Place> {
+        let key = self.objects.find(viewer.avatar, viewer.avatar_key)?;
+        Some(self.objects.entry(key).object.pose.place)
+    }
+
+    /// Whether the object is in the viewer's set under a handle. This searches the set.
+    pub fn is_held(&self, viewer: &Viewer, id: ObjectId) -> bool {
+        let key = self
+            .objects
+            .find(id, None)
+            .filter(|&key| self.objects.entry(key).born <= viewer.looked);
+        key.is_some_and(|key| viewer.eye.seen().iter().any(|slot| viewer.eye.key(slot) == key))
+    }
+
+    /// A viewer for a client that has been sent nothing above `floor`, and says that it has `held`.
+    pub fn add_viewer(
+        &mut self,
+        avatar: ObjectId,
+        floor: Stamp,
+        held: Vec<(ObjectId, Version)>,
+        budget_bytes_per_s: u32,
+    ) -> Viewer {
+        Viewer {
+            avatar,
+            avatar_key: None,
+            avatar_slot: 0,
+            admission: Admission::new(floor, held),
+            ration: Ration::new(self.config, budget_bytes_per_s, self.now),
+            eye: Eye::default(),
+            owed: Mask::default(),
+            largest: Mask::default(),
+            seat: None,
+            due: 0,
+            hurried_until: self.now + self.config.steps_in(HURRY_MS),
+            aimed: 0,
+            looked: 0,
+        }
+    }
+
+    /// Gives up a viewer's place in the tick.
+    pub fn remove_viewer(&mut self, viewer: Viewer) {
+        viewer.seat.into_iter().for_each(|seat| self.stagger.leave(seat));
+    }
+
+    /// Whether the viewer should be in the coming step: once a tick, or at once while it arrives.
+    #[inline]
+    pub fn is_due(&self, viewer: &Viewer) -> bool {
+        viewer.due <= self.now + 1 || (self.now < viewer.hurried_until && !viewer.has_arrived())
+    }
+
+    /// Takes in the changes so far, and gets ready to write these viewers' frames.
+    ///
+    /// A viewer that is due may be left out for any time, and then gets the newest state. `due` is
+    /// sorted so that neighbours, who read the same memory, come together.
+    pub fn step(&mut self, due: &mut [&mut Viewer]) {
+        self.now += 1;
+        due.iter_mut().for_each(|viewer| self.aim(viewer));
+        due.sort_by_key(|viewer| viewer.seat.map(|seat| seat.square));
+        self.index.prepare();
+        self.objects.free_old_keys(self.now);
+        self.records.begin(self.now + 1);
+    }
+
+    fn aim(&mut self, viewer: &mut Viewer) {
+        viewer.avatar_key = self.objects.find(viewer.avatar, viewer.avatar_key);
+        viewer.due = self.now + self.config.tick();
+        let Some(place) = self.place_of(viewer) else { return };
+        self.index.aim(&mut viewer.eye, place);
+        viewer.aimed = self.now;
+        let square = self.index.square_at(place);
+        if let Some(old) = viewer.seat.take_if(|seat| seat.square != square) {
+            self.stagger.leave(old);
+        }
+        let seat = *viewer.seat.get_or_insert_with(|| self.stagger.take_seat(square));
+        viewer.due = self.stagger.next_turn(seat, self.now);
+    }
+}
+
+impl Scene for View {
+    type Key = Key;
+
+    fn insert(&mut self, object: Object, source: Source) -> Key {
+        let Pose { place, size_mm, .. } = object.pose;
+        let key = if let Some(key) = self.objects.revive(object.id) {
+            self.update(key, object.version, object.pose, Some(object.data), source);
+            key
+        } else {
+            let key = self.objects.add(object, source, self.now + 1);
+            self.records.add(key);
+            key
+        };
+        self.index.set(key, place, size_mm);
+        key
+    }
+
+    fn update(&mut self, key: Key, to: Version, pose: Pose, data: Option<Data>, source: Source) {
+        let entry = self.objects.entry_mut(key);
+        entry.source = source;
+        if to > entry.object.version {
+            let change = entry.change(to, pose, data);
+            self.records.change(key, entry, change, self.now + 1);
+            self.index.set(key, pose.place, pose.size_mm);
+        }
+    }
+
+    fn remove(&mut self, key: Key) {
+        self.objects.remove(key, self.now + 1);
+        self.index.remove(key);
+    }
+
+    fn set_passed(&mut self, region: RegionId, stamp: Stamp) {
+        self.feeds.0[region.index()] = stamp;
+    }
+}

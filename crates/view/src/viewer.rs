@@ -1,0 +1,62 @@
+//! What is kept for one client's connection.
+
+use meridian_index::{Eye, Mask, Slot};
+use meridian_world::ObjectId;
+
+use crate::{Key, Step, admission::Admission, ration::Ration, stagger::Seat};
+
+/// One connection's set. Made by [`View::add_viewer`](crate::View::add_viewer).
+#[derive(Debug)]
+pub struct Viewer {
+    pub(crate) avatar: ObjectId,
+    /// Where the avatar was last found, in the mirror and in the eye's list.
+    pub(crate) avatar_key: Option<Key>,
+    pub(crate) avatar_slot: Slot,
+    pub(crate) admission: Admission,
+    pub(crate) ration: Ration,
+    /// What it sees is what the client holds under handles.
+    pub(crate) eye: Eye,
+    /// The objects of which the client has an old version.
+    pub(crate) owed: Mask,
+    /// The objects that looked largest, when they were last picked.
+    pub(crate) largest: Mask,
+    pub(crate) seat: Option<Seat>,
+    pub(crate) due: Step,
+    /// Until this step, it is due at every one if its arrival isn't complete.
+    pub(crate) hurried_until: Step,
+    /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
+    pub(crate) aimed: Step,
+    pub(crate) looked: Step,
+}
+
+impl Viewer {
+    /// The avatar that it sees from.
+    pub fn avatar(&self) -> ObjectId {
+        self.avatar
+    }
+
+    /// Lowers the budget. 0, or anything above the default, means the default.
+    pub fn set_budget(&mut self, bytes_per_s: u32) {
+        self.ration.set_budget(bytes_per_s);
+    }
+
+    /// Whether updates have lately been kept waiting.
+    pub fn is_throttled(&self) -> bool {
+        self.ration.is_throttled()
+    }
+
+    /// Says that the feeds around it are complete, so whatever the mirror lacks is out of sight.
+    pub fn settle(&mut self) {
+        self.admission.settle();
+    }
+
+    /// Whether [`Viewer::settle`] has yet to be called, and could make any difference.
+    pub fn is_unsettled(&self) -> bool {
+        self.admission.is_unsettled()
+    }
+
+    /// Whether it has had a frame, and nothing of its set waits for a feed.
+    pub fn has_arrived(&self) -> bool {
+        self.looked > 0 && self.admission.is_complete()
+    }
+}

@@ -1,0 +1,120 @@
+//! Logins, and clients that bring a floor and a set from another server.
+
+use meridian_feed::Scene;
+use meridian_protocol::frame::Set;
+use meridian_view::Source;
+use meridian_world::{ObjectId, RegionId, Stamp, Version};
+
+use crate::stage::{AVATAR, Stage, east};
+
+const FLOOR: u64 = 100;
+const CURRENT: Source = Source { region: Some(RegionId(0)), stamp: Stamp(FLOOR) };
+const LAGGING: Source = Source { region: Some(RegionId(5)), stamp: Stamp(FLOOR - 1) };
+
+/// The set of a client that saw the avatar and these objects, all at version 1.
+fn set_of(ids: &[u64]) -> Set {
+    let mut stage = Stage::new();
+    [AVATAR].iter().chain(ids).for_each(|&id| stage.put(id, east(0)));
+    let mut client = stage.connect(AVATAR, 0, Set::default());
+    stage.step([&mut client]);
+    client.set
+}
+
+/// A mirror with a current avatar, whose further objects come from `source`.
+fn mirror(source: Source) -> Stage {
+    let mut stage = Stage { source: CURRENT, ..Stage::new() };
+    stage.put(AVATAR, east(0));
+    Stage { source, ..stage }
+}
+
+#[test]
+fn a_login_gets_its_whole_set_at_once_nearest_first() {
+    let mut stage = mirror(CURRENT);
+    (2..=89).rev().for_each(|id| stage.put(id, east(id as i32)));
+    let mut client = stage.connect(AVATAR, FLOOR, Set::default());
+    stage.step([&mut client]);
+    assert!(client.entered.into_iter().eq(1..=89));
+}
+
+#[test]
+fn there_is_no_frame_until_the_avatar_is_here_and_current() {
+    let mut stage = Stage { source: LAGGING, ..Stage::new() };
+    let mut client = stage.connect(AVATAR, FLOOR, set_of(&[2]));
+    client.viewer.settle();
+    stage.step([&mut client]);
+    stage.put(AVATAR, east(0));
+    stage.step([&mut client]);
+    assert_eq!(client.ids(), [1, 2]);
+    assert!(stage.view.is_due(&client.viewer));
+    stage.view.set_passed(RegionId(5), Stamp(FLOOR));
+    stage.step([&mut client]);
+    stage.assert_exact(&client);
+}
+
+#[test]
+fn a_lagging_feed_holds_back_only_its_own_objects() {
+    let mut stage = mirror(LAGGING);
+    stage.put(2, east(1));
+    stage.source = Source { region: None, ..LAGGING };
+    stage.put(3, east(1));
+    let mut client = stage.connect(AVATAR, FLOOR, Set::default());
+    stage.step([&mut client]);
+    assert_eq!(client.ids(), [1]);
+    assert!(stage.scratch.drain_awaited().eq([(RegionId(5), Stamp(FLOOR))]));
+
+    stage.view.set_passed(RegionId(5), Stamp(FLOOR));
+    stage.step([&mut client]);
+    assert_eq!(client.ids(), [1, 2]);
+
+    // The handoff ends, at the same version.
+    let (key, object) = stage.live[&3].clone();
+    stage.view.update(key, object.version, object.pose, None, CURRENT);
+    stage.step([&mut client]);
+    stage.assert_exact(&client);
+    assert!(client.viewer.has_arrived());
+}
+
+#[test]
+fn a_client_that_moves_here_is_sent_only_the_difference() {
+    let mut stage = mirror(CURRENT);
+    (2..=6).for_each(|id| stage.put(id, east(0)));
+    stage.put(3, east(1));
+    stage.edit(4, |object| object.data = b"new"[..].into());
+    stage.put(5, east(200));
+    let mut client = stage.connect(AVATAR, FLOOR, set_of(&[2, 3, 4, 5]));
+    stage.step([&mut client]);
+    stage.assert_exact(&client);
+    assert_eq!((client.left, client.entered), (vec![5], vec![6]));
+}
+
+#[test]
+fn what_a_client_brings_stays_until_the_mirror_can_be_believed() {
+    let mut stage = mirror(LAGGING);
+    stage.put(2, east(1));
+    stage.put(3, east(200));
+    let mut client = stage.connect(AVATAR, FLOOR, set_of(&[2, 3, 4]));
+    stage.step([&mut client]);
+    assert_eq!(client.ids(), [1, 2, 3, 4]);
+    client.viewer.settle();
+    stage.step([&mut client]);
+    assert_eq!(client.ids(), [1, 2]);
+    assert_eq!(client.set.get(ObjectId(2)).unwrap().pose.place, east(0));
+}
+
+#[test]
+fn a_false_claim_is_answered_alike_whether_or_not_the_unseen_object_exists() {
+    let answer = |exists: bool, claimed: u64| {
+        let mut stage = mirror(CURRENT);
+        exists.then(|| (0..5).for_each(|_| stage.put(2, east(200))));
+        let held = vec![(ObjectId(2), Version(claimed)); 2];
+        let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), Stamp(FLOOR), held, 0);
+        viewer.settle();
+        stage.view.step(&mut [&mut viewer]);
+        let mut frame = Vec::new();
+        stage.view.write_frame(&mut viewer, &mut stage.scratch, &mut frame);
+        frame
+    };
+    for claimed in [0, 5, u64::MAX] {
+        assert_eq!(answer(true, claimed), answer(false, 1));
+    }
+}

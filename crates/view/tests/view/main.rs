@@ -1,0 +1,6 @@
+//! Frames are decoded as a client would decode them, and held to the rule.
+
+mod arrivals;
+mod exactness;
+mod rationing;
+mod stage;

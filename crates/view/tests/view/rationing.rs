@@ -1,0 +1,147 @@
+//! Crowds and budgets: sets stay exact, and updates are no later than promised.
+
+use meridian_protocol::frame::Set;
+use meridian_world::{Object, Place};
+
+use crate::stage::{AVATAR, Client, STEPS_PER_S, Stage, east};
+
+/// A crowd in which everyone changes ten times a second, watched by one of them.
+struct Crowd {
+    stage: Stage,
+    client: Client,
+    size: u64,
+    place: fn(id: u64, tick: u64) -> Place,
+    tick: u64,
+}
+
+/// The worst of a few seconds. Ages are in ticks, which are also versions.
+#[derive(Debug, Default)]
+struct Figures {
+    nearest_age: u64,
+    age: u64,
+    bytes_per_s: usize,
+}
+
+impl Crowd {
+    /// Plays long enough for the login to be paid for.
+    fn new(size: u64, budget_bytes_per_s: u32, place: fn(u64, u64) -> Place) -> Self {
+        let mut stage = Stage::new();
+        let mut client = stage.connect(AVATAR, 0, Set::default());
+        client.viewer.set_budget(budget_bytes_per_s);
+        let mut crowd = Self { stage, client, size, place, tick: 0 };
+        crowd.play(4, size);
+        crowd
+    }
+
+    fn play(&mut self, seconds: usize, movers: u64) -> Figures {
+        let mut figures = Figures::default();
+        for _ in 0..seconds * STEPS_PER_S / 5 {
+            self.tick += 1;
+            (1..=movers).for_each(|id| self.stage.put(id, (self.place)(id, self.tick)));
+            (0..4).for_each(|_| self.stage.step([]));
+            self.stage.step([&mut self.client]);
+            figures.bytes_per_s += self.client.written.bytes / seconds;
+
+            let from = (self.place)(AVATAR, self.tick);
+            let distance = |object: &Object| object.pose.place.distance_squared(from);
+            let mut visible = self.stage.visible(&self.client);
+            assert_eq!(visible.len(), self.client.set.len());
+            let nearest =
+                distance(visible.select_nth_unstable_by_key(200, |object| distance(object)).1);
+            for object in visible {
+                let age = object.version.0 - self.client.set.get(object.id).unwrap().version.0;
+                figures.age = figures.age.max(age);
+                figures.nearest_age =
+                    figures.nearest_age.max(age * u64::from(distance(object) < nearest));
+            }
+        }
+        figures
+    }
+}
+
+/// A number below `limit` that depends on nothing but `id` and `salt`.
+fn scatter(id: u64, salt: u64, limit: u64) -> u32 {
+    ((id * 3 + salt).pow(2).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32).rem_euclid(limit) as u32
+}
+
+/// The viewer steps to and fro over a cell's edge, so its list is new at every tick.
+fn field(id: u64, tick: u64) -> Place {
+    let sway = (id + tick) as u32 % 2 * 150;
+    match id {
+        AVATAR => Place::new((8 << 16) - 75 + sway, 512_000, 0),
+        _ => {
+            Place::new(480_000 + scatter(id, 0, 80_000) + sway, 480_000 + scatter(id, 1, 60_000), 0)
+        }
+    }
+}
+
+fn tower(id: u64, tick: u64) -> Place {
+    Place { z: scatter(id, 0, 80_000) + tick as u32 * 100, ..east(0) }
+}
+
+fn spot(id: u64, tick: u64) -> Place {
+    Place { y: 512_000 + tick as u32 * u32::from(id <= 50), ..east(0) }
+}
+
+#[test]
+fn a_viewer_that_is_not_quite_crowded_is_wholly_fresh() {
+    let mut crowd = Crowd::new(1_500, 0, field);
+    let figures = crowd.play(3, crowd.size);
+    assert!(figures.age == 0 && figures.bytes_per_s < 200_000, "{figures:?}");
+    assert!(!crowd.client.viewer.is_throttled());
+}
+
+#[test]
+fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
+    for (size, place, promised_ticks) in [
+        (4_000, field as fn(_, _) -> _, 20),
+        (4_000, tower, 20),
+        (4_000, spot, 20),
+        (30_000, field, 40),
+    ] {
+        let mut crowd = Crowd::new(size, 0, place);
+        let figures = crowd.play(5, size);
+        assert!(figures.nearest_age == 0 && figures.age <= promised_ticks - 3, "{figures:?}");
+        assert!(figures.bytes_per_s < 170_000, "{figures:?}");
+        assert!(crowd.client.viewer.is_throttled());
+    }
+}
+
+#[test]
+fn a_distant_giant_is_updated_more_often_than_a_nearer_walker() {
+    let mut crowd =
+        Crowd::new(
+            4_000,
+            0,
+            |id, tick| if id == 2 { east(400 + tick as i32 % 2) } else { field(id, tick) },
+        );
+    crowd.stage.edit(2, |giant| giant.pose.size_mm = 400_000);
+    crowd.play(2, crowd.size);
+    for _ in 0..3 {
+        crowd.play(1, crowd.size);
+        let giant = &crowd.stage.live[&2].1;
+        assert!(giant.version.0 - crowd.client.set.get(giant.id).unwrap().version.0 < 4);
+    }
+}
+
+#[test]
+fn every_last_change_arrives_and_the_throttle_lifts() {
+    let mut crowd = Crowd::new(4_000, 0, field);
+    (2..4_000).for_each(|id| crowd.stage.edit(id, |object| object.data = b"last"[..].into()));
+    crowd.play(2, 1);
+    crowd.stage.assert_exact(&crowd.client);
+    crowd.play(3, 1);
+    assert!(!crowd.client.viewer.is_throttled());
+}
+
+#[test]
+fn a_lower_budget_is_kept_and_stretches_the_limits_in_proportion() {
+    for (size, stretch, promised_ms) in [(1_400, 4, 250), (600, 10, 250), (4_000, 5, 2_000)] {
+        let mut crowd = Crowd::new(size, 200_000 / stretch as u32, field);
+        let figures = crowd.play(20, size);
+        assert!(figures.bytes_per_s as u64 <= 200_000 / stretch, "{figures:?}");
+        assert!((figures.nearest_age + 2) * 100 <= 250 * stretch, "{figures:?}");
+        assert!((figures.age + 2) * 100 <= promised_ms * stretch, "{figures:?}");
+        assert!(crowd.client.viewer.is_throttled());
+    }
+}
