@@ -52,7 +52,7 @@ fn print(status: &Status) {
 fn row(ServerStatus { id, profile, phase, health, .. }: &ServerStatus) -> [String; 9] {
     let state = if health.is_some() { phase.to_string() } else { format!("{phase}, silent") };
     let figures = health.as_ref().map(|health| {
-        let load: u64 = health.owned.iter().map(|owned| owned.load).sum();
+        let load: u64 = health.owned.iter().filter_map(|owned| owned.load).sum();
         [health.owned.len(), health.copies, health.viewers, load as usize].map(|n| n.to_string())
     });
     let [owns, copies, viewers, load] = figures.unwrap_or_else(|| ["-"; 4].map(str::to_owned));

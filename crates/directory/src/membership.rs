@@ -270,7 +270,6 @@ impl State {
     fn current_report(&self, uptime: Duration) -> Report {
         Report {
             belongs_to: self.known.as_ref().map(|known| (known.ledger.cluster, known.id)),
-            revision: self.known.as_ref().map_or(0, |known| known.ledger.revision),
             uptime_ms: uptime.as_millis() as u64,
             ..self.report.clone()
         }

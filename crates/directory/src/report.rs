@@ -32,8 +32,6 @@ pub struct Report {
     pub pid: u32,
     /// How long the process has run.
     pub uptime_ms: u64,
-    /// The revision of the ledger that it follows.
-    pub revision: u64,
     /// Whether it was asked to stop, and waits for others to take its work.
     pub is_leaving: bool,
     /// How it is doing.
@@ -48,7 +46,6 @@ impl Report {
             incarnation,
             pid: std::process::id(),
             uptime_ms: 0,
-            revision: 0,
             is_leaving: false,
             health: Health::default(),
         }
@@ -58,6 +55,8 @@ impl Report {
 /// How a running server is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
+    /// The revision of the map that it follows.
+    pub revision: u64,
     /// Whether it hears from every region, and has caught up on those that it holds.
     pub is_ready: bool,
     /// Its clients, viewers or not.
@@ -78,7 +77,8 @@ pub struct Owned {
     /// Which region.
     pub region: RegionId,
     /// The work that it brings its owner, in changes a second or their equivalent.
-    pub load: u64,
+    /// `None` just after a change of owner.
+    pub load: Option<u64>,
     /// The servers whose copies vote.
     pub voters: Servers,
 }

@@ -215,6 +215,6 @@ impl LocalCluster {
 fn is_at_work(report: &Report, ledger: &Ledger) -> bool {
     let seat = ledger.seats.values().find(|seat| seat.profile == report.profile);
     report.health.is_ready
-        && report.revision == ledger.revision
+        && report.health.revision == ledger.revision
         && seat.is_some_and(|seat| matches!(seat.phase, Phase::Serving | Phase::Draining))
 }

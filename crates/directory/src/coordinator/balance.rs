@@ -28,7 +28,7 @@ impl Balance {
     pub fn measure<'a>(&mut self, ledger: &Ledger, owned: impl Iterator<Item = &'a Owned>) {
         self.averages.resize(ledger.plan().len(), None);
         for &Owned { region, load, .. } in owned {
-            if let Some(average) = self.averages.get_mut(region.index()) {
+            if let Some((average, load)) = self.averages.get_mut(region.index()).zip(load) {
                 let average = average.get_or_insert(load as f64);
                 *average += SMOOTHING * (load as f64 - *average);
             }

@@ -57,7 +57,7 @@ impl Cluster {
             for (server, (report, revision)) in running {
                 let owned = (0..16).map(RegionId).filter_map(|region| {
                     let voters = Servers::from(map.servers_of(region));
-                    let load = self.loads[region.index()];
+                    let load = Some(self.loads[region.index()]);
                     (voters[0].0 as usize == server).then_some(Owned { region, load, voters })
                 });
                 let is_ready = map.members.contains_key(&ServerId(server as u32));
