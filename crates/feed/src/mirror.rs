@@ -181,6 +181,11 @@ impl<K: Copy> Mirror<K> {
         self.streams.values().map(|stream| stream.revision).min().flatten()
     }
 
+    /// Whether every publisher has delivered all that the present interest asks for.
+    pub fn is_complete(&self) -> bool {
+        self.delivered_revision() == Some(self.revision)
+    }
+
     /// The stamp up to which `region`'s feed is complete.
     pub fn passed(&self, region: RegionId) -> Stamp {
         self.merge.passed(region)

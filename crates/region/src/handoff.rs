@@ -136,9 +136,11 @@ impl Inbox {
         }
     }
 
-    /// The planted bug: the last parcel from `source` can be admitted again.
+    /// The planted bug: takes a resent shipment for a new one.
     #[cfg(feature = "planted-bugs")]
-    pub fn forget_last(&mut self, source: RegionId) {
-        self.0.entry(source).and_modify(|admitted| *admitted = admitted.saturating_sub(1));
+    pub fn rewind_to(&mut self, shipment: &Shipment) {
+        self.0
+            .entry(shipment.source)
+            .and_modify(|admitted| *admitted = shipment.first.min(*admitted));
     }
 }

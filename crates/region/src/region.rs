@@ -26,13 +26,25 @@ pub struct Region {
     outbox: Outbox,
     inbox: Inbox,
     whereabouts: Whereabouts,
+    #[cfg(feature = "planted-bugs")]
+    #[serde(skip)]
+    admits_twice: bool,
 }
 
 impl Region {
     /// A region in which nothing has happened yet.
     pub fn new(id: RegionId, land: Land) -> Self {
-        let (stamp, records, outbox, inbox, whereabouts) = Default::default();
-        Self { id, land, stamp, records, outbox, inbox, whereabouts }
+        Self {
+            id,
+            land,
+            stamp: Stamp(0),
+            records: HashMap::default(),
+            outbox: Outbox::default(),
+            inbox: Inbox::default(),
+            whereabouts: Whereabouts::default(),
+            #[cfg(feature = "planted-bugs")]
+            admits_twice: false,
+        }
     }
 
     /// The whole state, for [`Region::restore`].
@@ -144,6 +156,10 @@ impl Region {
     }
 
     fn admit(&mut self, shipment: Shipment, effects: &mut impl Effects) {
+        #[cfg(feature = "planted-bugs")]
+        if self.admits_twice {
+            self.inbox.rewind_to(&shipment);
+        }
         let source = shipment.source;
         let (admission, parcels) = self.inbox.admit(shipment);
         for parcel in parcels {
@@ -267,9 +283,9 @@ impl Region {
         self.records.values().any(Record::is_avatar)
     }
 
-    /// Plants a bug: the last parcel from `source` will be admitted again if it comes again.
+    /// Plants a bug: a parcel that comes twice is admitted twice.
     #[cfg(feature = "planted-bugs")]
-    pub fn forget_last_admission(&mut self, source: RegionId) {
-        self.inbox.forget_last(source);
+    pub fn plant_double_admission(&mut self) {
+        self.admits_twice = true;
     }
 }

@@ -1,0 +1,119 @@
+//! One message for each viewer each tick, with its answers riding along.
+
+use std::time::Duration;
+
+use meridian_protocol::{join_notice, wire::Notice};
+use meridian_view::{Scratch, View};
+use meridian_world::Moment;
+
+use super::{Front, Outlet, connection::Connection};
+
+/// A client hears something at least this often, so that it can tell when it has lost its server.
+const KEEP_ALIVE: Duration = Duration::from_millis(200);
+/// A client this far behind gets no more frames until it has caught up, and then the newest state.
+const MAX_BACKLOG_BYTES: usize = 32 << 10;
+/// A guess at the frame that fills a set.
+pub(super) const FIRST_FRAME_BYTES: usize = 64 << 10;
+/// Writing to a socket at all costs about as much as this many bytes of frame.
+const WRITE_WORK_BYTES: usize = 8 << 10;
+/// About 5 ms. Less work than this isn't worth waking another thread for.
+const JOB_WORK_BYTES: usize = 4 << 20;
+const MAX_JOBS: usize = 32;
+
+/// Somewhere to run independent jobs.
+pub trait Workers {
+    /// Does `work` on each job, in any order or all at once, and returns when all are done.
+    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync);
+}
+
+/// One job's working memory, kept from step to step.
+#[derive(Default)]
+pub(super) struct Bench {
+    scratch: Scratch,
+    message: Vec<u8>,
+    sent_bytes: u64,
+}
+
+impl<O: Outlet> Front<O> {
+    pub(super) fn write_frames(&mut self, now: Moment, workers: &impl Workers) {
+        let mut due = Vec::new();
+        let mut message = Vec::new();
+        for connection in self.connections.iter_mut() {
+            let is_backed_up = connection.outlet.backlog_bytes() > MAX_BACKLOG_BYTES;
+            connection.backed_up_since =
+                is_backed_up.then(|| connection.backed_up_since.unwrap_or(now));
+            match &connection.viewer {
+                _ if is_backed_up => {}
+                Some(viewer) if self.view.is_due(viewer) => due.push(connection),
+                Some(_) => {}
+                None if connection.has_news(now) => connection.speak(now, &mut message),
+                None => {}
+            }
+        }
+        let mut viewers: Vec<_> = due.iter_mut().filter_map(|due| due.viewer.as_mut()).collect();
+        self.view.step(&mut viewers);
+
+        self.floor = self.floor.max(self.mirror.horizon());
+        let floor = self.seal.close(&self.floor);
+        let work: usize = due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum();
+        let job_count = work.div_ceil(JOB_WORK_BYTES).clamp(1, MAX_JOBS);
+        self.benches.resize_with(job_count.max(self.benches.len()), Bench::default);
+        let share = due.len().div_ceil(job_count).max(1);
+        let mut jobs: Vec<_> = due.chunks_mut(share).zip(&mut self.benches).collect();
+        workers.run(&mut jobs, |(connections, bench)| {
+            connections.iter_mut().for_each(|due| due.write_frame(now, &self.view, &floor, bench));
+        });
+
+        for (_, bench) in jobs {
+            self.counters.frame_bytes += std::mem::take(&mut bench.sent_bytes);
+            for (region, floor) in bench.scratch.drain_awaited() {
+                self.counters.holdbacks += 1;
+                self.mirror.await_stamp(region, floor);
+            }
+        }
+    }
+}
+
+impl<O: Outlet> Connection<O> {
+    /// Sends the notice now, with no frame.
+    pub fn speak(&mut self, now: Moment, message: &mut Vec<u8>) {
+        message.clear();
+        join_notice(&self.notice, message);
+        self.send(now, message);
+    }
+
+    fn write_frame(&mut self, now: Moment, view: &View, floor: &[u8], bench: &mut Bench) {
+        let has_news = self.has_news(now);
+        let (Some(viewer), Some(session)) = (&mut self.viewer, &mut self.session) else { return };
+        let is_throttled = viewer.is_throttled();
+        if std::mem::replace(&mut session.is_throttled, is_throttled) != is_throttled {
+            self.notice.throttled = Some(is_throttled);
+        }
+        floor.clone_into(&mut self.notice.floor);
+        bench.message.clear();
+        join_notice(&self.notice, &mut bench.message);
+        self.notice.floor.clear();
+        let notice_bytes = bench.message.len();
+        view.write_frame(viewer, &mut bench.scratch, &mut bench.message);
+        self.frame_bytes = bench.message.len() - notice_bytes;
+        if self.frame_bytes > 0 {
+            self.send(now, &bench.message);
+        } else if has_news {
+            self.speak(now, &mut bench.message);
+        }
+        bench.sent_bytes += self.frame_bytes as u64;
+    }
+
+    fn has_news(&self, now: Moment) -> bool {
+        let is_watching = self.session.as_ref().is_some_and(|s| s.watching_since.is_some());
+        is_watching
+            && (self.notice != Notice::default()
+                || now - self.spoke_at >= KEEP_ALIVE - KEEP_ALIVE / 8)
+    }
+
+    fn send(&mut self, now: Moment, message: &[u8]) {
+        self.outlet.send(message);
+        prost::Message::clear(&mut self.notice);
+        self.spoke_at = now;
+    }
+}

@@ -1,0 +1,314 @@
+//! Carries clients' errands to whichever region has the object, through handoffs and failovers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_region::{Answer, Batch, Errand, WriterId};
+use meridian_world::{Edit, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp};
+
+use super::{
+    ConnectionId,
+    track::{Pending, Subject, Track},
+};
+
+const MAX_BATCH_REQUESTS: usize = 8192;
+/// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
+const FIRST_PATIENCE: Duration = Duration::from_millis(400);
+const LAST_PATIENCE: Duration = Duration::from_secs(3);
+/// A region with no owner for longer than any failover takes has lost its majority.
+const STOPPED_AFTER: Duration = Duration::from_secs(5);
+/// How long the route to an object that isn't being changed is remembered.
+const TRACK_LIFE: Duration = Duration::from_secs(120);
+/// How long the errands of a client that has gone are still carried.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// What the gateway needs from the rest of the front.
+pub(super) trait Clients {
+    /// Passes on `answer`, or with `None` a refusal because the region has stopped. Returns how
+    /// many changes had been answered on the connection before.
+    fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64;
+    /// A change of this client waits for a region that has stopped.
+    fn warn(&mut self, to: ConnectionId, stopped: RegionId);
+    /// Where the mirror last saw an object.
+    fn locate(&self, id: ObjectId) -> Option<RegionId>;
+}
+
+type TrackId = (ConnectionId, Subject);
+
+pub(super) struct Gateway {
+    me: ServerId,
+    land: Land,
+    writers: HashMap<ConnectionId, Writer>,
+    /// Each track with errands is either ready, or in exactly one flight.
+    ready: BTreeMap<RegionId, Vec<TrackId>>,
+    flights: BTreeMap<u64, Flight>,
+    routes: Vec<Route>,
+    next_batch: u64,
+    pub waiting: usize,
+    pub retries: u64,
+    pub misses: u64,
+}
+
+struct Writer {
+    id: WriterId,
+    tracks: HashMap<Subject, Track>,
+    answers_read: u64,
+    waiting: usize,
+    closed_at: Option<Moment>,
+}
+
+struct Flight {
+    region: RegionId,
+    owner: ServerId,
+    give_up_at: Moment,
+    runs: Vec<(TrackId, usize)>,
+}
+
+#[derive(Clone)]
+struct Route {
+    patience: Duration,
+    ownerless_since: Option<Moment>,
+}
+
+const HEALTHY: Route = Route { patience: FIRST_PATIENCE, ownerless_since: None };
+
+impl Gateway {
+    pub fn new(me: ServerId, land: Land, seed: u64) -> Self {
+        let (writers, ready, flights, waiting, retries, misses) = Default::default();
+        let (routes, next_batch) = (vec![HEALTHY; land.region_count()], seed >> 1);
+        Self { me, land, writers, ready, flights, routes, next_batch, waiting, retries, misses }
+    }
+
+    pub fn open(&mut self, connection: ConnectionId, id: WriterId) {
+        let (tracks, answers_read, waiting, closed_at) = Default::default();
+        self.writers.insert(connection, Writer { id, tracks, answers_read, waiting, closed_at });
+    }
+
+    pub fn close(&mut self, now: Moment, connection: ConnectionId) {
+        self.writers.entry(connection).and_modify(|writer| writer.closed_at = Some(now));
+    }
+
+    pub fn set_answers_read(&mut self, connection: ConnectionId, count: u64) {
+        self.writers.entry(connection).and_modify(|writer| writer.answers_read = count);
+    }
+
+    /// How many errands of `connection` have no answer yet.
+    pub fn waiting_for(&self, connection: ConnectionId) -> usize {
+        self.writers.get(&connection).map_or(0, |writer| writer.waiting)
+    }
+
+    pub fn is_busy_with(&self, connection: ConnectionId, id: ObjectId) -> bool {
+        let track = self.writers.get(&connection).and_then(|w| w.tracks.get(&Subject::Object(id)));
+        track.is_some_and(|track| !track.queue.is_empty())
+    }
+
+    /// `seen_in` says where the mirror last saw an object.
+    pub fn submit(
+        &mut self,
+        now: Moment,
+        (connection, subject): TrackId,
+        pending: Pending,
+        seen_in: impl FnOnce(ObjectId) -> Option<RegionId>,
+    ) {
+        let Some(writer) = self.writers.get_mut(&connection) else { return };
+        let track = writer.tracks.entry(subject).or_insert_with(|| {
+            let guess = match subject {
+                Subject::Region(region) => region,
+                Subject::Object(id) => {
+                    seen_in(id).unwrap_or_else(|| guess(&self.land, id, &pending))
+                }
+            };
+            Track::new(now, guess)
+        });
+        if track.queue.is_empty() {
+            self.ready.entry(track.region).or_default().push((connection, subject));
+        }
+        track.queue.push(pending);
+        track.used_at = now;
+        writer.waiting += 1;
+        self.waiting += 1;
+    }
+
+    /// The batches to send now, each with its region and that region's owner.
+    pub fn flush(
+        &mut self,
+        (now, clock): (Moment, Stamp),
+        owner_of: impl Fn(RegionId) -> Option<ServerId>,
+        clients: &mut impl Clients,
+    ) -> Vec<(ServerId, RegionId, Batch)> {
+        let overdue = self.recall(|flight| now >= flight.give_up_at);
+        for region in overdue {
+            let patience = &mut self.routes[region.index()].patience;
+            *patience = LAST_PATIENCE.min(2 * *patience);
+        }
+        let mut batches = Vec::new();
+        for (region, mut tracks) in std::mem::take(&mut self.ready) {
+            let Some(owner) = owner_of(region) else {
+                self.hold(now, region, tracks, clients);
+                continue;
+            };
+            while !tracks.is_empty() {
+                batches.push((
+                    owner,
+                    region,
+                    self.launch((now, clock), region, owner, &mut tracks),
+                ));
+            }
+        }
+        batches
+    }
+
+    fn launch(
+        &mut self,
+        (now, clock): (Moment, Stamp),
+        region: RegionId,
+        owner: ServerId,
+        tracks: &mut Vec<TrackId>,
+    ) -> Batch {
+        let room = tracks.len().min(MAX_BATCH_REQUESTS);
+        let (mut requests, mut runs) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        while let Some(id) = tracks.pop_if(|_| requests.len() < MAX_BATCH_REQUESTS) {
+            let Some(writer) = self.writers.get_mut(&id.0) else { continue };
+            let track = writer.tracks.get_mut(&id.1).expect("a track with errands is kept");
+            runs.push((id, track.fill(&mut requests, writer.id, writer.answers_read, clock)));
+        }
+        let give_up_at = now + self.routes[region.index()].patience;
+        self.next_batch += 1;
+        self.flights.insert(self.next_batch, Flight { region, owner, give_up_at, runs });
+        Batch { gateway: self.me, number: self.next_batch, sent: clock, requests }
+    }
+
+    /// Keeps tracks whose region has no owner. Once it has stopped, refuses all that can be.
+    fn hold(&mut self, now: Moment, region: RegionId, ids: Vec<TrackId>, out: &mut impl Clients) {
+        if now - *self.routes[region.index()].ownerless_since.get_or_insert(now) < STOPPED_AFTER {
+            return self.ready.entry(region).or_default().extend(ids);
+        }
+        for (connection, subject) in ids {
+            let Some(writer) = self.writers.get_mut(&connection) else { continue };
+            let track = writer.tracks.get_mut(&subject).expect("a track with errands is kept");
+            match subject {
+                // It was only a guess that the object is there.
+                Subject::Object(id) if !track.is_told && self.land.home_of(id) != region => {
+                    track.region = self.land.home_of(id);
+                }
+                _ => {
+                    let may_have_happened =
+                        |p: &Pending| p.is_in_doubt && matches!(p.errand, Errand::Change { .. });
+                    let (kept, refused): (_, Vec<_>) =
+                        track.queue.drain(..).partition(may_have_happened);
+                    track.queue = Vec::into(kept);
+                    track.is_told = !track.queue.is_empty();
+                    writer.waiting -= refused.len();
+                    self.waiting -= refused.len();
+                    refused
+                        .into_iter()
+                        .for_each(|pending| _ = out.reply(connection, pending, None));
+                }
+            }
+            if !track.queue.is_empty() {
+                if track.region == region {
+                    out.warn(connection, region);
+                }
+                self.ready.entry(track.region).or_default().push((connection, subject));
+            }
+        }
+    }
+
+    pub fn handle_answers(&mut self, batch: u64, answers: Vec<Answer>, clients: &mut impl Clients) {
+        let is_whole = |f: &Flight| f.runs.iter().map(|run| run.1).sum::<usize>() == answers.len();
+        let Some((_, flight)) = self.flights.extract_if(batch..=batch, |_, f| is_whole(f)).next()
+        else {
+            return;
+        };
+        self.routes[flight.region.index()] = HEALTHY;
+        let mut answers = answers.into_iter();
+        for (id, count) in flight.runs {
+            let mut run = answers.by_ref().take(count);
+            self.land_run(id, flight.region, &mut run, clients);
+            run.for_each(drop);
+        }
+    }
+
+    fn land_run(
+        &mut self,
+        (connection, subject): TrackId,
+        asked: RegionId,
+        answers: impl Iterator<Item = Answer>,
+        clients: &mut impl Clients,
+    ) {
+        let Some(writer) = self.writers.get_mut(&connection) else { return };
+        let track = writer.tracks.get_mut(&subject).expect("a track with errands is kept");
+        for answer in answers {
+            let was_told = std::mem::replace(&mut track.is_told, true);
+            if let (Answer::Elsewhere(next), Subject::Object(id)) = (&answer, subject) {
+                // "Ask the home" is all that a region can say of a record still on its way there.
+                let is_expected = !was_told && clients.locate(id) == Some(asked);
+                track.region =
+                    if is_expected && *next == self.land.home_of(id) { asked } else { *next };
+                self.misses += 1;
+                break;
+            }
+            let is_change = matches!(answer, Answer::Changed(..));
+            if let Answer::Changed(_, region) = answer {
+                track.region = region;
+            }
+            let pending = track.queue.remove(0);
+            let number = pending.number;
+            let ordinal = clients.reply(connection, pending, Some(answer));
+            if is_change {
+                track.note_answer(ordinal, number);
+            }
+            writer.waiting -= 1;
+            self.waiting -= 1;
+        }
+        if !track.queue.is_empty() {
+            self.ready.entry(track.region).or_default().push((connection, subject));
+        }
+    }
+
+    /// Whatever went to an earlier owner of `region` is sent again at once.
+    pub fn handle_new_owner(&mut self, region: RegionId, owner: ServerId) {
+        self.routes[region.index()] = HEALTHY;
+        self.recall(|flight| flight.region == region && flight.owner != owner);
+    }
+
+    /// Gives up on some flights, and returns their regions.
+    fn recall(&mut self, is_lost: impl Fn(&Flight) -> bool) -> Vec<RegionId> {
+        let mut regions = Vec::new();
+        for (_, flight) in self.flights.extract_if(.., |_, flight| is_lost(flight)) {
+            for (id, count) in flight.runs {
+                let track = self.writers.get_mut(&id.0).and_then(|w| w.tracks.get_mut(&id.1));
+                let Some(track) = track else { continue };
+                track.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
+                self.ready.entry(flight.region).or_default().push(id);
+            }
+            self.retries += 1;
+            regions.push(flight.region);
+        }
+        regions.sort_unstable();
+        regions.dedup();
+        regions
+    }
+
+    /// Forgets writers that have gone, and routes that aren't used.
+    pub fn tidy(&mut self, now: Moment) {
+        self.writers.retain(|_, writer| {
+            let is_gone = writer.closed_at.is_some_and(|then| now - then > LINGER);
+            self.waiting -= if is_gone { writer.waiting } else { 0 };
+            let is_idle =
+                |t: &Track| now - t.used_at > TRACK_LIFE && t.is_spent(writer.answers_read);
+            writer.tracks.retain(|_, track| !is_idle(track));
+            !is_gone
+        });
+    }
+}
+
+/// Most moves stay in their region, so an update's new place is a good guess at the old one.
+fn guess(land: &Land, id: ObjectId, pending: &Pending) -> RegionId {
+    let place = match &pending.errand {
+        Errand::Change { change, .. } if matches!(change.edit, Edit::Update(_)) => {
+            change.edit.place()
+        }
+        _ => None,
+    };
+    place.map_or_else(|| land.home_of(id), |place| land.region_at(place))
+}

@@ -1,0 +1,351 @@
+//! The half of a server that faces clients.
+
+mod connection;
+mod frames;
+mod gateway;
+mod requests;
+mod review;
+mod scene;
+mod seal;
+mod seating;
+mod track;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use meridian_feed::Mirror;
+use meridian_placement::Map;
+use meridian_protocol::wire;
+use meridian_region::{Answer, Command};
+use meridian_view::{Key, View};
+use meridian_world::{Land, Moment, ObjectId, RegionId, ServerId, Stamp};
+
+pub use self::{
+    connection::{ConnectionId, Outlet},
+    frames::Workers,
+};
+use self::{
+    connection::{Connections, Farewell},
+    frames::Bench,
+    gateway::{Clients, Gateway},
+    scene::IntoView,
+    seal::Seal,
+    seating::Seating,
+    track::Pending,
+};
+use crate::{
+    Settings, ToFront, ToHost, mesh,
+    message::{ForFront, ForHost, HostErrand, News},
+};
+
+/// Each connection, and the seating, is reviewed once in this many steps.
+const STEPS_PER_REVIEW: usize = 5;
+const STEPS_PER_TIDY: usize = 100;
+const REDIRECTS_PER_STEP: usize = 10;
+/// With more errands than this waiting for regions, the heavier writers are no longer read.
+const MAX_WAITING_ERRANDS: usize = 1 << 20;
+const LIGHT_WRITER_ERRANDS: usize = 64;
+/// A region that has no owner by then doesn't keep a new server from opening.
+const OPENING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// One server's clients: their sessions, their changes and their viewers.
+pub struct Front<O> {
+    settings: Settings,
+    map: Arc<Map>,
+    started_at: Moment,
+    /// The highest stamp heard of.
+    clock: Stamp,
+    /// At least as high as anything that any viewer here has been shown, here or before.
+    floor: Stamp,
+    seal: Seal,
+    last_writer: u64,
+    connections: Connections<O>,
+    /// Viewers that may hold objects of which the mirror has yet to hear.
+    arrivals: Vec<ConnectionId>,
+    gateway: Gateway,
+    seating: Seating,
+    spare_redirects: usize,
+    mirror: Mirror<Key>,
+    view: View,
+    benches: Vec<Bench>,
+    steps: usize,
+    next_step: Moment,
+    to_host: VecDeque<ToHost>,
+    closed: Vec<O>,
+    counters: FrontCounters,
+}
+
+/// What a front has done since it started, and how it stands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FrontCounters {
+    /// Legal changes taken from clients.
+    pub changes: u64,
+    /// Batches sent again, for want of an answer.
+    pub retried_batches: u64,
+    /// Errands sent to a region that didn't have the object.
+    pub misses: u64,
+    /// Clients sent to another server.
+    pub redirects: u64,
+    /// Viewers that came from another connection.
+    pub resumes: u64,
+    /// Times that a region's objects were held back from a viewer, for the sake of order.
+    pub holdbacks: u64,
+    /// Feeds that lost something, and started again.
+    pub feed_gaps: u64,
+    /// Bytes of frames sent.
+    pub frame_bytes: u64,
+    /// Connections open now.
+    pub connections: usize,
+    /// Errands waiting for regions now.
+    pub waiting_errands: usize,
+    /// Objects mirrored now.
+    pub mirrored_objects: usize,
+}
+
+impl<O: Outlet> Front<O> {
+    /// A front with no clients, and nothing mirrored yet.
+    pub fn new(settings: &Settings, map: Arc<Map>, now: Moment) -> Self {
+        let mut mirror = Mirror::new(&map.world.land, settings.incarnation);
+        mirror.set_publishers(now, &[settings.me]);
+        Self {
+            settings: settings.clone(),
+            started_at: now,
+            clock: Stamp(0),
+            floor: Stamp(0),
+            seal: Seal::new(&settings.secret, map.cluster),
+            last_writer: settings.incarnation,
+            connections: Connections::new(),
+            arrivals: Vec::new(),
+            gateway: Gateway::new(settings.me, map.world.land, settings.incarnation),
+            seating: Seating::new(settings.me, map.clone()),
+            spare_redirects: 0,
+            mirror,
+            view: View::new(&map.world, settings.view),
+            benches: Vec::new(),
+            steps: 0,
+            next_step: now,
+            to_host: VecDeque::new(),
+            closed: Vec::new(),
+            counters: FrontCounters::default(),
+            map,
+        }
+    }
+
+    /// The directory has a new map.
+    pub fn handle_map(&mut self, _now: Moment, map: Arc<Map>) {
+        self.seating.set_map(map.clone());
+        if std::mem::replace(&mut self.map, map).members != self.map.members {
+            for connection in self.connections.iter_mut() {
+                let Some(session) = &connection.session else { continue };
+                let place = session.avatar.as_ref().and_then(|avatar| avatar.place);
+                connection.notice.servers = self.seating.fallbacks(place.map(|(place, _)| place));
+            }
+        }
+    }
+
+    /// This server's host has something to say.
+    pub fn handle_host(&mut self, now: Moment, ToFront { clock, news }: ToFront) {
+        self.clock = self.clock.max(clock);
+        match news {
+            News::Message(from, ForFront::Feed(delivery)) => {
+                self.mirror.handle_delivery(now, from, &delivery, &mut IntoView(&mut self.view));
+            }
+            News::Message(_, ForFront::Answers { batch, answers }) => {
+                let (connections, land) = (&mut self.connections, &self.map.world.land);
+                let mut clients = Recipients { now, connections, view: &self.view, land };
+                self.gateway.handle_answers(batch, answers, &mut clients);
+            }
+            News::Peers(peers) => {
+                let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
+                self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
+                self.seating.set_peers(now, &peers);
+            }
+        }
+    }
+
+    /// A client has connected.
+    pub fn handle_connect(&mut self, now: Moment, outlet: O) -> ConnectionId {
+        self.connections.insert(now, outlet)
+    }
+
+    /// A client has sent a message. If it is bad, the connection ends with the reason.
+    pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
+        if self.connections.get(id).is_some()
+            && let Err(farewell) = self.serve(now, id, message)
+        {
+            self.end(now, id, Some(farewell));
+        }
+    }
+
+    /// A client has gone. Its avatar stays for the grace period.
+    pub fn handle_disconnect(&mut self, id: ConnectionId) -> Option<O> {
+        let connection = self.connections.remove(id)?;
+        self.gateway.close(self.next_step, id);
+        connection.viewer.into_iter().for_each(|viewer| self.view.remove_viewer(viewer));
+        Some(connection.outlet)
+    }
+
+    /// The way to a client, while its connection is open.
+    pub fn outlet_mut(&mut self, id: ConnectionId) -> Option<&mut O> {
+        self.connections.get_mut(id).map(|connection| &mut connection.outlet)
+    }
+
+    /// Whether the client may be in the middle of changing server, and should be read at once.
+    pub fn is_arriving(&self, id: ConnectionId) -> bool {
+        let session = self.connections.get(id).map(|connection| &connection.session);
+        session.is_some_and(|s| s.as_ref().is_none_or(|s| s.watching_since.is_none()))
+    }
+
+    /// Whether to read from this client. Not reading is how writers are pushed back.
+    pub fn wants_input(&self, id: ConnectionId) -> bool {
+        self.gateway.waiting < MAX_WAITING_ERRANDS
+            || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS
+    }
+
+    /// When to call [`Front::step`] next.
+    pub fn next_step(&self) -> Moment {
+        self.next_step
+    }
+
+    /// Sends clients' changes to their regions, and the frames that are due to their viewers.
+    pub fn step(&mut self, now: Moment, workers: &impl Workers) {
+        self.forward(now);
+        self.steps += 1;
+        let step = Duration::from_millis(self.settings.view.step_ms.into());
+        self.next_step = (self.next_step + step).max(now);
+        self.make_rounds(now);
+        self.settle_arrivals(now);
+        self.write_frames(now, workers);
+        self.tend_feeds(now);
+    }
+
+    /// Sends clients' changes to their regions. [`Front::step`] does so too, but a shell that calls
+    /// this and [`Front::poll_host`] first lets them be committed while the frames are written.
+    pub fn forward(&mut self, now: Moment) {
+        let owners: Vec<_> = self.mirror.drain_new_owners().collect();
+        if !owners.is_empty() {
+            owners.iter().for_each(|&(region, owner)| self.gateway.handle_new_owner(region, owner));
+            self.tell_host(HostErrand::Owners(owners));
+        }
+        let (connections, land) = (&mut self.connections, &self.map.world.land);
+        let mut clients = Recipients { now, connections, view: &self.view, land };
+        let batches = self.gateway.flush((now, self.clock), |r| self.mirror.owner(r), &mut clients);
+        for (owner, region, batch) in batches {
+            let command = Command::Serve(batch).encode().into();
+            self.tell_host(HostErrand::Send(owner, ForHost::Propose(region, command)));
+        }
+    }
+
+    /// The next thing to tell this server's host.
+    pub fn poll_host(&mut self) -> Option<ToHost> {
+        self.to_host.pop_front()
+    }
+
+    /// The next connection to close, once its last message has been given a moment to leave.
+    pub fn poll_closed(&mut self) -> Option<O> {
+        self.closed.pop()
+    }
+
+    /// Whether this server takes viewers, agrees with the others on who does, and is fed by
+    /// every region.
+    pub fn is_ready(&self) -> bool {
+        self.seating.is_settled() && self.owners().count() == self.map.world.land.region_count()
+    }
+
+    /// Each region that has an owner, as far as this server can tell.
+    pub fn owners(&self) -> impl Iterator<Item = (RegionId, ServerId)> {
+        self.map
+            .world
+            .land
+            .regions()
+            .filter_map(|region| Some((region, self.mirror.owner(region)?)))
+    }
+
+    /// What has been done so far, and how things stand.
+    pub fn counters(&self) -> FrontCounters {
+        FrontCounters {
+            retried_batches: self.gateway.retries,
+            misses: self.gateway.misses,
+            feed_gaps: self.mirror.gaps(),
+            connections: self.connections.len(),
+            waiting_errands: self.gateway.waiting,
+            mirrored_objects: self.mirror.object_count(),
+            ..self.counters
+        }
+    }
+
+    fn make_rounds(&mut self, now: Moment) {
+        if self.steps % STEPS_PER_REVIEW == 1 {
+            let has_owners = self.seating.is_open()
+                || now - self.started_at > OPENING_PATIENCE
+                || self.owners().count() == self.map.world.land.region_count();
+            self.seating.review(now, has_owners && self.mirror.is_complete());
+            self.tell_host(HostErrand::Announce(self.seating.presence()));
+        }
+        if self.steps.is_multiple_of(STEPS_PER_TIDY) {
+            self.gateway.tidy(now);
+            self.tell_host(HostErrand::Owners(self.owners().collect()));
+        }
+        self.spare_redirects = REDIRECTS_PER_STEP;
+        for id in self.connections.share(self.steps, STEPS_PER_REVIEW) {
+            if let Err(farewell) = self.review(now, id) {
+                self.end(now, id, Some(farewell));
+            }
+        }
+    }
+
+    fn tend_feeds(&mut self, now: Moment) {
+        self.seating.update_interest(|interest| self.mirror.set_interest(interest));
+        let silence = 3 * mesh::beat_interval(self.map.members.len());
+        for (server, request) in self.mirror.poll_requests(now, silence) {
+            self.tell_host(HostErrand::Send(server, ForHost::Feed(request)));
+        }
+    }
+
+    fn end(&mut self, now: Moment, id: ConnectionId, farewell: Option<Farewell>) {
+        if let Some(Farewell(reason, message)) = farewell {
+            tracing::debug!(?reason, message, "closed a connection");
+            let connection = &mut self.connections[id];
+            let close = wire::Close { reason: reason.into(), message, retry_after_ms: 0 };
+            connection.notice.close = Some(close);
+            connection.speak(now, &mut Vec::new());
+        }
+        let outlet = self.handle_disconnect(id);
+        self.closed.extend(outlet);
+    }
+
+    fn tell_host(&mut self, errand: HostErrand) {
+        self.to_host.push_back(ToHost { clock: self.clock, errand });
+    }
+}
+
+fn locate(view: &View, land: &Land, id: ObjectId) -> Option<RegionId> {
+    view.get(id).map(|object| land.region_at(object.pose.place))
+}
+
+struct Recipients<'a, O> {
+    now: Moment,
+    connections: &'a mut Connections<O>,
+    view: &'a View,
+    land: &'a Land,
+}
+
+impl<O> Clients for Recipients<'_, O> {
+    fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
+        // An answer that nobody was sent is never read.
+        self.connections.get_mut(to).map_or(u64::MAX, |open| open.reply(self.now, pending, answer))
+    }
+
+    fn warn(&mut self, to: ConnectionId, stopped: RegionId) {
+        let Some(connection) = self.connections.get_mut(to) else { return };
+        if let Some(session) =
+            connection.session.as_mut().filter(|s| !s.warned_of.contains(&stopped))
+        {
+            session.warned_of.push(stopped);
+            connection.notice.stopped_regions.push(stopped.0);
+        }
+    }
+
+    fn locate(&self, id: ObjectId) -> Option<RegionId> {
+        locate(self.view, self.land, id)
+    }
+}

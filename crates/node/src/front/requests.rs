@@ -1,0 +1,281 @@
+//! What a client may say, and what each request sets going.
+
+use std::time::Duration;
+
+use meridian_protocol::{
+    Malformed, PROTOCOL,
+    wire::{self, close::Reason, request::Kind},
+};
+use meridian_region::{Errand, WriterId};
+use meridian_world::{Change, Edit, Moment, ObjectId, Place, Refusal, RegionId, Stamp, Version};
+use prost::Message;
+
+use super::{
+    ConnectionId, Front, Outlet,
+    connection::{Avatar, Farewell, Session},
+    locate,
+    seal::Ticket,
+    track::{Pending, Subject},
+};
+
+/// Enough for one connection to keep a busy region's worth of objects moving through a failover.
+const WINDOW: u32 = 1 << 18;
+const MAX_READS_WAITING: usize = 256;
+/// After this many detours a client is kept, and not sent on again for [`PEACE`].
+const MAX_DETOURS: u32 = 3;
+const PEACE: Duration = Duration::from_secs(5);
+
+fn malformed(problem: &str) -> Farewell {
+    Malformed::from(problem).into()
+}
+
+impl<O: Outlet> Front<O> {
+    pub(super) fn serve(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        bytes: &[u8],
+    ) -> Result<(), Farewell> {
+        let request = wire::Request::decode(bytes).map_err(Malformed::from)?;
+        let stage = self.connections[id].session.as_ref().map(|s| s.watching_since.is_some());
+        match (request.kind, stage) {
+            (Some(Kind::Hello(hello)), None) => self.greet(now, id, &hello),
+            (Some(Kind::Watch(watch)), Some(false)) => self.watch(now, id, watch),
+            (Some(Kind::Submit(submit)), Some(true)) => self.submit(now, id, submit),
+            (Some(Kind::Read(read)), Some(true)) => {
+                let object = ObjectId(read.id);
+                self.read(now, id, read.request, Subject::Object(object), Errand::Read(object))
+            }
+            (Some(Kind::Scan(scan)), Some(true)) => {
+                if scan.region as usize >= self.map.world.land.region_count() {
+                    return Err(malformed("a Scan names a region that is not on the land"));
+                }
+                self.read(
+                    now,
+                    id,
+                    scan.request,
+                    Subject::Region(RegionId(scan.region)),
+                    Errand::Scan,
+                )
+            }
+            (Some(Kind::SetBudget(budget)), Some(true)) => {
+                self.connections[id]
+                    .viewer
+                    .iter_mut()
+                    .for_each(|v| v.set_budget(budget.bytes_per_s));
+                Ok(())
+            }
+            (None, _) => Err(malformed("a request is empty, or of an unknown kind")),
+            _ => Err(malformed("a connection starts with one Hello, and then one Watch")),
+        }
+    }
+
+    fn greet(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        hello: &wire::Hello,
+    ) -> Result<(), Farewell> {
+        if hello.protocol != PROTOCOL {
+            let problem = format!("this server speaks protocol {PROTOCOL}, not {}", hello.protocol);
+            return Err(Farewell(Reason::WrongProtocol, problem));
+        }
+        let ticket = self.ticket_for(hello)?;
+        let near = hello.near.map(Place::from).filter(|_| ticket.avatar.is_some());
+        let near = near.filter(|&place| self.map.world.land.contains(place));
+        let insists = hello.detours >= MAX_DETOURS;
+        let lot = ticket.writer.0.wrapping_add(hello.detours.into());
+        if let Some(server) = self.seating.better_server(near, lot).filter(|_| !insists) {
+            self.redirect(now, id, server);
+            self.end(now, id, None);
+            return Ok(());
+        }
+        if let Some(place) = near {
+            self.seating.accommodate(now, place, true);
+        }
+        self.clock = self.clock.max(ticket.started);
+        let connection = &mut self.connections[id];
+        connection.notice.servers = self.seating.fallbacks(near);
+        connection.notice.welcome = Some(wire::Welcome {
+            ticket: self.seal.close(&ticket),
+            world: Some((&self.map.world).into()),
+            window: WINDOW,
+            copies: self.map.copies() as u32,
+        });
+        let stays_until = if insists { now + PEACE } else { now };
+        connection.session =
+            Some(Session::new(now, ticket, near, hello.next_sequence, stays_until));
+        connection.speak(now, &mut Vec::new());
+        Ok(())
+    }
+
+    /// The ticket that the client brought, or a new one.
+    fn ticket_for(&mut self, hello: &wire::Hello) -> Result<Ticket, Farewell> {
+        if hello.avatar > ObjectId::MAX.0 {
+            return Err(malformed(&format!("the avatar's id is bad: {}", Refusal::BadId)));
+        }
+        let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
+        if hello.ticket.is_empty() {
+            // An odd stride from a random start: no repeat here, and almost surely none elsewhere.
+            self.last_writer = self.last_writer.wrapping_add(0x9E37_79B9_7F4A_7C15);
+            return Ok(Ticket { writer: WriterId(self.last_writer), started: self.clock, avatar });
+        }
+        let ticket = self.seal.open::<Ticket>(&hello.ticket).filter(|t| t.avatar == avatar);
+        let problem = "the ticket is not this cluster's, or not this avatar's; start a new session";
+        ticket.ok_or_else(|| Farewell(Reason::BadTicket, problem.to_owned()))
+    }
+
+    fn watch(&mut self, now: Moment, id: ConnectionId, watch: wire::Watch) -> Result<(), Farewell> {
+        if watch.held_ids.len() != watch.held_versions.len() {
+            return Err(malformed("a Watch has a different number of ids and versions"));
+        }
+        let floor =
+            if watch.floor.is_empty() { Some(Stamp(0)) } else { self.seal.open(&watch.floor) };
+        let problem = "the floor was not signed by this cluster; start a new session";
+        let floor = floor.ok_or_else(|| Farewell(Reason::BadTicket, problem.to_owned()))?;
+        #[cfg(feature = "planted-bugs")]
+        let floor = if self.settings.bug == Some(crate::Bug::DropFloor) { Stamp(0) } else { floor };
+        self.floor = self.floor.max(floor);
+        self.clock = self.clock.max(floor);
+
+        let connection = &mut self.connections[id];
+        let session = connection.session.as_mut().expect("a Watch follows a Hello");
+        session.watching_since = Some(now);
+        session.resent_below = session.resent_below.max(watch.next_sequence);
+        self.gateway.open(id, session.ticket.writer);
+        if let Some(avatar) = &mut session.avatar {
+            let ids = watch.held_ids.into_iter().map(ObjectId);
+            let held = ids.zip(watch.held_versions.into_iter().map(Version)).collect();
+            let budget = watch.budget_bytes_per_s;
+            connection.viewer = Some(self.view.add_viewer(avatar.id, floor, held, budget));
+            connection.frame_bytes = super::frames::FIRST_FRAME_BYTES;
+            avatar.arriving = Some(floor);
+            self.arrivals.push(id);
+            self.counters.resumes += u64::from(floor > Stamp(0));
+        }
+        Ok(())
+    }
+
+    fn submit(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        submit: wire::Submit,
+    ) -> Result<(), Farewell> {
+        let session = self.connections[id].session.as_mut().expect("a Submit follows a Hello");
+        if submit.answers_read > session.answers_given {
+            return Err(malformed("a Submit counts more answers than were sent"));
+        }
+        session.changes_taken += submit.changes.len() as u64;
+        if session.changes_taken - submit.answers_read > WINDOW.into() {
+            let problem =
+                format!("more than {WINDOW} changes await their answers; read those first");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        // A bad message changes nothing, so all of it is checked before any of it is sent on.
+        let mut changes = Vec::with_capacity(submit.changes.len());
+        for change in submit.changes {
+            if change.sequence <= std::mem::replace(&mut session.last_sequence, change.sequence) {
+                return Err(malformed("sequence numbers must rise, starting from 1"));
+            }
+            changes.push((change.sequence, Change::try_from(change)?));
+        }
+        self.gateway.set_answers_read(id, submit.answers_read);
+        changes
+            .into_iter()
+            .for_each(|(sequence, change)| self.take_change(now, id, sequence, change));
+        // A teleport can't wait for the next review, or for its own commit.
+        self.usher(now, id);
+        Ok(())
+    }
+
+    fn take_change(&mut self, now: Moment, id: ConnectionId, sequence: u64, change: Change) {
+        let (connection, land) = (&mut self.connections[id], &self.map.world.land);
+        let session = connection.session.as_mut().expect("a Submit follows a Hello");
+        let avatar = session.avatar.as_mut().filter(|avatar| avatar.id == change.id);
+        let as_avatar = avatar.is_some();
+        let verdict = change.validate(land).and(match change.edit {
+            Edit::Login(..) if !as_avatar => Err(Refusal::Forbidden),
+            _ => Ok(()),
+        });
+        if let Err(refusal) = verdict {
+            connection.answer(sequence, Err(refusal));
+            return;
+        }
+        if let Some(avatar) = avatar {
+            avatar.touched_at = now;
+            avatar.place = change.edit.place().map(|place| (place, now)).or(avatar.place);
+        }
+        let is_in_doubt = sequence < session.resent_below;
+        let born = if is_in_doubt { session.ticket.started } else { self.clock };
+        let subject = Subject::Object(change.id);
+        let errand = Errand::Change { change, sequence, retry_depth: 0, age_ms: 0, as_avatar };
+        let pending = Pending { errand, number: sequence, born, is_in_doubt };
+        self.gateway.submit(now, (id, subject), pending, |id| locate(&self.view, land, id));
+        self.counters.changes += 1;
+    }
+
+    fn read(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        request: u64,
+        subject: Subject,
+        errand: Errand,
+    ) -> Result<(), Farewell> {
+        let session = self.connections[id].session.as_mut().expect("a read follows a Hello");
+        session.reads_waiting += 1;
+        if session.reads_waiting > MAX_READS_WAITING {
+            let problem = format!("more than {MAX_READS_WAITING} reads await their answers");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        self.ask(now, (id, subject), request, errand);
+        Ok(())
+    }
+
+    /// Sends off an errand that changes nothing.
+    pub(super) fn ask(
+        &mut self,
+        now: Moment,
+        of: (ConnectionId, Subject),
+        number: u64,
+        errand: Errand,
+    ) {
+        let pending = Pending { errand, number, born: self.clock, is_in_doubt: false };
+        self.gateway.submit(now, of, pending, |id| locate(&self.view, &self.map.world.land, id));
+    }
+}
+
+impl Session {
+    fn new(
+        now: Moment,
+        ticket: Ticket,
+        near: Option<Place>,
+        resent_below: u64,
+        stays_until: Moment,
+    ) -> Self {
+        let avatar = ticket.avatar.map(|id| Avatar {
+            id,
+            place: near.map(|place| (place, now)),
+            touched_at: now,
+            is_logged_in: false,
+            lost: None,
+            arriving: None,
+        });
+        Self {
+            ticket,
+            watching_since: None,
+            resent_below,
+            last_sequence: 0,
+            changes_taken: 0,
+            answers_given: 0,
+            reads_waiting: 0,
+            redirect: None,
+            stays_until,
+            warned_of: Vec::new(),
+            is_throttled: false,
+            is_pushed_back: false,
+            avatar,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The rounds that the front makes of its connections: is each in the right place, and well?
+
+use std::time::Duration;
+
+use meridian_protocol::wire::{self, close::Reason};
+use meridian_region::Errand;
+use meridian_world::{Moment, Refusal, ServerId};
+
+use super::{ConnectionId, Front, Outlet, connection::Farewell, track::Subject};
+
+/// A client that hasn't followed a redirect by then is served here, and told again later.
+const REDIRECT_GRACE: Duration = Duration::from_millis(120);
+const REDIRECT_AGAIN: Duration = Duration::from_secs(1);
+/// A place that the client gave counts for this long, and then the mirror knows better.
+const PLACE_LIFE: Duration = Duration::from_millis(500);
+/// Lets every feed come as far as the viewer's old server had, not just the nearest.
+const ARRIVAL: Duration = Duration::from_millis(40);
+/// How often a region is asked where an avatar is that the mirror lacks.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_TOUCH_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a client has to follow its Hello with a Watch, and its Watch with a login.
+const HANDSHAKE: Duration = Duration::from_secs(10);
+/// How long a session that has lost its avatar may wait for its last answers.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
+const MAX_BACKED_UP: Duration = Duration::from_secs(15);
+
+impl<O: Outlet> Front<O> {
+    pub(super) fn review(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
+        let is_pushed_back = !self.wants_input(id);
+        let connection = &mut self.connections[id];
+        if connection.backed_up_since.is_some_and(|then| now - then > MAX_BACKED_UP) {
+            let problem = "the client reads too slowly; lower its budget, and connect again";
+            return Err(Farewell(Reason::TooSlow, problem.to_owned()));
+        }
+        let Some(session) = &mut connection.session else { return Ok(()) };
+        if session.watching_since.is_none() {
+            let problem = "no Watch followed the Welcome; connect again";
+            let is_late = now - connection.spoke_at > HANDSHAKE;
+            return if is_late {
+                Err(Farewell(Reason::TooSlow, problem.to_owned()))
+            } else {
+                Ok(())
+            };
+        }
+        if std::mem::replace(&mut session.is_pushed_back, is_pushed_back) != is_pushed_back {
+            connection.notice.pushed_back = Some(is_pushed_back);
+        }
+        session.warned_of.retain(|&region| self.mirror.owner(region).is_none());
+        self.mind_avatar(now, id)?;
+        self.usher(now, id);
+        Ok(())
+    }
+
+    /// Keeps the avatar alive and its place known, and ends a session that has lost it.
+    fn mind_avatar(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
+        let connection = &mut self.connections[id];
+        let (Some(session), Some(viewer)) = (&mut connection.session, &connection.viewer) else {
+            return Ok(());
+        };
+        let Some(avatar) = &mut session.avatar else { return Ok(()) };
+        if let Some((why, since)) = avatar.lost {
+            // A region can also refuse just because the login is still on its way.
+            let has_had_time = session.watching_since.is_some_and(|then| now - then > HANDSHAKE);
+            let is_done = self.gateway.waiting_for(id) == 0 || now - since > LAST_ANSWERS;
+            if is_done && (avatar.is_logged_in || has_had_time) {
+                return Err(match why {
+                    Refusal::Superseded => Farewell(Reason::Superseded, why.to_string()),
+                    _ => Farewell(Reason::AvatarGone, "the avatar is not logged in".to_owned()),
+                });
+            }
+        }
+        let mirrored = self.view.place_of(viewer);
+        let grace = Duration::from_millis(self.map.world.avatar_grace_ms.into());
+        let interval = mirrored.map_or(SEARCH_INTERVAL, |_| MAX_TOUCH_INTERVAL.min(grace / 4));
+        let is_place_old = avatar.place.is_none_or(|(_, said_at)| now - said_at > PLACE_LIFE);
+        let is_touch_due = now - avatar.touched_at >= interval;
+        if !(is_place_old || is_touch_due) || self.gateway.is_busy_with(id, avatar.id) {
+            return Ok(());
+        }
+        if let Some(place) = mirrored.filter(|_| is_place_old) {
+            avatar.place = Some((place, avatar.place.map_or(Moment(0), |(_, said_at)| said_at)));
+        }
+        if is_touch_due {
+            avatar.touched_at = now;
+            let avatar = avatar.id;
+            self.ask(now, (id, Subject::Object(avatar)), 0, Errand::Touch(avatar));
+        }
+        Ok(())
+    }
+
+    /// Sends a client to the server where it belongs, and makes room for it here meanwhile.
+    pub(super) fn usher(&mut self, now: Moment, id: ConnectionId) {
+        let Some(session) = &mut self.connections[id].session else { return };
+        let place = session.avatar.as_ref().and_then(|avatar| avatar.place).map(|(place, _)| place);
+        let lot = session.ticket.writer.0.wrapping_add(now.0 >> 20);
+        let better = self.seating.better_server(place, lot).filter(|_| now >= session.stays_until);
+        if better.is_none() {
+            session.redirect = None;
+        }
+        let has_stayed = session.redirect.is_some_and(|(then, _)| now - then > REDIRECT_GRACE);
+        let insist = better.is_none() || has_stayed;
+        let is_served = place.is_none_or(|place| self.seating.accommodate(now, place, insist));
+
+        let Some(server) = better else { return };
+        let is_told = |(then, to): (Moment, ServerId)| to == server && now - then < REDIRECT_AGAIN;
+        // Viewers who are well served here can go a few at a time.
+        let is_urgent = !is_served || !self.seating.is_open();
+        if !session.redirect.is_some_and(is_told) && (is_urgent || self.spare_redirects > 0) {
+            self.spare_redirects = self.spare_redirects.saturating_sub(1);
+            session.redirect = Some((now, server));
+            self.redirect(now, id, server);
+        }
+    }
+
+    pub(super) fn redirect(&mut self, now: Moment, id: ConnectionId, server: ServerId) {
+        let Some(member) = self.map.members.get(&server) else { return };
+        let connection = &mut self.connections[id];
+        connection.notice.redirect =
+            Some(wire::Redirect { url: member.client_url.clone(), ..Default::default() });
+        connection.speak(now, &mut Vec::new());
+        self.counters.redirects += 1;
+    }
+
+    /// Lets the view drop what a newcomer holds, once the mirror can be trusted not to have it.
+    pub(super) fn settle_arrivals(&mut self, now: Moment) {
+        let delivered = self.mirror.delivered_revision();
+        self.arrivals.retain(|&id| {
+            let Some(connection) = self.connections.get_mut(id) else { return false };
+            let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)
+            else {
+                return false;
+            };
+            let Some(floor) = session.avatar.as_ref().and_then(|avatar| avatar.arriving) else {
+                return false;
+            };
+            let Some(place) = self.view.place_of(viewer) else { return true };
+            let region = self.map.world.land.region_at(place);
+            self.mirror.await_stamp(region, floor);
+            let has_arrived = session.watching_since.is_some_and(|then| now - then >= ARRIVAL)
+                && self.mirror.passed(region) >= floor
+                && self.seating.revision_covering(place).is_some_and(|r| Some(r) <= delivered);
+            if has_arrived {
+                viewer.settle();
+            }
+            !has_arrived
+        });
+    }
+}

@@ -1,0 +1,197 @@
+//! Which server serves the viewers that stand where, and so what this one must mirror.
+//!
+//! Every server works this out for itself from the map and from heartbeats. They may briefly
+//! disagree, which costs a redirect or two: any server can serve any viewer, by mirroring more.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use meridian_feed::Interest;
+use meridian_placement::{Map, Standing};
+use meridian_world::{Area, Land, Moment, Place, RegionId, ServerId};
+
+use crate::message::Presence;
+
+/// A viewer stays with its server this far past the border, so that pacing along one costs nothing.
+const KEEP_MM: u32 = 24_000;
+/// The mirror goes this much further, to cover the time that a change of server takes.
+const SLACK_MM: u32 = 24_000;
+/// A server that has just come back gets no viewers until it has stayed this long.
+const PROBATION: Duration = Duration::from_millis(1500);
+/// A region stays mirrored this long after the last need of it.
+const COVER_LIFE: Duration = Duration::from_secs(2);
+
+pub(super) struct Seating {
+    me: ServerId,
+    map: Arc<Map>,
+    /// Each reachable peer, and since when it has been open.
+    peers: BTreeMap<ServerId, Option<Moment>>,
+    /// Peers that have served their probation.
+    trusted: Vec<ServerId>,
+    is_open: bool,
+    /// For each region, the server for its viewers.
+    seats: Vec<ServerId>,
+    covered: BTreeMap<RegionId, Cover>,
+    /// Whether `covered` has changed since the interest was last drawn.
+    is_cover_new: bool,
+}
+
+struct Cover {
+    needed_at: Moment,
+    /// The first revision of the interest to have the region.
+    revision: Option<u64>,
+}
+
+impl Seating {
+    pub fn new(me: ServerId, map: Arc<Map>) -> Self {
+        let (peers, trusted, is_open, covered, is_cover_new) = Default::default();
+        let seats = vec![me; map.world.land.region_count()];
+        Self { me, map, peers, trusted, is_open, seats, covered, is_cover_new }
+    }
+
+    pub fn set_map(&mut self, map: Arc<Map>) {
+        self.map = map;
+    }
+
+    pub fn set_peers(&mut self, now: Moment, peers: &[(ServerId, Presence)]) {
+        let since = |id| self.peers.get(id).copied().flatten().unwrap_or(now);
+        self.peers =
+            peers.iter().map(|(id, said)| (*id, said.is_open.then(|| since(id)))).collect();
+    }
+
+    /// Works the seats out again. `is_fed` says whether the mirror has all that it asked for.
+    pub fn review(&mut self, now: Moment, is_fed: bool) {
+        let is_willing = self.is_serving(self.me) && !self.is_cut_off();
+        self.is_open = is_willing && (self.is_open || is_fed);
+        let is_proven = |since: &Option<Moment>| since.is_some_and(|then| now - then >= PROBATION);
+        let proven = self.peers.iter().filter(|(_, since)| is_proven(since)).map(|(id, _)| *id);
+        self.trusted = proven.filter(|&id| self.is_serving(id)).collect();
+
+        for region in self.land().regions() {
+            let placed = self.map.servers_of(region).iter().copied();
+            let is_trusted = |id: &ServerId| self.trusted.binary_search(id).is_ok();
+            let claimant =
+                placed.clone().find(|id| is_trusted(id) || (*id == self.me && is_willing));
+            let stand_in = || placed.clone().find(is_trusted).or(self.any_trusted(region.0.into()));
+            let seat = if self.is_open { claimant } else { stand_in() };
+            let seat = seat.or_else(|| self.any_trusted(region.0.into()).filter(|_| !self.is_open));
+            self.seats[region.index()] = seat.unwrap_or(self.me);
+            if claimant == Some(self.me) {
+                self.cover(now, region);
+            }
+        }
+        let before = self.covered.len();
+        self.covered.retain(|_, cover| now - cover.needed_at < COVER_LIFE);
+        self.is_cover_new |= self.covered.len() < before;
+    }
+
+    /// What to tell the other servers.
+    pub fn presence(&self) -> Presence {
+        Presence { is_open: self.is_open }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    /// Whether this server is open, and takes every other that it can reach to be.
+    pub fn is_settled(&self) -> bool {
+        let serving = self.peers.keys().filter(|&&id| self.is_serving(id));
+        self.is_open && serving.count() == self.trusted.len()
+    }
+
+    /// Where a client belongs, unless that is here. A viewer is at `place`. Where any server would
+    /// do, `lot` chooses.
+    pub fn better_server(&self, place: Option<Place>, lot: u64) -> Option<ServerId> {
+        if self.is_cut_off() {
+            // The client may well reach what this server can't.
+            let lost = |id: &ServerId| *id != self.me && !self.peers.contains_key(id);
+            return pick(&self.map.members.keys().copied().filter(lost).collect::<Vec<_>>(), lot);
+        }
+        let Some(place) = place else {
+            return self.any_trusted(lot).filter(|_| !self.is_serving(self.me));
+        };
+        let seat = self.seats[self.land().region_at(place).index()];
+        (seat != self.me && self.seat_near(place).is_none()).then_some(seat)
+    }
+
+    /// Keeps the mirror wide enough for a viewer at `place`, widening it only if `insist`.
+    /// Returns whether it is wide enough.
+    pub fn accommodate(&mut self, now: Moment, place: Place, insist: bool) -> bool {
+        let region = self.seat_near(place).unwrap_or(self.land().region_at(place));
+        let is_accommodated = insist || self.covered.contains_key(&region);
+        if is_accommodated {
+            self.cover(now, region);
+        }
+        is_accommodated
+    }
+
+    /// The first revision of the interest that was wide enough for a viewer at `place`.
+    pub fn revision_covering(&self, place: Place) -> Option<u64> {
+        self.regions_near(place).filter_map(|region| self.covered.get(&region)?.revision).min()
+    }
+
+    /// Hands a changed interest to `apply`, which returns its revision.
+    pub fn update_interest(&mut self, apply: impl FnOnce(Interest) -> u64) {
+        if std::mem::take(&mut self.is_cover_new) {
+            let widened = |&region| self.land().area_of(region).widened(self.keep_mm() + SLACK_MM);
+            let revision = apply(Interest::new(self.covered.keys().map(widened)));
+            self.covered.values_mut().for_each(|cover| _ = cover.revision.get_or_insert(revision));
+        }
+    }
+
+    /// Other servers for a client to try if it loses this one, the likeliest first.
+    pub fn fallbacks(&self, place: Option<Place>) -> Vec<String> {
+        const MOST: usize = 8;
+        let heirs =
+            place.map_or(&[][..], |place| self.map.servers_of(self.land().region_at(place)));
+        let members = &self.map.members;
+        let others = members.range(self.me..).chain(members.range(..self.me)).map(|(id, _)| id);
+        let ids = heirs.iter().chain(others.filter(|id| !heirs.contains(id)));
+        let ids = ids.filter(|&&id| id != self.me && self.is_serving(id)).take(MOST);
+        ids.chain([&self.me]).filter_map(|id| Some(members.get(id)?.client_url.clone())).collect()
+    }
+
+    /// Whether most of the cluster is out of reach, so that viewers here would go stale.
+    fn is_cut_off(&self) -> bool {
+        2 * (self.peers.len() + 1) < self.map.members.len()
+    }
+
+    fn is_serving(&self, server: ServerId) -> bool {
+        self.map.members.get(&server).is_some_and(|member| member.standing == Standing::Serving)
+    }
+
+    fn any_trusted(&self, lot: u64) -> Option<ServerId> {
+        pick(&self.trusted, lot)
+    }
+
+    fn cover(&mut self, now: Moment, region: RegionId) {
+        let cover = self.covered.entry(region).or_insert(Cover { needed_at: now, revision: None });
+        cover.needed_at = now;
+        self.is_cover_new |= cover.revision.is_none();
+    }
+
+    /// A region seated here that is close enough to `place` to keep a viewer.
+    fn seat_near(&self, place: Place) -> Option<RegionId> {
+        self.regions_near(place).find(|region| self.seats[region.index()] == self.me)
+    }
+
+    /// The region under `place`, then those under the corners of the square that is kept around it.
+    fn regions_near(&self, place: Place) -> impl Iterator<Item = RegionId> {
+        let (land, Area { min, max }) = (self.land(), Area::under(place).widened(self.keep_mm()));
+        let max = [0, 1].map(|axis| max[axis].min(land.area().max[axis]));
+        let corners = [[place.x, place.y], min, max, [min[0], max[1]], [max[0], min[1]]];
+        corners.into_iter().map(move |[x, y]| land.region_at(Place::new(x, y, 0)))
+    }
+
+    fn keep_mm(&self) -> u32 {
+        KEEP_MM.min(self.land().region_side_mm / 2)
+    }
+
+    fn land(&self) -> Land {
+        self.map.world.land
+    }
+}
+
+fn pick(servers: &[ServerId], lot: u64) -> Option<ServerId> {
+    servers.get((lot % servers.len().max(1) as u64) as usize).copied()
+}

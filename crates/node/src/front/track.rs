@@ -1,0 +1,82 @@
+//! One writer's errands for one object, in order.
+//!
+//! A track has at most one batch in flight, and that batch starts with the oldest errand that has
+//! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
+//! prefix of the track. That is the whole of how a writer's changes stay in order.
+
+use meridian_region::{Errand, Request, WriterId};
+use meridian_world::{Moment, ObjectId, RegionId, Stamp};
+use smallvec::SmallVec;
+
+/// The most errands of one track in one batch.
+const MAX_RUN: usize = 256;
+
+/// What a track is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Subject {
+    Object(ObjectId),
+    Region(RegionId),
+}
+
+/// An errand that has no answer yet.
+#[derive(Debug)]
+pub(super) struct Pending {
+    pub errand: Errand,
+    /// The client's number for it: a change's sequence, or a read's request.
+    pub number: u64,
+    /// No copy of it left any gateway before this.
+    pub born: Stamp,
+    /// A copy went to a region and was never heard of again, so it may have taken effect.
+    pub is_in_doubt: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Track {
+    /// Where to try next.
+    pub region: RegionId,
+    /// Whether a region said so, as against a guess.
+    pub is_told: bool,
+    pub queue: SmallVec<[Pending; 1]>,
+    /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
+    unread: SmallVec<[(u64, u64); 2]>,
+    pub used_at: Moment,
+}
+
+impl Track {
+    pub fn new(now: Moment, guess: RegionId) -> Self {
+        let (queue, unread) = Default::default();
+        Self { region: guess, is_told: false, queue, unread, used_at: now }
+    }
+
+    /// Appends the front of the queue to a batch, and returns how much of it.
+    pub fn fill(
+        &mut self,
+        requests: &mut Vec<Request>,
+        writer: WriterId,
+        answers_read: u64,
+        clock: Stamp,
+    ) -> usize {
+        self.unread.retain(|(ordinal, _)| *ordinal >= answers_read);
+        let mut oldest_retry = self.unread.iter().map(|(_, sequence)| *sequence).min();
+        let run = &self.queue[..self.queue.len().min(MAX_RUN)];
+        requests.extend(run.iter().map(|pending| {
+            let mut errand = pending.errand.clone();
+            if let Errand::Change { sequence, retry_depth, age_ms, .. } = &mut errand {
+                *retry_depth = sequence.saturating_sub(*oldest_retry.get_or_insert(*sequence));
+                *age_ms = clock.0.saturating_sub(pending.born.0).div_ceil(1000);
+            }
+            Request { writer, errand }
+        }));
+        run.len()
+    }
+
+    /// The connection's `ordinal`-th answer, counted from 0, is to this track's change `sequence`.
+    pub fn note_answer(&mut self, ordinal: u64, sequence: u64) {
+        self.unread.push((ordinal, sequence));
+    }
+
+    /// Whether forgetting this track would lose only its route.
+    pub fn is_spent(&self, answers_read: u64) -> bool {
+        self.queue.is_empty() && self.unread.iter().all(|(ordinal, _)| *ordinal < answers_read)
+    }
+}

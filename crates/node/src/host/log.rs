@@ -1,0 +1,114 @@
+//! A region's log, from both ends: proposing each slot's entry, and acting on what is committed.
+
+use meridian_region::{Command, Entry, Region, Unheard};
+use meridian_replication::Event;
+use meridian_world::RegionId;
+
+use super::{
+    Host,
+    ownership::{Consequences, Ownership},
+};
+use crate::message::{ForFront, ForHost, Message};
+
+impl Host {
+    /// Proposes one entry for each region that has anything waiting. They share one fsync.
+    pub(super) fn close_slot(&mut self) {
+        self.clock = self.clock.next();
+        self.next_slot = self.now + self.settings.slot;
+        self.has_waiting = false;
+        for (&region, ownership) in &mut self.owned {
+            let Some(commands) = &ownership.slot else { continue };
+            match self.replicas.propose(region, Entry::encode(self.clock, commands).into()) {
+                Ok(()) => ownership.slot = None,
+                Err(_) => self.has_waiting = true,
+            }
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, region: RegionId, command: &[u8]) {
+        let is_taken = self.owned.get_mut(&region).is_some_and(|owned| owned.enqueue(command));
+        self.has_waiting |= is_taken;
+        self.counters.dropped_commands += u64::from(!is_taken);
+    }
+
+    pub(super) fn handle_replication(&mut self, event: Event) {
+        match event {
+            Event::Committed { region, entry } => self.apply(region, &entry),
+            Event::Restored { region, state } => {
+                self.regions.insert(region, Region::restore(&state));
+            }
+            Event::WantSnapshot { region } => {
+                self.replicas.handle_snapshot(region, self.regions[&region].snapshot().into());
+            }
+            Event::Leading { region } => {
+                tracing::debug!(%region, "now the owner");
+                self.owned.insert(region, Ownership::new(self.now, &self.map.world));
+                self.has_waiting = true;
+            }
+            Event::Deposed { region } => self.resign(region),
+            Event::Removed { region } => {
+                self.resign(region);
+                self.regions.remove(&region);
+            }
+        }
+    }
+
+    fn resign(&mut self, region: RegionId) {
+        if self.owned.remove(&region).is_some_and(|ownership| ownership.is_open) {
+            tracing::debug!(%region, "no longer the owner");
+            self.publisher.close(&self.regions[&region]);
+        }
+    }
+
+    fn apply(&mut self, id: RegionId, entry: &[u8]) {
+        let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
+        #[cfg(feature = "planted-bugs")]
+        if self.settings.bug == Some(crate::Bug::AdmitTwice) {
+            region.plant_double_admission();
+        }
+        let Some(ownership) = self.owned.get_mut(&id) else {
+            return region.apply(entry, &mut Unheard);
+        };
+        let mut consequences = Consequences {
+            edition: ownership.is_open.then(|| self.publisher.edition(id)),
+            answers: Vec::new(),
+            sources: Vec::new(),
+            counters: &mut self.counters,
+        };
+        region.apply(entry, &mut consequences);
+        // Whatever follows from this entry, in any region, is stamped after it.
+        self.clock = self.clock.max(region.stamp());
+
+        let Consequences { edition, answers, sources, .. } = consequences;
+        match edition.map(|edition| edition.finish()) {
+            Some(reached) => self.publisher.publish(region, reached),
+            None => self.publisher.open(region),
+        }
+        ownership.is_open = true;
+        self.counters.entries += 1;
+        self.dispatch_parcels(id);
+        for source in sources {
+            let admitted = self.regions[&id].admitted(source);
+            self.command(source, &Command::Confirm { target: id, admitted });
+        }
+        for (gateway, batch, answers) in answers {
+            self.send(gateway, Message::Front(ForFront::Answers { batch, answers }));
+        }
+    }
+
+    pub(super) fn dispatch_parcels(&mut self, region: RegionId) {
+        let Some(ownership) = self.owned.get_mut(&region) else { return };
+        let region = &self.regions[&region];
+        self.clock = self.clock.max(region.stamp());
+        for (target, shipment) in ownership.courier.dispatch(self.now, region) {
+            self.command(target, &Command::Admit(shipment));
+        }
+    }
+
+    fn command(&mut self, region: RegionId, command: &Command) {
+        let owner = self.owners[region.index()].or(self.map.servers_of(region).first().copied());
+        if let Some(owner) = owner {
+            self.send(owner, Message::Host(ForHost::Propose(region, command.encode().into())));
+        }
+    }
+}

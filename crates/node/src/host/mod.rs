@@ -1,0 +1,292 @@
+//! The half of a server that keeps regions.
+
+mod courier;
+mod log;
+mod ownership;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use meridian_feed::{Publisher, ToPublisher};
+use meridian_placement::Map;
+use meridian_region::Region;
+use meridian_replication::{Replicas, Stored, Write, WriteId};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp};
+
+use self::ownership::Ownership;
+use crate::{
+    Settings, ToFront, ToHost,
+    mesh::Mesh,
+    message::{ForFront, ForHost, HostErrand, Message, News, Presence},
+};
+
+/// How often timeouts are looked at.
+const TICK: Duration = Duration::from_millis(20);
+
+/// One server's replicas of regions, and its dealings with other servers.
+pub struct Host {
+    settings: Settings,
+    map: Arc<Map>,
+    now: Moment,
+    /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
+    clock: Stamp,
+    mesh: Mesh,
+    replicas: Replicas,
+    regions: HashMap<RegionId, Region>,
+    owned: BTreeMap<RegionId, Ownership>,
+    /// For each region, the owner as last heard.
+    owners: Vec<Option<ServerId>>,
+    publisher: Publisher,
+    presence: Presence,
+    reachable: Vec<ServerId>,
+    to_front: VecDeque<ToFront>,
+    has_waiting: bool,
+    next_slot: Moment,
+    next_tick: Moment,
+    next_beat: Moment,
+    counters: HostCounters,
+}
+
+/// What a host has done since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostCounters {
+    /// Entries committed as an owner.
+    pub entries: u64,
+    /// Requests served as an owner.
+    pub requests: u64,
+    /// Records handed off.
+    pub handoffs: u64,
+    /// Shipments that had all come before.
+    pub repeated_shipments: u64,
+    /// Shipments that came ahead of a lost one.
+    pub early_shipments: u64,
+    /// Commands for a region that isn't owned here, or that has too many waiting.
+    pub dropped_commands: u64,
+    /// Packets carried between two servers that had lost each other.
+    pub relayed_packets: u64,
+}
+
+impl Host {
+    /// Starts from what the disk holds.
+    pub fn new(settings: &Settings, map: Arc<Map>, stored: Stored, now: Moment) -> Self {
+        let mut host = Self {
+            settings: settings.clone(),
+            map: map.clone(),
+            now,
+            clock: Stamp(0),
+            mesh: Mesh::new(settings.me, settings.incarnation),
+            replicas: Replicas::new(settings.replication.clone(), stored, now),
+            regions: HashMap::default(),
+            owned: BTreeMap::new(),
+            owners: vec![None; map.world.land.region_count()],
+            publisher: Publisher::new(&map.world, settings.incarnation),
+            presence: Presence::default(),
+            reachable: Vec::new(),
+            to_front: VecDeque::new(),
+            has_waiting: false,
+            next_slot: now,
+            next_tick: now,
+            next_beat: now,
+            counters: HostCounters::default(),
+        };
+        if map.founders.get(&settings.me) == Some(&settings.incarnation) {
+            let land = map.world.land;
+            for region in land.regions().filter(|&r| map.servers_of(r).contains(&settings.me)) {
+                let genesis = Region::new(region, land).snapshot().into();
+                host.replicas.found(region, map.servers_of(region), genesis);
+            }
+        }
+        host.handle_map(now, map);
+        host
+    }
+
+    /// The directory has a new map.
+    pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
+        self.now = now;
+        self.mesh.set_members(&map.members.keys().copied().collect());
+        for region in map.world.land.regions() {
+            self.replicas.set_placement(region, map.servers_of(region));
+        }
+        self.map = map;
+    }
+
+    /// A packet has come from another server.
+    pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
+        self.now = now;
+        let Some((from, clock, messages)) = self.mesh.handle_packet(from, &packet) else { return };
+        self.clock = self.clock.max(clock);
+        for message in messages {
+            self.receive(from, message);
+        }
+    }
+
+    /// This write and all earlier ones are safely on disk.
+    pub fn handle_saved(&mut self, now: Moment, write: WriteId) {
+        self.now = now;
+        self.replicas.handle_saved(write);
+    }
+
+    /// This server's front has something to say.
+    pub fn handle_front(&mut self, now: Moment, ToHost { clock, errand }: ToHost) {
+        self.now = now;
+        self.clock = self.clock.max(clock);
+        match errand {
+            HostErrand::Send(to, message) => self.send(to, Message::Host(message)),
+            HostErrand::Announce(presence) => self.presence = presence,
+            HostErrand::Owners(owners) => {
+                for (region, owner) in owners {
+                    if self.owners[region.index()].replace(owner) != Some(owner) {
+                        self.owned.values_mut().for_each(|owned| owned.courier.start_over(region));
+                        self.next_tick = now;
+                    }
+                }
+            }
+        }
+    }
+
+    /// When to call [`Host::handle_timeout`] next. It may be in the past.
+    pub fn next_timeout(&self) -> Moment {
+        if self.has_waiting { self.next_slot.min(self.next_tick) } else { self.next_tick }
+    }
+
+    /// Does what is due. The wall clock may be wrong, and may jump.
+    pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
+        self.now = now;
+        self.clock = self.clock.max(wall_clock);
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick();
+        }
+        if self.has_waiting && now >= self.next_slot {
+            self.close_slot();
+        }
+    }
+
+    /// The next packet to send.
+    pub fn poll_packet(&mut self) -> Option<(ServerId, Bytes)> {
+        self.catch_up();
+        self.mesh.poll_packet(self.clock)
+    }
+
+    /// The next thing to write and fsync.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.catch_up();
+        self.replicas.poll_write()
+    }
+
+    /// The next thing to tell this server's front.
+    pub fn poll_front(&mut self) -> Option<ToFront> {
+        self.catch_up();
+        self.to_front.pop_front()
+    }
+
+    /// The Raft groups, for an operator to look at.
+    pub fn replicas(&self) -> &Replicas {
+        &self.replicas
+    }
+
+    /// The Raft groups, for an operator to act on.
+    pub fn replicas_mut(&mut self) -> &mut Replicas {
+        &mut self.replicas
+    }
+
+    /// The regions that this server owns and publishes.
+    pub fn owned_regions(&self) -> impl Iterator<Item = &Region> {
+        open_regions(&self.owned, &self.regions)
+    }
+
+    /// What has been done so far.
+    pub fn counters(&self) -> HostCounters {
+        HostCounters { relayed_packets: self.mesh.relayed, ..self.counters }
+    }
+
+    fn tick(&mut self) {
+        self.replicas.handle_timeout(self.now);
+        self.catch_up();
+        let mut with_parcels = Vec::new();
+        for (id, ownership) in &mut self.owned {
+            let region = &self.regions[id];
+            ownership.do_chores(self.now, region);
+            self.has_waiting |= ownership.slot.is_some();
+            with_parcels.extend(region.targets().next().map(|_| *id));
+        }
+        with_parcels.into_iter().for_each(|region| self.dispatch_parcels(region));
+        if self.now >= self.next_beat {
+            self.next_beat = self.now + (self.mesh.beat_interval() - TICK / 2);
+            self.beat();
+        }
+    }
+
+    fn beat(&mut self) {
+        self.mesh.beat(self.presence.clone());
+        let peers: Vec<_> = self.mesh.reachable().map(|(id, said)| (id, said.clone())).collect();
+        let reachable: Vec<_> = peers.iter().map(|(server, _)| *server).collect();
+        for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
+            tracing::warn!(server = %lost, "lost touch with a server");
+            self.publisher.unsubscribe(lost);
+        }
+        self.reachable = reachable;
+        self.publisher.keep_alive();
+        self.to_front.push_back(ToFront { clock: self.clock, news: News::Peers(peers) });
+    }
+
+    /// Acts on all that replication and the publisher have ready.
+    fn catch_up(&mut self) {
+        while let Some(event) = self.replicas.poll_event() {
+            self.handle_replication(event);
+        }
+        while let Some((to, message)) = self.replicas.poll_message() {
+            self.send(to, Message::Host(ForHost::Replication(message)));
+        }
+        while let Some((to, delivery)) = self.publisher.poll_delivery() {
+            self.send(to, Message::Front(ForFront::Feed(delivery)));
+        }
+    }
+
+    fn send(&mut self, to: ServerId, message: Message) {
+        if to == self.settings.me { self.receive(to, message) } else { self.mesh.send(to, message) }
+    }
+
+    fn receive(&mut self, from: ServerId, message: Message) {
+        match message {
+            Message::Front(message) => {
+                let news = News::Message(from, message);
+                self.to_front.push_back(ToFront { clock: self.clock, news });
+            }
+            Message::Host(ForHost::Replication(message)) => {
+                self.replicas.handle_message(self.now, from, message);
+            }
+            Message::Host(ForHost::Propose(region, command)) => self.enqueue(region, &command),
+            Message::Host(ForHost::Feed(request)) => self.serve_mirror(from, request),
+        }
+    }
+
+    fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
+        match request {
+            ToPublisher::Subscribe { subscription, revision, interest } => {
+                let regions = open_regions(&self.owned, &self.regions);
+                self.publisher.subscribe(server, (subscription, revision, interest), regions);
+            }
+            ToPublisher::Ask(asks) => {
+                for (region, ask) in asks {
+                    let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);
+                    self.clock = self.clock.max(ask.past);
+                    if is_open && self.publisher.ask(server, &self.regions[&region], ask) {
+                        self.enqueue(region, &[]);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn open_regions<'a>(
+    owned: &'a BTreeMap<RegionId, Ownership>,
+    regions: &'a HashMap<RegionId, Region>,
+) -> impl Iterator<Item = &'a Region> {
+    owned.iter().filter(|(_, ownership)| ownership.is_open).map(|(id, _)| &regions[id])
+}

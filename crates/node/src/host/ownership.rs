@@ -1,0 +1,95 @@
+//! What a server keeps for a region only while it is the owner.
+
+use std::time::Duration;
+
+use meridian_feed::Edition;
+use meridian_region::{Admission, Answer, Command, Effects, Region, SWEEPS_PER_GRACE, Transition};
+use meridian_world::{Moment, RegionId, ServerId, World};
+
+use super::{HostCounters, courier::Courier};
+
+/// Commands beyond this are dropped, and their senders try again later.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Ownership {
+    /// Whether this owner has committed an entry of its own, and so may publish.
+    pub is_open: bool,
+    /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
+    pub slot: Option<Vec<u8>>,
+    pub courier: Courier,
+    report_at: Moment,
+    sweep_at: Moment,
+    sweep_interval: Duration,
+}
+
+impl Ownership {
+    pub fn new(now: Moment, world: &World) -> Self {
+        let grace = Duration::from_millis(world.avatar_grace_ms.into());
+        let sweep_interval = grace / SWEEPS_PER_GRACE.into();
+        Self {
+            is_open: false,
+            slot: Some(Vec::new()),
+            courier: Courier::default(),
+            report_at: now + REPORT_INTERVAL,
+            sweep_at: now + sweep_interval,
+            sweep_interval,
+        }
+    }
+
+    /// Adds an encoded command to the next entry, if there is room.
+    pub fn enqueue(&mut self, command: &[u8]) -> bool {
+        let slot = self.slot.get_or_insert_default();
+        let has_room = slot.len() < MAX_WAITING_BYTES;
+        if has_room {
+            slot.extend_from_slice(command);
+        }
+        has_room
+    }
+
+    /// Adds the commands that time alone calls for.
+    pub fn do_chores(&mut self, now: Moment, region: &Region) {
+        if now >= self.report_at {
+            self.report_at = now + REPORT_INTERVAL;
+            if region.wants_report() {
+                self.enqueue(&Command::Report.encode());
+            }
+        }
+        if now >= self.sweep_at {
+            self.sweep_at = now + self.sweep_interval;
+            if region.wants_sweep() {
+                self.enqueue(&Command::Sweep.encode());
+            }
+        }
+    }
+}
+
+/// Gathers what an owner must pass on from one committed entry.
+pub(super) struct Consequences<'a> {
+    pub edition: Option<Edition<'a>>,
+    pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
+    pub sources: Vec<RegionId>,
+    pub counters: &'a mut HostCounters,
+}
+
+impl Effects for Consequences<'_> {
+    fn changed(&mut self, transition: Transition<'_>) {
+        self.counters.handoffs += u64::from(transition.departure.is_some());
+        if let Some(edition) = &mut self.edition {
+            edition.add(&transition);
+        }
+    }
+
+    fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {
+        self.counters.requests += answers.len() as u64;
+        self.answers.push((gateway, batch, answers));
+    }
+
+    fn received(&mut self, source: RegionId, admission: Admission) {
+        self.counters.repeated_shipments += u64::from(admission == Admission::Repeat);
+        self.counters.early_shipments += u64::from(admission == Admission::Gap);
+        if !self.sources.contains(&source) {
+            self.sources.push(source);
+        }
+    }
+}

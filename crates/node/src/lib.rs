@@ -1,0 +1,22 @@
+//! One server's logic, with no sockets, disk, clock or threads.
+//!
+//! A server has two halves, which share nothing and talk by messages:
+//!
+//! - the [`Host`] keeps replicas of regions, owns some of them, and talks to other servers;
+//! - the [`Front`] talks to clients: it carries their changes to owners, and serves viewers.
+//!
+//! They run on two threads, so that no crowd of viewers can delay a heartbeat. `handle_*` takes
+//! input and `poll_*` gives output. The real server and the simulator are two shells around this.
+
+mod front;
+mod host;
+mod mesh;
+mod message;
+mod settings;
+
+pub use front::{ConnectionId, Front, FrontCounters, Outlet, Workers};
+pub use host::{Host, HostCounters};
+pub use message::{ToFront, ToHost};
+#[cfg(feature = "planted-bugs")]
+pub use settings::Bug;
+pub use settings::Settings;

@@ -1,0 +1,257 @@
+//! Which servers can be reached, and how.
+//!
+//! Heartbeats tell everyone whom each server has lost. Two servers that have lost each other, in
+//! either direction, talk through a third that has lost neither. So everything above sees a
+//! partial partition as no partition at all, and a peer is either there or gone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use meridian_world::{ServerId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Message, Presence};
+
+/// A link this quiet is bypassed, well before Raft would call an election over it.
+const LINK_SILENCE: Duration = Duration::from_millis(300);
+/// A server this quiet on every path is gone.
+const PEER_SILENCE: Duration = Duration::from_millis(700);
+
+/// The time between heartbeats. It grows with the cluster, so that their cost to a server doesn't.
+pub(crate) fn beat_interval(servers: usize) -> Duration {
+    Duration::from_micros(1500 * servers as u64).max(Duration::from_millis(100))
+}
+
+#[derive(Serialize, Deserialize)]
+enum Packet {
+    Direct(Letter),
+    Relay { to: ServerId, letter: Letter },
+    Relayed { from: ServerId, letter: Letter },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Letter {
+    incarnation: u64,
+    /// Rises, so that no message is delivered twice or out of order, whichever path it took.
+    number: u64,
+    clock: Stamp,
+    beat: Option<Beat>,
+    messages: Vec<Message>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Beat {
+    /// Servers that the sender doesn't hear directly.
+    deaf_to: Vec<ServerId>,
+    /// Servers with which it has no direct link that works both ways.
+    cut_from: Vec<ServerId>,
+    presence: Presence,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Heartbeats left until the link, and the server, count as silent. Counting our own beats
+    /// rather than time means that our own pause isn't blamed on others.
+    link_credit: u32,
+    credit: u32,
+    beat: Beat,
+    newest_letter: (u64, u64),
+    outbox: Vec<Message>,
+}
+
+/// Messages that have arrived, with their sender and its clock.
+pub(crate) type Mail = (ServerId, Stamp, Vec<Message>);
+
+pub(crate) struct Mesh {
+    me: ServerId,
+    incarnation: u64,
+    next_number: u64,
+    peers: BTreeMap<ServerId, Peer>,
+    /// The last heartbeat, and who has yet to be sent it.
+    beat: Beat,
+    owed_a_beat: BTreeSet<ServerId>,
+    owed_a_letter: BTreeSet<ServerId>,
+    packets: VecDeque<(ServerId, Bytes)>,
+    pub relayed: u64,
+}
+
+impl Mesh {
+    pub fn new(me: ServerId, incarnation: u64) -> Self {
+        let (peers, beat, owed_a_beat, owed_a_letter, packets, relayed) = Default::default();
+        let next_number = 1;
+        Self {
+            me,
+            incarnation,
+            next_number,
+            peers,
+            beat,
+            owed_a_beat,
+            owed_a_letter,
+            packets,
+            relayed,
+        }
+    }
+
+    pub fn set_members(&mut self, members: &BTreeSet<ServerId>) {
+        self.peers.retain(|server, _| members.contains(server));
+        for &server in members.iter().filter(|&&server| server != self.me) {
+            self.peers.entry(server).or_default();
+        }
+    }
+
+    pub fn beat_interval(&self) -> Duration {
+        beat_interval(self.peers.len() + 1)
+    }
+
+    pub fn send(&mut self, to: ServerId, message: Message) {
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.outbox.push(message);
+            self.owed_a_letter.insert(to);
+        }
+    }
+
+    pub fn beat(&mut self, presence: Presence) {
+        for peer in self.peers.values_mut() {
+            peer.link_credit = peer.link_credit.saturating_sub(1);
+            peer.credit = peer.credit.saturating_sub(1);
+        }
+        let those = |is_lost: &dyn Fn(&Peer) -> bool| {
+            self.peers.iter().filter(|(_, peer)| is_lost(peer)).map(|(id, _)| *id).collect()
+        };
+        let deaf_to = those(&|peer| peer.link_credit == 0);
+        self.beat = Beat { deaf_to, cut_from: those(&|peer| !self.is_linked(peer)), presence };
+        self.owed_a_beat.extend(self.peers.keys());
+        self.owed_a_letter.extend(self.peers.keys());
+    }
+
+    /// The servers that can be reached, with what each last announced.
+    pub fn reachable(&self) -> impl Iterator<Item = (ServerId, &Presence)> {
+        let there = |(id, peer): &(&ServerId, &Peer)| peer.credit > 0 && self.path(**id).is_some();
+        self.peers.iter().filter(there).map(|(id, peer)| (*id, &peer.beat.presence))
+    }
+
+    pub fn handle_packet(&mut self, neighbour: ServerId, packet: &[u8]) -> Option<Mail> {
+        let packet = postcard::from_bytes(packet)
+            .inspect_err(|error| tracing::warn!(%neighbour, %error, "dropped a malformed packet"))
+            .ok()?;
+        let beats =
+            |silence: Duration| silence.div_duration_f32(self.beat_interval()).ceil() as u32;
+        let (link_credit, credit) =
+            (beats(LINK_SILENCE).max(2) + 1, beats(PEER_SILENCE).max(3) + 1);
+        self.peers.get_mut(&neighbour)?.link_credit = link_credit;
+        let (from, mut letter) = match packet {
+            Packet::Direct(letter) => (neighbour, letter),
+            Packet::Relayed { from, letter } => (from, letter),
+            Packet::Relay { to, letter } => {
+                self.relayed += 1;
+                self.post(to, &Packet::Relayed { from: neighbour, letter });
+                return None;
+            }
+        };
+        let peer = self.peers.get_mut(&from)?;
+        peer.credit = credit;
+        if let Some(beat) = letter.beat {
+            peer.beat = beat;
+        }
+        let (incarnation, number) = peer.newest_letter;
+        if letter.incarnation == incarnation && letter.number <= number {
+            letter.messages.clear();
+        } else if !letter.messages.is_empty() {
+            peer.newest_letter = (letter.incarnation, letter.number);
+        }
+        Some((from, letter.clock, letter.messages))
+    }
+
+    /// Everything for one server goes in one packet.
+    pub fn poll_packet(&mut self, clock: Stamp) -> Option<(ServerId, Bytes)> {
+        while self.packets.is_empty() {
+            let to = self.owed_a_letter.pop_first()?;
+            let Some(peer) = self.peers.get_mut(&to) else { continue };
+            let messages = std::mem::take(&mut peer.outbox);
+            let beat = self.owed_a_beat.remove(&to).then(|| self.beat.clone());
+            let (incarnation, number) = (self.incarnation, self.next_number);
+            self.next_number += 1;
+            let letter = |beat, messages| Letter { incarnation, number, clock, beat, messages };
+            match self.path(to).filter(|&first_hop| first_hop != to) {
+                None => self.post(to, &Packet::Direct(letter(beat, messages))),
+                Some(relay) => {
+                    if beat.is_some() {
+                        // How we learn that the link is back.
+                        self.post(to, &Packet::Direct(letter(beat.clone(), Vec::new())));
+                    }
+                    self.post(relay, &Packet::Relay { to, letter: letter(beat, messages) });
+                }
+            }
+        }
+        self.packets.pop_front()
+    }
+
+    fn post(&mut self, to: ServerId, packet: &Packet) {
+        let bytes = postcard::to_stdvec(packet).expect("a packet can be encoded");
+        self.packets.push_back((to, bytes.into()));
+    }
+
+    fn is_linked(&self, peer: &Peer) -> bool {
+        peer.link_credit > 0 && !peer.beat.deaf_to.contains(&self.me)
+    }
+
+    /// The first hop toward `to`. The search starts there, which spreads relaying around.
+    fn path(&self, to: ServerId) -> Option<ServerId> {
+        let mut hops = self.peers.range(to..).chain(self.peers.range(..to));
+        let leads_there = |peer: &Peer| self.is_linked(peer) && !peer.beat.cut_from.contains(&to);
+        hops.find(|(_, peer)| leads_there(peer)).map(|(hop, _)| *hop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::RegionId;
+
+    use super::*;
+    use crate::message::ForHost;
+
+    /// Runs three servers for a while with these links down, and says whom server 0 can reach and
+    /// how many copies of one message from it reach server 1, on a network that sends all twice.
+    fn check(down: &[(u32, u32)], reachable: &[u32], copies: usize) {
+        let members: BTreeSet<_> = (0..3).map(ServerId).collect();
+        let mut meshes: Vec<_> = members.iter().map(|&id| Mesh::new(id, 7)).collect();
+        meshes.iter_mut().for_each(|mesh| mesh.set_members(&members));
+        let mut received = 0;
+        for round in 0..30 {
+            meshes.iter_mut().for_each(|mesh| mesh.beat(Presence::default()));
+            if round == 25 {
+                let message = ForHost::Propose(RegionId(0), Bytes::new());
+                meshes[0].send(ServerId(1), Message::Host(message));
+            }
+            for from in [0, 1, 2, 0, 1] {
+                while let Some((to, packet)) = meshes[from].poll_packet(Stamp(0)) {
+                    let is_down = round >= 10 && down.contains(&(from as u32, to.0));
+                    for _ in 0..if is_down { 0 } else { 2 } {
+                        let mail =
+                            meshes[to.0 as usize].handle_packet(ServerId(from as u32), &packet);
+                        received += mail.map_or(0, |(_, _, messages)| messages.len());
+                    }
+                }
+            }
+        }
+        let reached: Vec<_> = meshes[0].reachable().map(|(id, _)| id.0).collect();
+        assert_eq!((&reached[..], received), (reachable, copies));
+    }
+
+    #[test]
+    fn a_link_that_fails_in_either_direction_is_bypassed() {
+        check(&[], &[1, 2], 1);
+        check(&[(0, 1)], &[1, 2], 1);
+        check(&[(1, 0)], &[1, 2], 1);
+        check(&[(0, 1), (1, 0)], &[1, 2], 1);
+    }
+
+    #[test]
+    fn a_server_that_nobody_hears_knows_that_it_is_alone() {
+        check(&[(0, 1), (0, 2)], &[], 0);
+        check(&[(0, 1), (2, 1)], &[2], 0);
+    }
+}

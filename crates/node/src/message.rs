@@ -1,0 +1,64 @@
+//! What servers, and the two halves of one server, say to each other.
+
+use bytes::Bytes;
+use meridian_feed::{Delivery, ToPublisher};
+use meridian_region::Answer;
+use meridian_world::{RegionId, ServerId, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// From any server to any other, or to itself. Any one may be lost.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Host(ForHost),
+    Front(ForFront),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ForHost {
+    Replication(meridian_replication::Message),
+    /// An encoded command for the region's log. A server that isn't the owner drops it.
+    Propose(RegionId, Bytes),
+    Feed(ToPublisher),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ForFront {
+    Answers { batch: u64, answers: Vec<Answer> },
+    Feed(Delivery),
+}
+
+/// What one server's front tells all the others, with every heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Presence {
+    /// Whether it is ready for viewers.
+    pub is_open: bool,
+}
+
+/// From a server's front to its host. Any one may be dropped.
+#[derive(Debug)]
+pub struct ToHost {
+    pub(crate) clock: Stamp,
+    pub(crate) errand: HostErrand,
+}
+
+#[derive(Debug)]
+pub(crate) enum HostErrand {
+    Send(ServerId, ForHost),
+    /// Feeds show who owns each region, and handoffs need to know.
+    Owners(Vec<(RegionId, ServerId)>),
+    Announce(Presence),
+}
+
+/// From a server's host to its front. Any one may be dropped.
+#[derive(Debug)]
+pub struct ToFront {
+    pub(crate) clock: Stamp,
+    pub(crate) news: News,
+}
+
+#[derive(Debug)]
+pub(crate) enum News {
+    Message(ServerId, ForFront),
+    /// Every other server that can be reached.
+    Peers(Vec<(ServerId, Presence)>),
+}

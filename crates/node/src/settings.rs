@@ -1,0 +1,51 @@
+//! What a server is told when it starts.
+
+use std::time::Duration;
+
+use meridian_world::ServerId;
+
+/// One server's settings.
+#[derive(Clone)]
+pub struct Settings {
+    /// Which server this is.
+    pub me: ServerId,
+    /// Random for each process. It seeds everything else that must be.
+    pub incarnation: u64,
+    /// The same on all servers. It signs what clients carry from one to another.
+    pub secret: [u8; 32],
+    /// The least time between two log entries of a region.
+    pub slot: Duration,
+    /// How Raft is timed.
+    pub replication: meridian_replication::Config,
+    /// How viewers are served.
+    pub view: meridian_view::Config,
+    /// A bug to switch on.
+    #[cfg(feature = "planted-bugs")]
+    pub bug: Option<Bug>,
+}
+
+/// A mistake that the simulator must be able to catch.
+#[cfg(feature = "planted-bugs")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A handoff that is resent is admitted again.
+    AdmitTwice,
+    /// The floor that a client brings is ignored.
+    DropFloor,
+}
+
+impl Settings {
+    /// The default settings.
+    pub fn new(me: ServerId, incarnation: u64, secret: [u8; 32]) -> Self {
+        Self {
+            me,
+            incarnation,
+            secret,
+            slot: Duration::from_millis(10),
+            replication: meridian_replication::Config::new(me, incarnation),
+            view: meridian_view::Config::default(),
+            #[cfg(feature = "planted-bugs")]
+            bug: None,
+        }
+    }
+}
