@@ -1,0 +1,238 @@
+//! Three regions on three servers feed one mirror over links that stall and lose things, while
+//! objects wander, grow, vanish and return, and the interest moves. The mirror must never go
+//! backward or invent anything, and must end up exact.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use meridian_feed::{Delivery, Edition, Interest, Mirror, Publisher, Scene, Source, ToPublisher};
+use meridian_region::{
+    Admission, Answer, Batch, Command, Effects, Entry, Errand, Region, Request, Transition,
+    WriterId,
+};
+use meridian_world::*;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+const IDS: u64 = 6;
+
+/// What the mirror has shown, held to the truth as it comes.
+#[derive(Default)]
+struct Shown {
+    objects: BTreeMap<ObjectId, Object>,
+    newest: BTreeMap<ObjectId, Version>,
+    truth: BTreeMap<(ObjectId, Version), Object>,
+}
+
+impl Shown {
+    fn show(&mut self, object: Object) {
+        assert_eq!(self.truth[&(object.id, object.version)], object);
+        let before = self.newest.insert(object.id, object.version);
+        assert!(before <= Some(object.version), "{object:?} follows version {before:?}");
+        self.objects.insert(object.id, object);
+    }
+}
+
+impl Scene for Shown {
+    type Key = ObjectId;
+
+    fn insert(&mut self, object: Object, _: Source) -> ObjectId {
+        let id = object.id;
+        assert!(!self.objects.contains_key(&id));
+        self.show(object);
+        id
+    }
+
+    fn update(&mut self, id: ObjectId, version: Version, pose: Pose, new: Option<Data>, _: Source) {
+        let data = new.unwrap_or(self.objects[&id].data.clone());
+        self.show(Object { id, version, pose, data });
+    }
+
+    fn remove(&mut self, id: ObjectId) {
+        self.objects.remove(&id).unwrap();
+    }
+
+    fn set_passed(&mut self, _: RegionId, _: Stamp) {}
+}
+
+struct Published<'a>(Edition<'a>, &'a mut Shown);
+
+impl Effects for Published<'_> {
+    fn changed(&mut self, transition: Transition<'_>) {
+        let Transition { id, version, after, .. } = transition;
+        if let Some((pose, data)) = after {
+            self.1.truth.insert((id, version), Object { id, version, pose, data: data.clone() });
+        }
+        self.0.add(&transition);
+    }
+
+    fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}
+    fn received(&mut self, _: RegionId, _: Admission) {}
+}
+
+struct Owner {
+    region: Region,
+    publisher: Publisher,
+    requests: VecDeque<ToPublisher>,
+    deliveries: VecDeque<Delivery>,
+    stalled_until: Moment,
+}
+
+struct Run {
+    world: World,
+    random: SmallRng,
+    now: Moment,
+    /// Counts commits, which is as good a hybrid clock as any.
+    clock: Stamp,
+    owners: Vec<Owner>,
+    mirror: Mirror<ObjectId>,
+    interest: Area,
+    shown: Shown,
+}
+
+const VIEW_SERVER: ServerId = ServerId(9);
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let config = "name = 'row'\nregions = [3, 1]\nregion_side_m = 1\nthreshold = 0.5";
+        let world = World::from_toml(config).unwrap();
+        let owners = world.land.regions().map(|id| Owner {
+            region: Region::new(id, world.land),
+            publisher: Publisher::new(&world, seed),
+            requests: VecDeque::new(),
+            deliveries: VecDeque::new(),
+            stalled_until: Moment(0),
+        });
+        let mut mirror = Mirror::new(&world.land, seed);
+        mirror.set_publishers(Moment(0), &[0, 1, 2].map(ServerId));
+        let interest = world.land.area();
+        mirror.set_interest(Interest::new([interest]));
+        let (owners, random) = (owners.collect(), SmallRng::seed_from_u64(seed));
+        let (now, clock, shown) = Default::default();
+        Self { world, random, now, clock, owners, mirror, interest, shown }
+    }
+
+    fn commit(&mut self, at: usize, command: &[u8]) {
+        let Owner { region, publisher, .. } = &mut self.owners[at];
+        self.clock = self.clock.next();
+        let mut effects = Published(publisher.edition(region.id()), &mut self.shown);
+        region.apply(&Entry::encode(self.clock, command), &mut effects);
+        let reached = effects.0.finish();
+        publisher.publish(region, reached);
+    }
+
+    fn change_something(&mut self) {
+        let place = Place::new(self.random.random_range(0..3000), 0, 0);
+        let size_mm = [1, 100, 2000][self.random.random_range(0..3)];
+        let data = Data::from(&self.clock.0.to_le_bytes()[..]);
+        let edit = match self.random.random_range(0..8) {
+            0 => Edit::Delete,
+            1 | 2 => Edit::Create(Pose { place, size_mm, ..Pose::default() }, data),
+            3 => {
+                Edit::Update(Patch { size_mm: Some(size_mm), data: Some(data), ..Patch::default() })
+            }
+            _ => Edit::Update(Patch { place: Some(place), ..Patch::default() }),
+        };
+        let change =
+            Change { id: ObjectId(self.random.random_range(1..=IDS)), edit, expected: None };
+        let sequence = self.clock.0 + 1;
+        let errand =
+            Errand::Change { change, sequence, retry_depth: 0, age_ms: 0, as_avatar: false };
+        let requests = vec![Request { writer: WriterId(1), errand }];
+        let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };
+        let at = self.random.random_range(0..3);
+        self.commit(at, &Command::Serve(batch).encode());
+    }
+
+    fn hand_off(&mut self) {
+        let [source, to] = [(); 2].map(|()| self.random.random_range(0..3));
+        let target = RegionId(to as u32);
+        if let Some(shipment) = self.owners[source].region.ship(target, 0) {
+            self.commit(to, &Command::Admit(shipment).encode());
+        }
+        if self.random.random_bool(0.3) {
+            let admitted = self.owners[to].region.admitted(RegionId(source as u32));
+            self.commit(source, &Command::Confirm { target, admitted }.encode());
+        }
+    }
+
+    fn disturb(&mut self) {
+        let owner = &mut self.owners[self.random.random_range(0..3)];
+        match self.random.random_range(0..60) {
+            0 => {
+                owner.stalled_until = self.now + Duration::from_secs(self.random.random_range(0..9))
+            }
+            1 => _ = owner.deliveries.pop_back(),
+            2 => _ = owner.requests.pop_back(),
+            3 | 4 => {
+                let x = self.random.random_range(0..3000);
+                self.interest = Area::under(Place::new(x, 0, 0)).widened(x % 1000);
+                self.mirror.set_interest(Interest::new([self.interest]));
+            }
+            _ => {}
+        }
+    }
+
+    fn exchange(&mut self) {
+        self.now = self.now + Duration::from_millis(50);
+        for (server, request) in self.mirror.poll_requests(self.now, Duration::from_millis(300)) {
+            self.owners[server.0 as usize].requests.push_back(request);
+        }
+        for at in 0..3 {
+            let owner = &mut self.owners[at];
+            let is_flowing = self.now >= owner.stalled_until;
+            let mut must_commit = false;
+            while let Some(request) = owner.requests.pop_front_if(|_| is_flowing) {
+                let Owner { region, publisher, .. } = owner;
+                match request {
+                    ToPublisher::Subscribe { subscription: s, revision: r, interest: i } => {
+                        publisher.subscribe(VIEW_SERVER, (s, r, i), [&*region].into_iter());
+                    }
+                    ToPublisher::Ask(mut asks) => {
+                        must_commit |= publisher.ask(VIEW_SERVER, region, asks.remove(0).1);
+                    }
+                }
+            }
+            owner.publisher.keep_alive();
+            owner.deliveries.extend(owner.publisher.poll_delivery().map(|(_, delivery)| delivery));
+            while let Some(next) = owner.deliveries.pop_front_if(|_| is_flowing) {
+                self.mirror.handle_delivery(self.now, ServerId(at as u32), &next, &mut self.shown);
+            }
+            if must_commit {
+                self.commit(at, &[]);
+            }
+        }
+    }
+
+    fn visible_from_the_interest(&self) -> Vec<(ObjectId, Version)> {
+        let owned = self.owners.iter().flat_map(|owner| owner.region.owned());
+        let reaches = |pose: Pose| {
+            let gap_squared = self.interest.gap_squared(Area::under(pose.place));
+            // A feed may also bring what is exactly on the threshold.
+            gap_squared <= self.world.threshold.sight(pose.size_mm).0 + 1
+        };
+        let seen = owned.filter(|object| object.after.is_some_and(|(pose, _)| reaches(pose)));
+        let mut seen: Vec<_> = seen.map(|object| (object.id, object.version)).collect();
+        seen.sort_unstable();
+        seen
+    }
+}
+
+#[test]
+fn a_mirror_never_goes_backward_and_ends_up_exact() {
+    for seed in 0..3000 {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        for round in 0..500 {
+            if round < 300 {
+                (0..3).for_each(|_| run.change_something());
+                run.disturb();
+            }
+            (0..4).for_each(|_| run.hand_off());
+            run.exchange();
+        }
+        let shown: Vec<_> = run.shown.objects.values().map(|o| (o.id, o.version)).collect();
+        assert_eq!(shown, run.visible_from_the_interest());
+    }
+}

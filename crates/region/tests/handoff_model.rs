@@ -1,0 +1,182 @@
+//! A model check of handoff, on the real state machine.
+//!
+//! One object is created, crosses a border and back, is deleted and is created again. Replication
+//! is taken as given: a region commits a command, or doesn't. Around that the network is as bad as
+//! can be. Every shipment, confirmation and batch that was ever sent may be committed at any later
+//! time, any number of times, and a batch by any region. That covers every failover and retry.
+
+mod kit;
+
+use std::{
+    collections::BTreeSet,
+    hash::{Hash, Hasher},
+};
+
+use kit::*;
+use meridian_region::{Answer, Command, Errand, Region};
+use meridian_world::{Edit, RegionId, Version};
+use stateright::{Checker, Model, Property};
+
+struct Handoff {
+    edits: Vec<Edit>,
+    #[cfg_attr(not(feature = "planted-bugs"), allow(dead_code))]
+    admits_twice: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct State {
+    regions: Vec<Region>,
+    /// How many changes the writer knows to be answered.
+    answered: usize,
+    /// How many versions have been made.
+    made: u64,
+    is_wrong: bool,
+    /// Shipments and confirmations that were ever sent: to whom, and encoded.
+    sent: BTreeSet<(RegionId, Vec<u8>)>,
+}
+
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.regions.iter().for_each(|region| region.snapshot().hash(hasher));
+        (self.answered, self.made, self.is_wrong, &self.sent).hash(hasher);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Commit(RegionId, Command),
+    /// The batch that starts with this change. Whether the writer hears the answers.
+    Serve(RegionId, usize, bool),
+}
+
+impl Handoff {
+    fn serve(&self, state: &mut State, region: RegionId, first: usize, is_heard: bool) {
+        let errands =
+            (first..self.edits.len()).map(|n| change(n as u64 + 1, self.edits[n].clone()));
+        let heard = commit(&mut state.regions[region.index()], &batch(1, errands));
+        for version in heard.made {
+            state.made += 1;
+            state.is_wrong |= version != Version(state.made);
+        }
+        for (answer, n) in heard.answers.iter().zip(first..) {
+            if let Answer::Changed(outcome, _) = answer {
+                state.is_wrong |= *outcome != Ok(Version(n as u64 + 1));
+                state.answered = state.answered.max(if is_heard { n + 1 } else { 0 });
+            }
+        }
+    }
+}
+
+impl Model for Handoff {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let (answered, made, is_wrong, sent) = Default::default();
+        vec![State { regions: regions(), answered, made, is_wrong, sent }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        for region in LAND.regions() {
+            steps.push(Step::Commit(region, Command::Report));
+            steps.extend((0..=state.answered).map(|first| Step::Serve(region, first, false)));
+            steps.push(Step::Serve(region, state.answered, true));
+        }
+        let decode = |command| postcard::from_bytes(command).unwrap();
+        steps.extend(state.sent.iter().map(|(to, command)| Step::Commit(*to, decode(command))));
+    }
+
+    fn next_state(&self, old: &State, step: Step) -> Option<State> {
+        let mut state = old.clone();
+        #[cfg(feature = "planted-bugs")]
+        if self.admits_twice {
+            state.regions.iter_mut().for_each(Region::plant_double_admission);
+        }
+        let (Step::Commit(at, _) | Step::Serve(at, ..)) = step;
+        match step {
+            Step::Serve(_, first, is_heard) => self.serve(&mut state, at, first, is_heard),
+            Step::Commit(_, command) => {
+                let region = &mut state.regions[at.index()];
+                for (source, _) in commit(region, &command).admissions {
+                    let confirm =
+                        Command::Confirm { target: at, admitted: region.admitted(source) };
+                    state.sent.insert((source, confirm.encode()));
+                }
+            }
+        }
+        let region = &mut state.regions[at.index()];
+        stop_the_clock(region);
+        for (target, _) in region.targets() {
+            state.sent.insert((target, Command::Admit(region.ship(target, 0)?).encode()));
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("each change is made once, in order", |_, s: &State| !s.is_wrong),
+            Property::always("at most one owner", |_, s: &State| holders(&s.regions) <= 1),
+            Property::always(
+                "delivery leaves one record, which its home can find",
+                |_, s: &State| {
+                    let mut regions = s.regions.clone();
+                    settle(&mut regions);
+                    s.made == 0 || (holders(&regions) == 1 && is_found(&regions))
+                },
+            ),
+            Property::sometimes("all is answered", |m: &Self, s: &State| {
+                s.answered == m.edits.len()
+            }),
+        ]
+    }
+}
+
+/// Stamps count commits, repeats included, so they would make the states endless. They decide
+/// nothing here. A snapshot starts with the region's id and land, and then its stamp.
+fn stop_the_clock(region: &mut Region) {
+    let mut snapshot = region.snapshot();
+    snapshot[postcard::to_stdvec(&(region.id(), LAND)).unwrap().len()] = 0;
+    *region = Region::restore(&snapshot);
+    assert_eq!(region.stamp().0, 0);
+}
+
+/// The regions that hold the record, live or not.
+fn holders(regions: &[Region]) -> usize {
+    regions.iter().map(|region| region.owned().count()).sum()
+}
+
+fn is_found(regions: &[Region]) -> bool {
+    let read =
+        |at: RegionId| commit(&mut regions[at.index()].clone(), &batch(0, [Errand::Read(CUP)]));
+    let pointer = |&at: &RegionId| match read(at).answers[0] {
+        Answer::Elsewhere(next) => Some(next),
+        _ => None,
+    };
+    let last = std::iter::successors(Some(HOME), pointer).take(2).last();
+    last.is_some_and(|at| regions[at.index()].owned().count() == 1)
+}
+
+fn explore(edits: Vec<Edit>, admits_twice: bool) -> impl Checker<Handoff> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    Handoff { edits, admits_twice }.checker().threads(threads).spawn_bfs().join()
+}
+
+#[test]
+fn there_and_back_and_there_again() {
+    let checker = explore(vec![create_in(A), move_to(B), move_to(A), move_to(B)], false);
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn deleted_in_flight_and_created_again() {
+    let checker = explore(vec![create_in(A), move_to(B), Edit::Delete, create_in(A)], false);
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn without_sequence_numbers_an_object_gets_two_owners() {
+    explore(vec![create_in(A), move_to(B)], true).assert_any_discovery("at most one owner");
+}

@@ -1,0 +1,117 @@
+//! A row of regions with nothing between them: a test carries each command by hand.
+
+#![allow(dead_code, reason = "each test file uses its own part")]
+
+use meridian_region::{
+    Admission, Answer, Batch, Command, Contents, Effects, Entry, Errand, Region, Request,
+    Transition, WriterId,
+};
+use meridian_world::{
+    Change, Data, Edit, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, Version,
+};
+
+pub const LAND: Land = Land { columns: 3, rows: 1, region_side_mm: 1000 };
+pub const A: RegionId = RegionId(0);
+pub const B: RegionId = RegionId(1);
+pub const HOME: RegionId = RegionId(2);
+/// An id whose home is [`HOME`].
+pub const CUP: ObjectId = ObjectId(3);
+
+/// All that one entry did.
+#[derive(Debug, Default)]
+pub struct Heard {
+    /// Versions made here, as against admitted.
+    pub made: Vec<Version>,
+    pub answers: Vec<Answer>,
+    pub admissions: Vec<(RegionId, Admission)>,
+}
+
+impl Effects for Heard {
+    fn changed(&mut self, transition: Transition<'_>) {
+        self.made.push(transition.version);
+    }
+
+    fn answered(&mut self, _: ServerId, _: u64, answers: Vec<Answer>) {
+        self.answers = answers;
+    }
+
+    fn received(&mut self, source: RegionId, admission: Admission) {
+        self.made.clear();
+        self.admissions.push((source, admission));
+    }
+}
+
+pub fn regions() -> Vec<Region> {
+    assert_eq!(LAND.home_of(CUP), HOME);
+    LAND.regions().map(|id| Region::new(id, LAND)).collect()
+}
+
+pub fn commit(region: &mut Region, command: &Command) -> Heard {
+    let mut heard = Heard::default();
+    region.apply(&Entry::encode(Stamp(0), &command.encode()), &mut heard);
+    heard
+}
+
+pub fn batch(writer: u64, errands: impl IntoIterator<Item = Errand>) -> Command {
+    let requests = errands.into_iter().map(|errand| Request { writer: WriterId(writer), errand });
+    let requests = requests.collect();
+    Command::Serve(Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests })
+}
+
+/// A change to the cup, whose writer may still retry all of its earlier ones.
+pub fn change(sequence: u64, edit: Edit) -> Errand {
+    let as_avatar = matches!(edit, Edit::Login(..));
+    let change = Change { id: CUP, edit, expected: None };
+    Errand::Change { change, sequence, retry_depth: sequence, age_ms: 0, as_avatar }
+}
+
+pub fn pose_in(region: RegionId) -> Pose {
+    Pose { place: Place::new(region.0 * 1000, 0, 0), size_mm: 100, ..Pose::default() }
+}
+
+pub fn create_in(region: RegionId) -> Edit {
+    Edit::Create(pose_in(region), Data::default())
+}
+
+pub fn move_to(region: RegionId) -> Edit {
+    Edit::Update(Patch { place: Some(pose_in(region).place), ..Patch::default() })
+}
+
+/// What a region holds, without committing anything.
+pub fn scan(region: &Region) -> Contents {
+    match commit(&mut region.clone(), &batch(0, [Errand::Scan])).answers.pop() {
+        Some(Answer::Scanned(contents)) => *contents,
+        other => panic!("a scan was answered with {other:?}"),
+    }
+}
+
+/// Delivers and confirms every parcel and report, until there are none.
+pub fn settle(regions: &mut [Region]) {
+    while let Some(source) =
+        regions.iter().position(|r| r.wants_report() || r.targets().count() > 0)
+    {
+        commit(&mut regions[source], &Command::Report);
+        for (target, _) in regions[source].targets().collect::<Vec<_>>() {
+            let shipment = regions[source].ship(target, 0).unwrap();
+            commit(&mut regions[target.index()], &Command::Admit(shipment));
+            let admitted = regions[target.index()].admitted(RegionId(source as u32));
+            commit(&mut regions[source], &Command::Confirm { target, admitted });
+        }
+    }
+}
+
+/// Serves `errand` wherever the cup's record is, by following pointers from its home.
+pub fn serve(regions: &mut [Region], writer: u64, errand: Errand) -> Answer {
+    let mut region = HOME;
+    for _ in 0..10 {
+        let command = batch(writer, [errand.clone()]);
+        match commit(&mut regions[region.index()], &command).answers.remove(0) {
+            Answer::Elsewhere(next) => region = next,
+            answer => {
+                settle(regions);
+                return answer;
+            }
+        }
+    }
+    panic!("the pointers lead nowhere");
+}
