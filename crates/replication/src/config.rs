@@ -58,6 +58,6 @@ impl Config {
     }
 
     pub(crate) fn has_bug(&self, bug: Bug) -> bool {
-        cfg!(feature = "planted-bugs") && self.bug == Some(bug)
+        cfg!(any(test, feature = "planted-bugs")) && self.bug == Some(bug)
     }
 }

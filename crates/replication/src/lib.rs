@@ -24,6 +24,8 @@ mod replica;
 mod replicas;
 mod status;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod voters;
 
 pub use config::{Bug, Config};

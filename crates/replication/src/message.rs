@@ -24,7 +24,7 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
     Raft(RaftMessage),
-    /// "I have no leader. This is what I hold; what do you?"
+    /// "This is what I hold; what do you?"
     Ask(Report),
     Answer(Report),
     /// "Retire, and follow my log under a new id."

@@ -110,7 +110,7 @@ impl Stored {
 /// So a power loss is the writes not yet passed to it, a backup is a clone, and a disk that was
 /// wiped, or set aside as damaged, is the default.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryDisk(Stored);
+pub struct MemoryDisk(pub(crate) Stored);
 
 impl MemoryDisk {
     /// Saves `writes`, which must come in the order they were polled.

@@ -66,6 +66,8 @@ pub enum ProposeError {
 /// All of one server's Raft groups. The same seed and calls give the same output.
 pub struct Replicas {
     replicas: BTreeMap<RegionId, Replica>,
+    /// For regions that have no replica here, in case they get one.
+    placements: BTreeMap<RegionId, Vec<ServerId>>,
     context: Context,
     last_call: Moment,
 }
@@ -79,7 +81,7 @@ impl Replicas {
         let restart =
             |(region, (header, log))| (region, Replica::new(&mut context, region, header, log));
         let replicas = stored.regions.into_iter().map(restart).collect();
-        Self { replicas, context, last_call: now }
+        Self { replicas, placements: BTreeMap::new(), context, last_call: now }
     }
 
     /// Starts a new region on `servers`, each of which must be given the same arguments.
@@ -95,10 +97,12 @@ impl Replicas {
     }
 
     /// Says where the region's replicas belong. Its leader moves them there, and hands over to
-    /// the first server once that one is keeping up. A repeated call costs nothing.
+    /// the first server once that one is keeping up.
     pub fn set_placement(&mut self, region: RegionId, servers: &[ServerId]) {
         if servers.contains(&self.context.config.me) || self.replicas.contains_key(&region) {
             self.replica_or_blank(region).0.set_placement(servers);
+        } else {
+            self.placements.insert(region, servers.into());
         }
     }
 
@@ -193,7 +197,12 @@ impl Replicas {
     }
 
     fn replica_or_blank(&mut self, region: RegionId) -> (&mut Replica, &mut Context) {
-        let blank = || Replica::new(&mut self.context, region, Header::default(), Log::default());
+        let blank = || {
+            let mut replica =
+                Replica::new(&mut self.context, region, Header::default(), Log::default());
+            replica.set_placement(&self.placements.remove(&region).unwrap_or_default());
+            replica
+        };
         (self.replicas.entry(region).or_insert_with(blank), &mut self.context)
     }
 }

@@ -51,7 +51,8 @@ pub(crate) struct Survey {
     pub others: Vec<Report>,
     /// The servers of every set of voters that may be in force, by this replica's log.
     pub members: Vec<ServerId>,
-    /// Further servers that must be heard, although they won't be asked to promise.
+    /// The placement's other servers. They needn't promise, but must be heard: this disk may be so
+    /// old that its members have left and been wiped since, or that it was the only one.
     pub witnesses: Vec<ServerId>,
     /// Nothing was ever proposed, so an empty disk is just a founder that died before it wrote.
     pub is_unused: bool,

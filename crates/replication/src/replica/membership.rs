@@ -8,7 +8,10 @@ use std::time::Duration;
 use meridian_world::ServerId;
 use raft::eraftpb::{ConfChangeType, MessageType};
 
-use super::{Replica, change_member, office::Peer};
+use super::{
+    Replica, change_member,
+    office::{Office, Peer},
+};
 use crate::{
     context::Context,
     entry::Payload,
@@ -25,30 +28,58 @@ const BEATS_TO_TRUST: u32 = 4;
 const TRANSFER_BACKOFF: Duration = Duration::from_secs(5);
 
 impl Replica {
+    /// A server that has never held the region may not know where its leader is.
+    pub(super) fn invite_newcomers(&self, cx: &mut Context) {
+        let Some(office) = &self.office else { return };
+        for &server in &self.placement {
+            if server != cx.config.me && !office.peers.iter().any(|peer| peer.id.server() == server)
+            {
+                self.send(cx, ReplicaId::any_on(server), Body::Ask(self.report(cx)));
+            }
+        }
+    }
+
     /// Enrols or dismisses a replica that is looking for its leader.
     pub(super) fn receive_stranger(&mut self, cx: &mut Context, report: Report) {
         let (id, server, goal) = (report.replica, report.replica.server(), self.log().last().index);
-        let is_wanted = self.placement.contains(&server)
-            || voter_on(self.voters(), server).is_some()
-            || self.voters().len() < self.placement.len();
-        if !is_wanted && report.has_copy && self.is_settled(cx) {
-            let position = self.log().position_at(self.applied()).expect("it is in the log");
-            return self.send(cx, id, Body::Dismissal(position));
-        }
-        let is_changing = self.is_changing_voters();
-        let Some(office) = self.office.as_mut().filter(|office| office.is_established) else {
-            return;
-        };
-        if !is_wanted || is_changing || office.peers.iter().any(|peer| peer.id == id) {
+        if !self.wants(server) {
+            if self.is_settled(cx) {
+                let position = self.log().position_at(self.applied()).expect("it is in the log");
+                self.send(cx, id, Body::Dismissal(position));
+            }
             return;
         }
-        let is_replaced = |peer: &mut Peer| peer.goal.is_some() && peer.id.server() == server;
-        for replaced in office.peers.extract_if(.., is_replaced) {
-            change_member(&mut self.raft, ConfChangeType::RemoveNode, replaced.id);
+        let is_established = self.office.as_ref().is_some_and(|office| office.is_established);
+        if !is_established || self.raft.prs().get(id.0).is_some() {
+            return;
         }
-        office.peers.push(Peer { id, heard_at: cx.now, beats_kept_up: 0, goal: Some(goal) });
+        self.drop_learners(|_, learner| learner.id.server() == server);
+        self.office
+            .iter_mut()
+            .for_each(|office| office.peers.push(Peer::new(id, cx.now, Some(goal))));
         change_member(&mut self.raft, ConfChangeType::AddLearnerNode, id);
         self.raft.send_append(id.0);
+    }
+
+    pub(super) fn wants(&self, server: ServerId) -> bool {
+        self.placement.contains(&server)
+            || voter_on(self.voters(), server).is_some()
+            || self.voters().len() < self.placement.len()
+    }
+
+    pub(super) fn drop_learners(&mut self, is_done: impl Fn(&Self, &Peer) -> bool) {
+        let learners = self.office.iter().flat_map(Office::learners);
+        let done: Voters =
+            learners.filter(|peer| is_done(self, peer)).map(|peer| peer.id).collect();
+        self.office
+            .iter_mut()
+            .for_each(|office| office.peers.retain(|peer| !done.contains(&peer.id)));
+        for id in done {
+            // If a snapshot has just deposed this leader, it may have made the learner a voter.
+            if self.raft.prs().conf().learners().contains(&id.0) {
+                change_member(&mut self.raft, ConfChangeType::RemoveNode, id);
+            }
+        }
     }
 
     /// Proposes the next step towards the placement, if there is one, and says whether it did.

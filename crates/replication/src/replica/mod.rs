@@ -162,6 +162,9 @@ impl Replica {
             self.raft.leader_id = raft::INVALID_ID;
         }
         let (from, kind, term) = (ReplicaId(message.from), message.msg_type, message.term);
+        if is_response(kind) && self.is_being_dropped(from) {
+            return;
+        }
         if kind == MessageType::MsgHeartbeat {
             // The library would panic on being told to commit what it doesn't hold.
             message.commit = message.commit.min(self.log().last().index);
@@ -263,6 +266,17 @@ impl Replica {
     fn is_dormant(&self, cx: &Context) -> bool {
         self.log().is_blank() && !self.placement.contains(&cx.config.me)
     }
+}
+
+fn is_response(kind: MessageType) -> bool {
+    use MessageType::*;
+    matches!(
+        kind,
+        MsgAppendResponse
+            | MsgHeartbeatResponse
+            | MsgRequestVoteResponse
+            | MsgRequestPreVoteResponse
+    )
 }
 
 fn new_raft(id: ReplicaId, log: Log, header: Header) -> Raft<Log> {

@@ -1,13 +1,15 @@
 //! A leader's time in office: it takes proposals for as long as a majority answers it.
 
+use std::mem;
+
 use bytes::Bytes;
 use meridian_world::Moment;
 use raft::{
     StateRole,
-    eraftpb::{self, ConfChangeType, MessageType},
+    eraftpb::{self, MessageType},
 };
 
-use super::{Replica, change_member, recovery::Reopening};
+use super::{Replica, recovery::Reopening};
 use crate::{
     Bug, Event, ProposeError,
     context::Context,
@@ -40,17 +42,19 @@ pub(super) struct Peer {
     pub goal: Option<u64>,
 }
 
+impl Peer {
+    pub fn new(id: ReplicaId, now: Moment, goal: Option<u64>) -> Self {
+        Self { id, heard_at: now, beats_kept_up: 0, goal }
+    }
+
+    fn is_gone(&self, cx: &Context) -> bool {
+        cx.now - self.heard_at >= cx.config.election_timeout * 2
+    }
+}
+
 impl Office {
     pub fn note_committed(&mut self, size_bytes: usize) {
         self.uncommitted_bytes = self.uncommitted_bytes.saturating_sub(size_bytes);
-    }
-
-    pub fn note_voters(&mut self, voters: &[ReplicaId], index: u64) {
-        self.voters_since = index;
-        self.peers.retain_mut(|peer| {
-            peer.goal = peer.goal.filter(|_| !voters.contains(&peer.id));
-            peer.goal.is_some() || voters.contains(&peer.id)
-        });
     }
 
     pub fn learners(&self) -> impl Iterator<Item = &Peer> {
@@ -102,19 +106,33 @@ impl Replica {
         voters: &[ReplicaId],
         reopening: Option<Reopening>,
     ) {
-        let peer = |&id| Peer { id, heard_at: cx.now, beats_kept_up: 0, goal: None };
         self.search.end();
         self.office = Some(Office {
             term: self.raft.term,
             is_established: false,
             reopening,
-            peers: voters.iter().filter(|id| **id != self.id()).map(peer).collect(),
+            peers: Vec::new(),
             uncommitted_bytes: 0,
-            voters_since: self.raft.raft_log.last_index(),
+            voters_since: 0,
             next_beat: cx.now,
             last_index_at_beat: self.log().last().index,
             transfer_began: None,
         });
+        self.seat_voters(cx, voters);
+    }
+
+    /// Makes the office's peers the given voters, and such learners as aren't among them.
+    pub(super) fn seat_voters(&mut self, cx: &Context, voters: &[ReplicaId]) {
+        let (me, last_index) = (self.id(), self.log().last().index);
+        let Some(office) = &mut self.office else { return };
+        office.voters_since = last_index;
+        office.peers.retain(|peer| peer.goal.is_some() || voters.contains(&peer.id));
+        for &voter in voters.iter().filter(|voter| **voter != me) {
+            match office.peers.iter_mut().find(|peer| peer.id == voter) {
+                Some(peer) => peer.goal = None,
+                None => office.peers.push(Peer::new(voter, cx.now, None)),
+            }
+        }
     }
 
     pub(super) fn establish_when_committed(&mut self, cx: &mut Context) {
@@ -144,14 +162,8 @@ impl Replica {
     }
 
     pub(super) fn leave_office(&mut self, cx: &mut Context) {
-        let Some(office) = self.office.take() else { return };
-        for learner in office.learners() {
-            // A snapshot from the leader that deposed this one may have made it a voter.
-            if self.raft.prs().conf().learners().contains(&learner.id.0) {
-                change_member(&mut self.raft, ConfChangeType::RemoveNode, learner.id);
-            }
-        }
-        if office.is_established {
+        self.drop_learners(|_, _| true);
+        if self.office.take().is_some_and(|office| office.is_established) {
             cx.events.push_back(Event::Deposed { region: self.region });
         }
     }
@@ -166,14 +178,14 @@ impl Replica {
         let is_ack = message.msg_type == MessageType::MsgAppendResponse && !message.reject;
         if !is_ack {
             self.step(message);
-        } else if message.index <= self.log().last().index && !self.is_being_dropped(from) {
+        } else if message.index <= self.log().last().index {
             self.count_ack(message);
         }
     }
 
     /// Whether the log's newest voters are two of the present three, without `voter`.
     ///
-    /// A recovery may hear from those two alone, so from here on each entry must reach both.
+    /// A recovery may hear from those two alone, so from here on only their word counts.
     pub(super) fn is_being_dropped(&self, voter: ReplicaId) -> bool {
         let mut pending = self.log().voters_after(self.applied());
         pending.any(|next| next.len() == 2 && !next.contains(&voter))
@@ -190,6 +202,7 @@ impl Replica {
         office.next_beat = Moment((cx.now.0 / beat_us + 1) * beat_us);
         if self.has_quorum(cx) {
             self.review_peers(cx);
+            self.invite_newcomers(cx);
             self.transfer_when_due(cx);
             self.raft.ping();
         } else {
@@ -202,25 +215,22 @@ impl Replica {
     fn has_quorum(&self, cx: &Context) -> bool {
         let Some(office) = &self.office else { return false };
         let voters = || office.peers.iter().filter(|peer| peer.goal.is_none());
-        let is_present = |peer: &&Peer| cx.now - peer.heard_at < cx.config.election_timeout * 2;
+        let is_present = |peer: &&Peer| !peer.is_gone(cx);
         let (present, all) = (voters().filter(is_present).count() + 1, voters().count() + 1);
         if office.reopening.is_some() { present == all } else { is_majority(present, all) }
     }
 
     fn review_peers(&mut self, cx: &Context) {
+        let last_index = self.log().last().index;
         let Some(office) = &mut self.office else { return };
-        let mark =
-            std::mem::replace(&mut office.last_index_at_beat, self.raft.store().last().index);
-        office.peers.retain_mut(|peer| {
-            let silence = cx.now - peer.heard_at;
-            if peer.goal.is_some() && silence > cx.config.election_timeout * 2 {
-                change_member(&mut self.raft, ConfChangeType::RemoveNode, peer.id);
-                return false;
-            }
+        let mark = mem::replace(&mut office.last_index_at_beat, last_index);
+        for peer in &mut office.peers {
             let matched = self.raft.prs().get(peer.id.0).map_or(0, |progress| progress.matched);
-            let keeps_up = matched >= mark && silence < cx.config.heartbeat * 2;
+            let keeps_up = matched >= mark && cx.now - peer.heard_at < cx.config.heartbeat * 2;
             peer.beats_kept_up = if keeps_up { peer.beats_kept_up.saturating_add(1) } else { 0 };
-            true
+        }
+        self.drop_learners(|replica, learner| {
+            learner.is_gone(cx) || !replica.wants(learner.id.server())
         });
     }
 }

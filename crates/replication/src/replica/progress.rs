@@ -170,8 +170,7 @@ impl Replica {
             self.step_down(cx);
         }
         set_voters(&mut self.raft, voters);
-        let applied = self.applied();
-        self.office.iter_mut().for_each(|office| office.note_voters(voters, applied));
+        self.seat_voters(cx, voters);
         if self.header.commit < self.committed() {
             // A recovery needn't wait for a former voter if the disk knows that it was removed.
             self.save_header(cx);

@@ -101,12 +101,8 @@ impl Replica {
         }
         self.search.began.get_or_insert(cx.now);
         self.search.next_ask = cx.now + cx.config.heartbeat + cx.up_to(cx.config.heartbeat);
-        let mut servers = self.members();
-        servers.extend(&self.placement);
-        servers.sort_unstable();
-        servers.dedup();
-        servers.retain(|server| *server != cx.config.me);
-        for server in servers {
+        let (me, Survey { members, witnesses, .. }) = (cx.config.me, self.survey(cx));
+        for server in members.into_iter().chain(witnesses).filter(|server| *server != me) {
             self.send(cx, ReplicaId::any_on(server), Body::Ask(self.report(cx)));
         }
         self.send_fences(cx);
@@ -115,15 +111,13 @@ impl Replica {
 
     pub(super) fn handle_ask(&mut self, cx: &mut Context, report: Report) {
         self.send(cx, report.replica, Body::Answer(self.report(cx)));
-        if self.office.is_some() {
-            self.receive_stranger(cx, report);
-        } else {
-            self.handle_report(cx, report);
-        }
+        self.handle_report(cx, report);
     }
 
     pub(super) fn handle_report(&mut self, cx: &mut Context, report: Report) {
-        if self.leader(cx).is_none() && !self.is_dormant(cx) {
+        if self.office.is_some() {
+            self.receive_stranger(cx, report);
+        } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
             let server = report.replica.server();
             self.search.reports.retain(|(old, _)| old.replica.server() != server);
             self.search.reports.push((report, cx.now));
@@ -255,12 +249,15 @@ impl Replica {
     fn survey(&self, cx: &Context) -> Survey {
         let fresh = self.search.reports.iter().filter(|(_, at)| cx.now - *at < cx.config.lease());
         let members = self.members();
-        // A disk that names one voter may date from before the world grew to more copies.
-        let is_witness = |server: &ServerId| members.len() == 1 && !members.contains(server);
         Survey {
             own: self.report(cx),
             others: fresh.map(|(report, _)| *report).collect(),
-            witnesses: self.placement.iter().copied().filter(is_witness).collect(),
+            witnesses: self
+                .placement
+                .iter()
+                .copied()
+                .filter(|server| !members.contains(server))
+                .collect(),
             is_unused: self.log().is_unused(),
             members,
         }

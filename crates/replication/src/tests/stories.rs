@@ -1,0 +1,283 @@
+//! One fault at a time, with what an operator should see. Times are virtual, so they are exact.
+
+use bytes::Bytes;
+use meridian_world::{RegionId, ServerId};
+
+use super::cluster::{Cluster, ids};
+use crate::{ForceError, MemoryDisk, Obstacle, ProposeError, Role};
+
+const REGION: RegionId = RegionId(0);
+
+/// One busy region on `placement`, with spare servers up to five.
+fn running(placement: &[usize]) -> Cluster {
+    let mut cluster = Cluster::found(1, 5, &[placement], None);
+    cluster.converge(200);
+    cluster.run(1_000);
+    cluster.longest_pause_ms = 0;
+    cluster
+}
+
+impl Cluster {
+    fn committed(&self) -> usize {
+        self.ledgers[0].head().length
+    }
+
+    fn obstacle(&self, server: usize) -> Option<Obstacle> {
+        self.status(server, 0).unwrap().obstacle
+    }
+
+    fn place(&mut self, servers: &[usize]) {
+        self.placement[0] = ids(servers);
+        (0..self.servers.len()).for_each(|server| self.tell_placement(server));
+    }
+
+    fn restart_with(&mut self, server: usize, disk: MemoryDisk) {
+        self.kill(server);
+        self.servers[server].disk = disk;
+        self.start(server);
+    }
+
+    #[track_caller]
+    fn assert_stopped(&mut self) {
+        self.run(100);
+        let committed = self.committed();
+        self.run(10_000);
+        assert_eq!(self.committed(), committed);
+    }
+}
+
+#[test]
+fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.kill(0);
+    cluster.run(2_000);
+    assert_eq!(cluster.status(1, 0).unwrap().role, Role::Leader);
+    assert!((600..1_000).contains(&cluster.longest_pause_ms), "{}", cluster.longest_pause_ms);
+}
+
+#[test]
+fn a_returning_leader_takes_its_place_again_without_a_second_pause() {
+    for is_wiped in [false, true] {
+        let mut cluster = running(&[0, 1, 2]);
+        cluster.kill(0);
+        cluster.run(3_000);
+        cluster.longest_pause_ms = 0;
+        let disk = if is_wiped { MemoryDisk::default() } else { cluster.servers[0].disk.clone() };
+        cluster.restart_with(0, disk);
+        cluster.converge(1_000);
+        assert!(cluster.longest_pause_ms < 60, "{}", cluster.longest_pause_ms);
+    }
+}
+
+#[test]
+fn slow_disks_cause_no_election_and_one_slow_disk_no_delay() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.servers[0].fsync_ms = 3_000;
+    cluster.run(10_000);
+    assert!(cluster.longest_pause_ms < 30, "{}", cluster.longest_pause_ms);
+    cluster.servers.iter_mut().for_each(|server| server.fsync_ms = 3_000);
+    cluster.run(20_000);
+    assert_eq!(cluster.totals()["leaderships"], 1);
+}
+
+#[test]
+fn an_election_succeeds_on_disks_slower_than_its_timeout() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.servers.iter_mut().for_each(|server| server.fsync_ms = 2_000);
+    cluster.kill(0);
+    assert!(cluster.run_until(60_000, |cluster| cluster.totals()["leaderships"] == 2));
+}
+
+#[test]
+fn a_stall_of_the_whole_machine_causes_no_election() {
+    let mut cluster = running(&[0, 1, 2]);
+    for (server, stall_ms) in [(0, 5_100), (1, 5_000), (2, 5_000)] {
+        cluster.servers[server].paused_until_ms = cluster.now_ms + stall_ms;
+    }
+    cluster.run(8_000);
+    assert_eq!(cluster.totals()["leaderships"], 1);
+}
+
+#[test]
+fn an_entry_costs_two_messages_for_each_follower() {
+    let mut cluster = running(&[0, 1, 2]);
+    let (sent, committed) = (cluster.network.sent, cluster.committed());
+    cluster.run(1_000);
+    let (entries, heartbeats) = ((cluster.committed() - committed) as u64, 10);
+    // A heartbeat that is answered while an entry is in flight also draws a probe.
+    assert!(cluster.network.sent - sent <= 4 * entries + 8 * heartbeats);
+}
+
+#[test]
+fn an_old_disk_and_a_lagging_replica_wait_for_the_third() {
+    let mut cluster = running(&[0, 1, 2]);
+    let backup = cluster.servers[1].disk.clone();
+    cluster.isolate(2);
+    cluster.run(2_000);
+    cluster.kill(0);
+    cluster.restart_with(1, backup);
+    cluster.network.cuts.clear();
+    cluster.assert_stopped();
+    let unheard = Some(Obstacle::Unheard(ids(&[0])));
+    assert!(cluster.obstacle(1) == unheard || cluster.obstacle(2) == unheard);
+    cluster.start(0);
+    cluster.converge(2_000);
+}
+
+#[test]
+fn a_blackout_with_one_disk_wiped_loses_nothing() {
+    for wiped in 0..3 {
+        let mut cluster = running(&[0, 1, 2]);
+        (0..3).for_each(|server| cluster.kill(server));
+        cluster.servers[wiped].disk = MemoryDisk::default();
+        (0..3).for_each(|server| cluster.start(server));
+        cluster.converge(1_500);
+    }
+}
+
+#[test]
+fn a_region_with_two_replicas_down_refuses_writes_until_they_return() {
+    let mut cluster = running(&[0, 1, 2]);
+    (1..3).for_each(|server| cluster.kill(server));
+    cluster.assert_stopped();
+    assert_eq!(cluster.replicas(0).propose(REGION, Bytes::new()), Err(ProposeError::NotLeader));
+    assert_eq!(cluster.obstacle(0), Some(Obstacle::Unheard(ids(&[1, 2]))));
+    (1..3).for_each(|server| cluster.start(server));
+    cluster.converge(1_000);
+}
+
+#[test]
+fn two_wiped_disks_stop_the_region_until_an_operator_accepts_the_risk() {
+    let mut cluster = running(&[0, 1, 2]);
+    assert_eq!(cluster.replicas(0).force_recovery(REGION), Err(ForceError::NotStopped));
+    (1..3).for_each(|server| cluster.kill(server));
+    cluster.run(2_000);
+    (1..3).for_each(|server| cluster.restart_with(server, MemoryDisk::default()));
+    cluster.assert_stopped();
+    assert_eq!(cluster.obstacle(0), Some(Obstacle::Emptied(ids(&[1, 2]))));
+    let elsewhere = ForceError::WrongServer(Obstacle::BetterCopy(ServerId(0)));
+    assert_eq!(cluster.replicas(1).force_recovery(REGION), Err(elsewhere));
+    cluster.checks_disks = false;
+    cluster.replicas(0).force_recovery(REGION).unwrap();
+    cluster.converge(2_000);
+}
+
+#[test]
+fn forced_recovery_overrules_the_lost_replicas_if_they_return_after_all() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.isolate(2);
+    cluster.run(3_000);
+    cluster.checks_disks = false;
+    cluster.load = 0.0;
+    cluster.run(500);
+    cluster.replicas(2).force_recovery(REGION).unwrap();
+    let kept = cluster.servers[2].process.as_ref().unwrap().states[&REGION].length;
+    assert!(kept < cluster.committed());
+    cluster.ledgers[0].forget_after(kept);
+    cluster.network.cuts.clear();
+    cluster.run(1_000);
+    cluster.converge(3_000);
+    assert_eq!(cluster.totals()["copies_overruled"], 2);
+}
+
+#[test]
+fn a_crash_just_after_forcing_leaves_every_copy_alone() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.kill(0);
+    cluster.restart(1);
+    cluster.run(2_000);
+    let best =
+        (1..3).find(|server| cluster.replicas(*server).force_recovery(REGION).is_ok()).unwrap();
+    let unforced = cluster.servers[best].disk.clone();
+    cluster.servers[best].fsync_ms = 10_000;
+    cluster.run(2_000);
+    cluster.restart_with(best, unforced);
+    cluster.servers[best].fsync_ms = 3;
+    cluster.start(0);
+    cluster.converge(2_000);
+    assert_eq!(cluster.totals()["copies_overruled"], 0);
+}
+
+#[test]
+fn a_region_moves_to_three_other_servers_without_a_pause() {
+    let mut cluster = Cluster::found(1, 6, &[&[0, 1, 2]], None);
+    cluster.converge(200);
+    cluster.longest_pause_ms = 0;
+    cluster.place(&[3, 4, 5]);
+    cluster.converge(3_000);
+    assert!(cluster.longest_pause_ms < 60, "{}", cluster.longest_pause_ms);
+    assert_eq!(cluster.totals()["copies_deleted"], 3);
+}
+
+#[test]
+fn an_old_disk_does_not_revive_a_region_where_it_used_to_be() {
+    let mut cluster = Cluster::found(1, 6, &[&[0, 1, 2]], None);
+    cluster.converge(200);
+    cluster.isolate(1);
+    let backup = cluster.servers[0].disk.clone();
+    cluster.place(&[3, 4, 5]);
+    cluster.run(5_000);
+    (3..6).for_each(|server| cluster.kill(server));
+    cluster.network.cuts.clear();
+    cluster.restart_with(0, backup);
+    cluster.assert_stopped();
+    (3..6).for_each(|server| cluster.start(server));
+    cluster.converge(3_000);
+}
+
+#[test]
+fn copies_lost_for_good_are_rebuilt_and_not_missed_in_a_blackout() {
+    let mut cluster = running(&[0, 1, 2]);
+    for (lost, placement) in [(0, [1, 2, 3]), (1, [2, 3, 4])] {
+        cluster.kill(lost);
+        cluster.place(&placement);
+        cluster.converge(2_000);
+    }
+    (2..5).for_each(|server| cluster.restart(server));
+    cluster.converge(1_500);
+}
+
+#[test]
+fn a_lone_copy_trusts_its_disk_and_can_grow_to_three() {
+    let mut cluster = running(&[0]);
+    cluster.restart(0);
+    cluster.converge(100);
+    let backup = cluster.servers[0].disk.clone();
+    cluster.place(&[0, 1, 2]);
+    cluster.converge(1_000);
+    cluster.isolate(0);
+    cluster.restart_with(0, backup);
+    cluster.run(3_000);
+    assert_eq!(cluster.obstacle(0), Some(Obstacle::Unheard(ids(&[1, 2]))));
+    cluster.network.cuts.clear();
+    cluster.converge(2_000);
+}
+
+#[test]
+fn one_founder_that_wrote_is_enough_and_none_is_not() {
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], None);
+    (0..2).for_each(|server| cluster.restart(server));
+    cluster.converge(1_500);
+
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], None);
+    (0..3).for_each(|server| cluster.restart(server));
+    cluster.assert_stopped();
+    assert_eq!(cluster.obstacle(0), Some(Obstacle::NoCopy));
+}
+
+#[test]
+fn a_leader_whose_followers_cannot_save_pushes_back() {
+    let mut cluster = running(&[0, 1, 2]);
+    (1..3).for_each(|server| cluster.servers[server].fsync_ms = 5_000);
+    let entry = Bytes::from(vec![0; 1 << 20]);
+    let mut propose = || cluster.replicas(0).propose(REGION, entry.clone());
+    assert_eq!((0..33).find_map(|_| propose().err()), Some(ProposeError::Full));
+}
+
+#[test]
+fn the_log_stays_short() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.run(60_000);
+    let (_, log) = &cluster.servers[1].disk.0.regions[&REGION];
+    assert!(log.last().index > 3_000 && log.last().index - log.snapshot_index() < 100);
+}
