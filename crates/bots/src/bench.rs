@@ -111,7 +111,7 @@ impl Bench {
     ) -> Result<Injected> {
         let mut injected = match &self.venue {
             Venue::Joined { fault_log: Some(path), .. } => Injected::read(path, clock)?,
-            _ => saboteur.map(Saboteur::finish).unwrap_or_default(),
+            _ => saboteur.map(Saboteur::finish).transpose()?.unwrap_or_default(),
         };
         injected.excuses.extend(self.overload_ms.as_ref().map(|span| Excuse {
             from: after(start, span.start),

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use meridian_launcher::{ClusterPlan, LocalCluster};
+use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster};
 use meridian_world::World;
 
 use crate::{FaultPlan, faults::proxy::Proxy};
@@ -46,6 +46,9 @@ impl LocalVenue {
     ) -> Result<(LocalCluster, Option<Proxy>)> {
         let proxy = self.faults.has_partitions().then(|| Proxy::start(self.servers)).transpose()?;
         let mut plan = ClusterPlan::new(binary, &self.folder, world.clone(), self.servers);
+        if let Some(members) = self.faults.etcd_members {
+            plan.directory = DirectoryPlan::Etcd { members: members.get() };
+        }
         for (number, server) in plan.servers.iter_mut().enumerate() {
             server.cores = self.cores;
             server.args.clone_from(&self.serve_args);

@@ -61,7 +61,7 @@ struct Local {
     /// Start this many.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     servers: Option<u16>,
-    /// A file, or kill, pause, partition, wipe, rollback, blackout or mixed.
+    /// A file, or kill, pause, partition, wipe, rollback, blackout, mixed, lifetime or no-directory.
     #[arg(long, value_name = "PLAN")]
     faults: Option<String>,
     /// Confine them all to this many cores.

@@ -3,8 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use meridian_directory::Status;
-use meridian_world::ServerId;
 
 use crate::directory::Location;
 
@@ -34,26 +32,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("They will take their share again.");
         return Ok(());
     }
-    let ids = args.servers.iter().map(|name| ledger.find(name)).collect::<Result<Vec<_>, _>>()?;
+    let name = |server: &String| Ok(ledger.seats[&ledger.find(server)?].profile.name.as_str());
+    let names = args.servers.iter().map(name).collect::<anyhow::Result<Vec<_>>>()?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
     loop {
-        let [regions, clients] = remaining(&directory.status()?, &ids);
-        if regions + clients == 0 {
+        let left = directory.status()?.remainder(&names);
+        if left.is_empty() {
             println!("Drained. Stop them for good, and the cluster will forget them.");
             return Ok(());
         }
         ensure!(Instant::now() < deadline, "they aren't empty yet; `meridian status` says why");
-        println!("Still to move: {regions} regions, {clients} clients.");
+        println!("Still to move: {} regions, {} clients.", left.regions, left.clients);
     }
-}
-
-/// The regions that may still need these servers, and the clients that they serve.
-fn remaining(status: &Status, ids: &[ServerId]) -> [usize; 2] {
-    let regions = status.regions.iter().filter(|region| {
-        let mut servers = region.placement.iter().chain(&region.voters);
-        // Only a region with all its copies elsewhere is known not to.
-        region.voters.len() < region.placement.len() || servers.any(|id| ids.contains(id))
-    });
-    let drained = status.servers.iter().filter(|server| ids.contains(&server.id));
-    [regions.count(), drained.filter_map(|server| server.health.as_ref()).map(|h| h.clients).sum()]
 }

@@ -22,5 +22,5 @@ pub use folder::lock_folder;
 pub use ledger::{Ledger, Phase, Recovery, Seat};
 pub use membership::Membership;
 pub use report::{Health, Owned, Profile, Report, Stopped};
-pub use status::{RegionStatus, ServerStatus, Status};
+pub use status::{RegionStatus, Remainder, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls};

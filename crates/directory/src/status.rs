@@ -60,6 +60,22 @@ pub struct RegionStatus {
     pub voters: Servers,
 }
 
+/// What draining servers have yet to hand over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Remainder {
+    /// Regions that may still need them.
+    pub regions: usize,
+    /// Their clients.
+    pub clients: usize,
+}
+
+impl Remainder {
+    /// Whether nothing remains.
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+}
+
 impl Directory {
     /// Waits for a fresh report from each server, which takes a second or two.
     pub fn status(&self) -> Result<Status, Error> {
@@ -67,16 +83,15 @@ impl Directory {
         let live = self.live_reports(WAIT, |live| {
             seats.values().all(|seat| live.contains_key(&seat.profile.name))
         })?;
-        Ok(Status::new(&self.ledger()?, live, self.coordinator()?))
+        Ok(Status::new(&self.ledger()?, live.into_values().collect(), self.coordinator()?))
     }
 }
 
 impl Status {
-    fn new(
-        ledger: &Ledger,
-        mut live: BTreeMap<String, Report>,
-        coordinator: Option<String>,
-    ) -> Self {
+    /// The status by `reports`, which must come from processes that are alive.
+    pub fn new(ledger: &Ledger, reports: Vec<Report>, coordinator: Option<String>) -> Self {
+        let mut live: BTreeMap<_, _> =
+            reports.into_iter().map(|it| (it.profile.name.clone(), it)).collect();
         let map = ledger.map();
         let servers: Vec<_> = (ledger.seats.iter())
             .map(|(&id, seat)| ServerStatus {
@@ -98,6 +113,19 @@ impl Status {
     /// Whether every region is owned and copied just where it belongs.
     pub fn is_settled(&self) -> bool {
         self.regions.iter().all(RegionStatus::is_settled)
+    }
+
+    /// What keeps the servers with these names from being stopped for good.
+    pub fn remainder(&self, names: &[&str]) -> Remainder {
+        let named = || self.servers.iter().filter(|server| names.contains(&&*server.profile.name));
+        let regions = self.regions.iter().filter(|region| {
+            let mut servers = region.placement.iter().chain(&region.voters);
+            // Only a region with all its copies elsewhere is known not to need them.
+            region.voters.len() < region.placement.len()
+                || servers.any(|id| named().any(|server| server.id == *id))
+        });
+        let clients = named().filter_map(|server| Some(server.health.as_ref()?.clients));
+        Remainder { regions: regions.count(), clients: clients.sum() }
     }
 
     fn find_problems(&self) -> Vec<String> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use meridian_directory::{Error, Ledger, Phase, Report};
+use meridian_directory::{Error, Ledger, Phase, ServerStatus, Status};
 use meridian_placement::Map;
 use meridian_world::World;
 use rustix::process::Signal;
@@ -90,18 +90,10 @@ impl LocalCluster {
 
     /// Waits until every server that should be running is ready, and has been given its work.
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
-        let (directory, deadline) = (self.directory.client(), Instant::now() + PATIENCE);
+        let deadline = Instant::now() + PATIENCE;
         loop {
             self.check()?;
-            let ledger = directory.ledger().ok();
-            let reports = directory.last_reports().unwrap_or_default();
-            let is_ready = |server: &Server| {
-                let report = reports.iter().find(|report| Some(report.pid) == server.pid());
-                report
-                    .zip(ledger.as_ref())
-                    .is_some_and(|(report, ledger)| is_at_work(report, ledger))
-            };
-            match self.servers.iter().find(|server| server.should_be_ready() && !is_ready(server)) {
+            match self.laggard() {
                 None => return Ok(()),
                 Some(late) if Instant::now() > deadline => {
                     bail!("{} isn't ready after {PATIENCE:?}; {}", late.name, last_words(&late.log))
@@ -109,6 +101,45 @@ impl LocalCluster {
                 Some(_) => thread::sleep(POLL),
             }
         }
+    }
+
+    /// Whether [`Self::wait_until_ready`] would return at once.
+    pub fn is_ready(&self) -> bool {
+        self.laggard().is_none()
+    }
+
+    fn laggard(&self) -> Option<&Server> {
+        let status = self.status().ok();
+        let is_at_work = |server: &Server| {
+            let Some(Status { servers, revision, .. }) = &status else { return false };
+            servers.iter().any(|ServerStatus { profile, phase, health, .. }| {
+                profile.peer_address == server.peer_port.address().to_string()
+                    && matches!(phase, Phase::Serving | Phase::Draining)
+                    && health.as_ref().is_some_and(|it| it.is_ready && it.revision == *revision)
+            })
+        };
+        self.servers.iter().find(|server| server.should_be_ready() && !is_at_work(server))
+    }
+
+    /// The status, by the last reports of the processes that run now. It doesn't wait for new ones.
+    pub fn status(&self) -> anyhow::Result<Status> {
+        let (directory, pids) = (self.directory.client(), self.pids());
+        let mut reports = directory.last_reports()?;
+        reports.retain(|report| pids.contains(&Some(report.pid)));
+        Ok(Status::new(&directory.ledger()?, reports, directory.coordinator()?))
+    }
+
+    /// Starts moving all that these servers have to the others.
+    pub fn drain(&self, servers: &[usize]) -> anyhow::Result<()> {
+        let drain =
+            |ledger: &mut Ledger| servers.iter().try_for_each(|&it| ledger.drain(self.name(it)));
+        Ok(self.directory.client().edit(drain).map(drop)?)
+    }
+
+    /// Whether nothing needs these servers any more.
+    pub fn is_drained(&self, servers: &[usize]) -> bool {
+        let names: Vec<_> = servers.iter().map(|&server| self.name(server)).collect();
+        self.status().is_ok_and(|status| status.remainder(&names).is_empty())
     }
 
     /// Fails, once, for a server that has ended without being told to.
@@ -210,11 +241,4 @@ impl LocalCluster {
     pub fn map(&self) -> anyhow::Result<Map> {
         Ok(self.ledger()?.map())
     }
-}
-
-fn is_at_work(report: &Report, ledger: &Ledger) -> bool {
-    let seat = ledger.seats.values().find(|seat| seat.profile == report.profile);
-    report.health.is_ready
-        && report.health.revision == ledger.revision
-        && seat.is_some_and(|seat| matches!(seat.phase, Phase::Serving | Phase::Draining))
 }

@@ -51,7 +51,7 @@ impl LocalDirectory {
         };
         let members = (0..count).map(member).collect::<anyhow::Result<_>>()?;
         let mut this = Self { folder: folder.join("directory"), members, is_etcd };
-        (0..count).try_for_each(|member| this.restart(member))?;
+        this.restart_all()?;
         this.wait_until_ready()?;
         Ok(this)
     }
@@ -95,6 +95,16 @@ impl LocalDirectory {
         Ok(())
     }
 
+    /// Stops every member at once.
+    pub fn kill_all(&mut self) {
+        (0..self.members()).for_each(|member| self.kill(member));
+    }
+
+    /// Starts every member again.
+    pub fn restart_all(&mut self) -> anyhow::Result<()> {
+        (0..self.members()).try_for_each(|member| self.restart(member))
+    }
+
     /// Waits until a majority of its members answer.
     pub fn wait_until_ready(&self) -> anyhow::Result<()> {
         let (client, deadline) = (self.client(), Instant::now() + PATIENCE);
@@ -129,6 +139,6 @@ impl LocalDirectory {
 
 impl Drop for LocalDirectory {
     fn drop(&mut self) {
-        (0..self.members.len()).for_each(|member| self.kill(member));
+        self.kill_all();
     }
 }

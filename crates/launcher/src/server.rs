@@ -20,7 +20,7 @@ pub(crate) struct Server {
     pub plan: ServerPlan,
     pub client_port: Port,
     pub admin_port: Port,
-    peer_port: Port,
+    pub peer_port: Port,
     process: Option<Process>,
     last_signal: Option<Signal>,
 }

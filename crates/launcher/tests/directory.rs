@@ -44,14 +44,10 @@ impl Stage {
         Ok(server)
     }
 
-    fn stop_directory(&mut self) {
-        (0..self.directory.members()).for_each(|member| self.directory.kill(member));
-    }
-
     fn start_empty_directory(&mut self) {
-        self.stop_directory();
+        self.directory.kill_all();
         fs::remove_dir_all(self.folder.path().join("directory")).unwrap();
-        (0..self.directory.members()).for_each(|member| self.directory.restart(member).unwrap());
+        self.directory.restart_all().unwrap();
         self.directory.wait_until_ready().unwrap();
     }
 }
@@ -110,7 +106,7 @@ fn a_newcomer_gets_a_share_with_the_coordinator_and_a_member_gone() {
 #[test]
 fn a_server_restarts_with_the_directory_down() {
     on_both(|stage, mut servers| {
-        stage.stop_directory();
+        stage.directory.kill_all();
         servers.remove(2);
         let (id, map) = map_where(&stage.join("c", "c").unwrap(), |_| true);
         assert_eq!((id, &map.world), (ServerId(2), &town()));

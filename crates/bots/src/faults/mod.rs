@@ -1,5 +1,6 @@
 //! Faults: those that a plan injects into a local cluster, and those that someone else did.
 
+mod operator;
 mod plan;
 pub mod proxy;
 mod saboteur;

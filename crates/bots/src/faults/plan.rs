@@ -1,12 +1,12 @@
 //! Fault plans, as files. docs/benchmarking.md gives the format.
 
-use std::{fs, time::Duration};
+use std::{fs, num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 7] = [
+const BUILT_IN: [(&str, &str); 9] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -14,6 +14,8 @@ const BUILT_IN: [(&str, &str); 7] = [
     ("rollback", include_str!("../../plans/rollback.toml")),
     ("blackout", include_str!("../../plans/blackout.toml")),
     ("mixed", include_str!("../../plans/mixed.toml")),
+    ("lifetime", include_str!("../../plans/lifetime.toml")),
+    ("no-directory", include_str!("../../plans/no-directory.toml")),
 ];
 /// The proxy needs threads for every pair of servers.
 const MAX_SERVERS_TO_PARTITION: usize = 32;
@@ -24,6 +26,8 @@ const MAX_SERVERS_TO_PARTITION: usize = 32;
 pub struct FaultPlan {
     /// The steps are taken again after this long, for as long as the run lasts.
     repeat_every_s: Option<Seconds>,
+    /// Runs the cluster on a real etcd, and not on the embedded directory.
+    pub(crate) etcd_members: Option<NonZeroUsize>,
     steps: Vec<Spanned<Step>>,
 }
 
@@ -61,6 +65,14 @@ pub enum Harm {
     Deafen,
     /// It hears, and is not heard.
     Mute,
+    /// No fault: new servers, with the next numbers.
+    Join,
+    /// No fault: SIGTERM and a new start, one server after another.
+    Restart,
+    /// No fault: a drain, and then SIGTERM for good.
+    Retire,
+    /// No fault, since nothing may depend on it: every member of the directory is killed.
+    StopDirectory,
 }
 
 impl Harm {
@@ -116,15 +128,20 @@ impl FaultPlan {
         Self::parse(&text, servers).with_context(|| format!("the fault plan `{name}` is wrong"))
     }
 
-    fn parse(text: &str, servers: usize) -> Result<Self> {
+    fn parse(text: &str, mut servers: usize) -> Result<Self> {
         let plan: Self = toml::from_str(text)?;
         let is_endless = plan.repeat_every_s.is_some_and(|every| every.0 < Duration::from_secs(1));
         ensure!(!is_endless, "repeat_every_s is at least 1");
         for (position, step) in plan.steps.iter().enumerate() {
+            if let Step { harm: Harm::Join, to: Target::Servers(numbers), .. } = step.get_ref() {
+                servers += numbers.len();
+            }
             let line = text[..step.span().start].matches('\n').count() + 1;
             let earlier: Vec<_> = plan.steps[..position].iter().map(Spanned::get_ref).collect();
             step.get_ref().validate(&earlier, servers).with_context(|| format!("line {line}"))?;
         }
+        let joins = plan.steps.iter().any(|step| step.get_ref().harm == Harm::Join);
+        ensure!(!(joins && plan.has_partitions()), "a plan can't both join and partition");
         Ok(plan)
     }
 
@@ -161,6 +178,8 @@ impl Step {
             let are_known = !numbers.is_empty() && numbers.iter().all(|&number| number < servers);
             ensure!(are_known, "the servers are numbered from 0 to {}", servers - 1);
         }
+        let is_list = matches!(self.to, Target::Servers(_));
+        ensure!(self.harm != Harm::Join || is_list, "a join lists the new servers' numbers");
         let has_copy = earlier.iter().any(|step| step.harm == Harm::Copy);
         ensure!(self.harm != Harm::Rollback || has_copy, "a rollback needs a copy before it");
         if self.harm.is_partition() {
@@ -182,13 +201,13 @@ mod tests {
 
     #[test]
     fn every_built_in_plan_has_enough_faults_in_a_minute_and_more_in_two() {
-        for (name, _) in BUILT_IN {
+        for (name, _) in &BUILT_IN[..7] {
             let plan = FaultPlan::load(name, 6).unwrap();
             let faults = |seconds| {
                 let steps = plan.steps_within(Duration::from_secs(seconds));
                 steps.iter().filter(|(_, step)| step.harm != Harm::Copy).count()
             };
-            assert!(faults(60) >= if name == "blackout" { 2 } else { 5 }, "{name}");
+            assert!(faults(60) >= if *name == "blackout" { 2 } else { 5 }, "{name}");
             assert_eq!(faults(120), 2 * faults(60), "{name}");
         }
     }

@@ -6,9 +6,10 @@ use std::{
     io::{self, ErrorKind},
     ops::Range,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use meridian_checker::{Excuse, Fault, Scope};
 use meridian_launcher::LocalCluster;
 use meridian_placement::Map;
@@ -17,10 +18,13 @@ use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use super::{
     FaultPlan, Injected,
+    operator::Operator,
     plan::{Harm, Step, Target},
     proxy::{Proxy, Way},
 };
 use crate::{clock::Clock, link::Pulse};
+
+const CHORE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A fault that has not been healed.
 struct Outage {
@@ -35,6 +39,12 @@ pub struct Saboteur {
     proxy: Option<Proxy>,
     steps: VecDeque<(Moment, Step)>,
     outages: Vec<Outage>,
+    operator: Operator,
+    worked_at: Moment,
+    /// When to start the directory again.
+    directory_back: Option<Moment>,
+    /// The last that the directory gave.
+    map: Option<Map>,
     last_targets: Vec<usize>,
     busiest_region: RegionId,
     rng: StdRng,
@@ -50,6 +60,10 @@ impl Saboteur {
             proxy,
             steps: VecDeque::new(),
             outages: Vec::new(),
+            operator: Operator::default(),
+            worked_at: Moment::default(),
+            directory_back: None,
+            map: None,
             last_targets: Vec::new(),
             busiest_region,
             rng: StdRng::seed_from_u64(seed),
@@ -66,23 +80,41 @@ impl Saboteur {
     /// When there is next something to do or to undo.
     pub fn next_moment(&self) -> Option<Moment> {
         let healings = self.outages.iter().filter_map(|outage| outage.until);
-        healings.chain(self.steps.front().map(|(at, _)| *at)).min()
+        let chores = self.operator.unfinished().map(|_| self.worked_at + CHORE_INTERVAL);
+        let next_step = self.steps.front().map(|(at, _)| *at);
+        healings.chain(chores).chain(self.directory_back).chain(next_step).min()
     }
 
     /// Does and undoes whatever is due. Returns the servers that clients must then not reach.
     pub fn act(&mut self, cluster: &mut LocalCluster, pulse: &Pulse) -> Result<Vec<String>> {
-        let (now, map) = (self.clock.now(), cluster.map()?);
+        let now = self.clock.now();
+        let map = cluster.map().or_else(|error| self.map.clone().ok_or(error))?;
+        self.map = Some(map.clone());
+        if self.directory_back.take_if(|back| *back <= now).is_some() {
+            cluster.directory().restart_all()?;
+        }
         for outage in self.outages.extract_if(.., |it| it.until.is_some_and(|until| until <= now)) {
             match outage.step.harm {
                 Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.restart(outage.server)?,
                 Harm::Pause => cluster.resume(outage.server),
-                Harm::Copy | Harm::Cut | Harm::Deafen | Harm::Mute => {}
+                _ => {}
             }
         }
         while let Some((_, step)) = self.steps.pop_front_if(|(at, _)| *at <= now) {
             self.last_targets = self.aim(&step.to, &cluster.urls(), &map, pulse);
-            self.strike(&step, cluster, &map)?;
+            match step.harm {
+                Harm::Join => self.operator.join(self.last_targets.len()),
+                Harm::Restart => self.operator.restart(&self.last_targets),
+                Harm::Retire => self.operator.retire(&self.last_targets),
+                Harm::StopDirectory => {
+                    cluster.directory().kill_all();
+                    self.directory_back = Some(now + step.for_s.map_or(Duration::ZERO, |it| it.0));
+                }
+                _ => self.strike(&step, cluster, &map)?,
+            }
         }
+        self.operator.work(cluster)?;
+        self.worked_at = self.clock.now();
         if let Some(proxy) = &self.proxy {
             proxy.cut(self.outages.iter().flat_map(|outage| &outage.ways).copied().collect());
         }
@@ -121,7 +153,7 @@ impl Saboteur {
             match step.harm {
                 Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.kill(server),
                 Harm::Pause => cluster.pause(server),
-                Harm::Copy | Harm::Cut | Harm::Deafen | Harm::Mute => {}
+                _ => {}
             }
             let ways = ways_to_cut(step, server, &servers, map);
             let until = step.for_s.map(|span| at + span.0);
@@ -166,9 +198,12 @@ impl Saboteur {
         &self.injected.faults
     }
 
-    pub fn finish(mut self) -> Injected {
+    pub fn finish(mut self) -> Result<Injected> {
+        if let Some(chore) = self.operator.unfinished() {
+            bail!("the run ended before the plan's operations did, at {chore}");
+        }
         self.end_excuse(self.clock.now());
-        self.injected
+        Ok(self.injected)
     }
 }
 
