@@ -1,12 +1,22 @@
 //! Yardsticks for Meridian. docs/benchmarks.md has their results.
 
 mod floor;
+mod index;
 
+use std::alloc::System;
+
+use cap::Cap;
 use clap::Parser;
+
+/// Counts the bytes in use.
+#[global_allocator]
+static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
 
 /// Yardsticks for Meridian. To measure a whole cluster, use `meridian bench`.
 #[derive(Parser)]
 enum Command {
+    /// Race the edge index against point grids, an R-tree and brute force, checking every answer.
+    Index(index::Args),
     /// Measure how many clients a core serves when it does nothing but read and write sockets.
     Floor(floor::Args),
     /// One process of the floor's clients.
@@ -16,6 +26,7 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Index(args) => index::run(&args),
         Command::Floor(args) => floor::run(&args),
         Command::FloorClients(args) => floor::clients::run(&args),
     }

@@ -1,0 +1,22 @@
+//! Both benchmarks, run small. Each checks its own answers.
+
+use std::process::Command;
+
+fn check(arguments: &str, expected: &str) {
+    let binary = env!("CARGO_BIN_EXE_meridian-benchmarks");
+    let output = Command::new(binary).args(arguments.split(' ')).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && printed.contains(expected), "{arguments}:\n{printed}");
+}
+
+#[test]
+fn every_index_gives_the_same_enters_and_leaves() {
+    for workload in ["city", "storm", "border", "concert", "churn", "crowd-spot", "crowd-stacked"] {
+        check(&format!("index {workload} --side 3 --scale 0.03 --ticks 45"), "all agree");
+    }
+}
+
+#[test]
+fn the_floors_clients_get_every_byte() {
+    check("floor --clients 30 --seconds 1", "frames/s");
+}
