@@ -95,6 +95,8 @@ pub struct FrontCounters {
     pub frame_bytes: u64,
     /// Connections open now.
     pub connections: usize,
+    /// Those of them that are viewers.
+    pub viewers: usize,
     /// Errands waiting for regions now.
     pub waiting_errands: usize,
     /// Objects mirrored now.
@@ -180,6 +182,7 @@ impl<O: Outlet> Front<O> {
     pub fn handle_disconnect(&mut self, id: ConnectionId) -> Option<O> {
         let connection = self.connections.remove(id)?;
         self.gateway.close(self.next_step, id);
+        self.counters.viewers -= usize::from(connection.viewer.is_some());
         connection.viewer.into_iter().for_each(|viewer| self.view.remove_viewer(viewer));
         Some(connection.outlet)
     }

@@ -148,6 +148,7 @@ impl<O: Outlet> Front<O> {
             let held = ids.zip(watch.held_versions.into_iter().map(Version)).collect();
             let budget = watch.budget_bytes_per_s;
             connection.viewer = Some(self.view.add_viewer(avatar.id, floor, held, budget));
+            self.counters.viewers += 1;
             connection.frame_bytes = super::frames::FIRST_FRAME_BYTES;
             avatar.arriving = Some(floor);
             self.arrivals.push(id);

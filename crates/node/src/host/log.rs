@@ -85,6 +85,7 @@ impl Host {
             None => self.publisher.open(region),
         }
         ownership.is_open = true;
+        answers.iter().for_each(|(_, _, answers)| ownership.count_work(answers));
         self.counters.entries += 1;
         self.dispatch_parcels(id);
         for source in sources {

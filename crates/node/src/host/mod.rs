@@ -199,6 +199,11 @@ impl Host {
         open_regions(&self.owned, &self.regions)
     }
 
+    /// What each region has cost since this server came to own it, counted in changes.
+    pub fn work_by_region(&self) -> impl Iterator<Item = (RegionId, u64)> {
+        self.owned.iter().map(|(&region, ownership)| (region, ownership.work))
+    }
+
     /// What has been done so far.
     pub fn counters(&self) -> HostCounters {
         HostCounters { relayed_packets: self.mesh.relayed, ..self.counters }

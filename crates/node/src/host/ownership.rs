@@ -11,6 +11,9 @@ use super::{HostCounters, courier::Courier};
 /// Commands beyond this are dropped, and their senders try again later.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A touch stands for two seconds of serving a viewer, which usually falls to the owner's server.
+/// This is an estimate of what that costs, in changes.
+const WORK_OF_A_TOUCH: u64 = 100;
 
 pub(super) struct Ownership {
     /// Whether this owner has committed an entry of its own, and so may publish.
@@ -18,6 +21,8 @@ pub(super) struct Ownership {
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
     pub courier: Courier,
+    /// What the region has cost since it was owned here, counted in changes.
+    pub work: u64,
     report_at: Moment,
     sweep_at: Moment,
     sweep_interval: Duration,
@@ -31,6 +36,7 @@ impl Ownership {
             is_open: false,
             slot: Some(Vec::new()),
             courier: Courier::default(),
+            work: 0,
             report_at: now + REPORT_INTERVAL,
             sweep_at: now + sweep_interval,
             sweep_interval,
@@ -45,6 +51,12 @@ impl Ownership {
             slot.extend_from_slice(command);
         }
         has_room
+    }
+
+    /// Counts what it took to give `answers`.
+    pub fn count_work(&mut self, answers: &[Answer]) {
+        let touches = answers.iter().filter(|answer| matches!(answer, Answer::Touched(Ok(_))));
+        self.work += answers.len() as u64 + WORK_OF_A_TOUCH * touches.count() as u64;
     }
 
     /// Adds the commands that time alone calls for.
