@@ -4,9 +4,13 @@ use meridian_client::{Client, Config, Error, News, ObjectId, Place, Pose};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Error> {
+    stroll(&std::env::args().nth(1).unwrap_or("ws://127.0.0.1:7400".into())).await
+}
+
+pub(crate) async fn stroll(server: &str) -> Result<(), Error> {
     let (me, lamp) = (ObjectId(9_000_001), ObjectId(9_000_002));
     let here = Pose { place: Place::new(10_000, 10_000, 0), size_mm: 1800, ..Pose::default() };
-    let client = Client::log_in(Config::new(std::env::args().skip(1)), me, here, b"Ada").await?;
+    let client = Client::log_in(Config::new([server]), me, here, b"Ada").await?;
     let mut listener = client.listen();
 
     client.create(lamp, Pose { size_mm: 400, ..here }, b"lamp").await?;
