@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use meridian_protocol::wire;
 use meridian_world::Moment;
 
 use crate::{Action, ConnectionId, Error, roster::Roster};
@@ -36,7 +35,6 @@ pub(crate) struct Dialer {
 struct Attempt {
     id: ConnectionId,
     url: String,
-    pass: Vec<u8>,
     hops: u32,
     began: Moment,
 }
@@ -79,18 +77,17 @@ impl Dialer {
     }
 
     /// Follows a redirect from the session's own server, in place of any earlier one.
-    pub fn start_move(&mut self, now: Moment, redirect: wire::Redirect) {
-        if !self.is_trying(&redirect.url) {
+    pub fn start_move(&mut self, now: Moment, url: String) {
+        if !self.is_trying(&url) {
             self.stop();
             self.detours = 1;
-            self.open(now, redirect, 1);
+            self.open(now, url, 1);
         }
     }
 
-    /// What an attempt's Hello says of the way here.
-    pub fn hello(&self, id: ConnectionId) -> Option<wire::Hello> {
-        let pass = self.attempts.iter().find(|attempt| attempt.id == id)?.pass.clone();
-        Some(wire::Hello { pass, detours: self.detours, ..wire::Hello::default() })
+    /// Redirects and failed attempts since the last welcome.
+    pub fn detours(&self) -> u32 {
+        self.detours
     }
 
     pub fn has(&self, id: ConnectionId) -> bool {
@@ -106,19 +103,19 @@ impl Dialer {
     }
 
     /// Follows a redirect that answered an attempt's Hello, if it leads anywhere new.
-    pub fn handle_redirect(&mut self, now: Moment, id: ConnectionId, redirect: wire::Redirect) {
+    pub fn handle_redirect(&mut self, now: Moment, id: ConnectionId, url: String) {
         let Some(attempt) = self.take(id) else { return };
         self.actions.push_back(Action::Close(id));
         self.detours = self.detours.saturating_add(1);
         if attempt.hops >= MAX_HOPS {
             self.blame(now, &attempt.url, "its redirects lead in a circle", Duration::ZERO);
-        } else if self.is_trying(&redirect.url) || self.roster.is_suspect(now, &redirect.url) {
+        } else if self.is_trying(&url) || self.roster.is_suspect(now, &url) {
             // The cluster has yet to notice what this client has. Ask again in a moment: after
             // enough detours, a server keeps the viewer itself.
             let pause = self.roster.jittered(PAUSE);
             self.attempt_by(now + pause);
         } else {
-            self.open(now, redirect, attempt.hops + 1);
+            self.open(now, url, attempt.hops + 1);
         }
     }
 
@@ -160,16 +157,16 @@ impl Dialer {
         if self.attempts.len() < MAX_ATTEMPTS
             && let Some(url) = self.roster.choose(now, |url| !self.is_trying(url))
         {
-            self.open(now, wire::Redirect { url, pass: Vec::new() }, 0);
+            self.open(now, url, 0);
         }
         Ok(())
     }
 
-    fn open(&mut self, now: Moment, wire::Redirect { url, pass }: wire::Redirect, hops: u32) {
+    fn open(&mut self, now: Moment, url: String, hops: u32) {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
         self.actions.push_back(Action::Open(id, url.clone()));
-        self.attempts.push(Attempt { id, url, pass, hops, began: now });
+        self.attempts.push(Attempt { id, url, hops, began: now });
         if let Some(search) = &mut self.search {
             search.next_attempt = now + HEAD_START;
         }

@@ -171,7 +171,9 @@ impl<S: Holder> Session<S> {
 
     /// A connection's WebSocket handshake is done.
     pub fn handle_opened(&mut self, id: ConnectionId) {
-        let Some(way_here) = self.dialer.hello(id) else { return };
+        if !self.dialer.has(id) {
+            return;
+        }
         let hello = wire::Hello {
             protocol: PROTOCOL,
             token: self.config.token.clone(),
@@ -179,7 +181,7 @@ impl<S: Holder> Session<S> {
             avatar: self.config.avatar.map_or(0, |(avatar, _)| avatar.0),
             near: self.config.avatar.map(|(_, near)| near.into()),
             next_sequence: self.outbox.next_sequence(),
-            ..way_here
+            detours: self.dialer.detours(),
         };
         self.dialer.actions.push_back(send(id, Kind::Hello(hello)));
     }
@@ -260,10 +262,10 @@ impl<S: Holder> Session<S> {
                 applied = Some(on_frame(&mut self.set, frame)?);
             }
             if let Some(redirect) = redirect {
-                self.dialer.start_move(now, redirect);
+                self.dialer.start_move(now, redirect.url);
             }
         } else if let Some(redirect) = redirect {
-            self.dialer.handle_redirect(now, id, redirect);
+            self.dialer.handle_redirect(now, id, redirect.url);
         }
         if let Some(close) = close {
             self.take_close(now, id, close);

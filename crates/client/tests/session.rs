@@ -164,7 +164,7 @@ fn welcome() -> Notice {
 }
 
 fn redirect(url: &str) -> Notice {
-    let redirect = wire::Redirect { url: url.to_owned(), pass: b"pass".into() };
+    let redirect = wire::Redirect { url: url.to_owned() };
     Notice { redirect: Some(redirect), ..Notice::default() }
 }
 
@@ -214,7 +214,7 @@ fn a_move_uses_the_old_server_until_the_new_one_welcomes() {
     stage.show("a", floor(b"early"), &[1]);
     stage.say("a", redirect("d"));
     let hello = stage.accept("d");
-    assert_eq!((&hello.ticket[..], &hello.pass[..]), (&b"ticket"[..], &b"pass"[..]));
+    assert_eq!(hello.ticket, b"ticket");
     assert_eq!(hello.next_sequence, 3);
 
     stage.walk(1);

@@ -80,7 +80,6 @@ fn requests_are_encoded_as_the_vectors_say() {
         ticket: vec![1, 2],
         avatar: ObjectId::MAX.0,
         near: Some(POSE.place.into()),
-        pass: vec![3],
         detours: 2,
         next_sequence: 300,
     };
@@ -124,7 +123,7 @@ fn notices_are_encoded_as_the_vectors_say() {
     let mut everything = Notice {
         floor: vec![4],
         welcome: Some(wire::Welcome { ticket: vec![1, 2], world, window: 4096, copies: 3 }),
-        redirect: Some(wire::Redirect { url: "ws://b".to_owned(), pass: vec![3] }),
+        redirect: Some(wire::Redirect { url: "ws://b".to_owned() }),
         close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),
         readings: vec![
             wire::Reading { request: 1, refusal: 0, object: Some(object.clone()) },

@@ -115,8 +115,7 @@ impl<O: Outlet> Front<O> {
     pub(super) fn redirect(&mut self, now: Moment, id: ConnectionId, server: ServerId) {
         let Some(member) = self.map.members.get(&server) else { return };
         let connection = &mut self.connections[id];
-        connection.notice.redirect =
-            Some(wire::Redirect { url: member.client_url.clone(), ..Default::default() });
+        connection.notice.redirect = Some(wire::Redirect { url: member.client_url.clone() });
         connection.speak(now, &mut Vec::new());
         self.counters.redirects += 1;
     }
