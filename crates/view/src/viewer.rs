@@ -35,6 +35,11 @@ impl Viewer {
         self.avatar
     }
 
+    /// Viewers that are equal in this read the same memory, so they are best served together.
+    pub fn neighbourhood(&self) -> Option<meridian_index::Square> {
+        self.seat.map(|seat| seat.square)
+    }
+
     /// Lowers the budget. 0, or anything above the default, means the default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.ration.set_budget(bytes_per_s);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_protocol::{join_notice, wire::Notice};
-use meridian_view::{Scratch, View};
+use meridian_view::{Scratch, View, Viewer};
 use meridian_world::Moment;
 
 use super::{Front, Outlet, connection::Connection};
@@ -52,6 +52,7 @@ impl<O: Outlet> Front<O> {
         }
         let mut viewers: Vec<_> = due.iter_mut().filter_map(|due| due.viewer.as_mut()).collect();
         self.view.step(&mut viewers);
+        due.sort_by_key(|due| due.viewer.as_ref().map(Viewer::neighbourhood));
 
         self.floor = self.floor.max(self.mirror.horizon());
         let floor = self.seal.close(&self.floor);

@@ -5,7 +5,6 @@ mod frames;
 mod gateway;
 mod requests;
 mod review;
-mod scene;
 mod seal;
 mod seating;
 mod track;
@@ -27,7 +26,6 @@ use self::{
     connection::{Connections, Farewell},
     frames::Bench,
     gateway::{Clients, Gateway},
-    scene::IntoView,
     seal::Seal,
     seating::Seating,
     track::Pending,
@@ -40,6 +38,7 @@ use crate::{
 /// Each connection, and the seating, is reviewed once in this many steps.
 const STEPS_PER_REVIEW: usize = 5;
 const STEPS_PER_TIDY: usize = 100;
+const MAX_MISSED_STEPS: u128 = 100;
 const REDIRECTS_PER_STEP: usize = 10;
 /// With more errands than this waiting for regions, the heavier writers are no longer read.
 const MAX_WAITING_ERRANDS: usize = 1 << 20;
@@ -149,7 +148,7 @@ impl<O: Outlet> Front<O> {
         self.clock = self.clock.max(clock);
         match news {
             News::Message(from, ForFront::Feed(delivery)) => {
-                self.mirror.handle_delivery(now, from, &delivery, &mut IntoView(&mut self.view));
+                self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
             }
             News::Message(_, ForFront::Answers { batch, answers }) => {
                 let (connections, land) = (&mut self.connections, &self.map.world.land);
@@ -214,7 +213,11 @@ impl<O: Outlet> Front<O> {
         self.forward(now);
         self.steps += 1;
         let step = Duration::from_millis(self.settings.view.step_ms.into());
-        self.next_step = (self.next_step + step).max(now);
+        self.next_step = self.next_step + step;
+        // Steps are the view's clock, so those that were missed must still be counted.
+        let missed = (now - self.next_step).as_micros() / step.as_micros();
+        (0..missed.min(MAX_MISSED_STEPS)).for_each(|_| self.view.step(&mut []));
+        self.next_step = self.next_step + step * missed as u32;
         self.make_rounds(now);
         self.settle_arrivals(now);
         self.write_frames(now, workers);
