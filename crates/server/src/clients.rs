@@ -1,0 +1,269 @@
+//! Clients' sockets, from their first byte to their last.
+//!
+//! A socket is registered with one of two polls. The thread sleeps on the *prompt* one, which has
+//! the listener and whoever is still arriving. Everyone else is on the *batched* one, which is
+//! asked once a step and never slept on, so their messages wake nobody. Nothing is lost by that:
+//! a change would have waited for the step anyway.
+
+use std::{collections::BTreeMap, io, mem, net::TcpListener, time::Duration};
+
+use meridian_node::{ConnectionId, Front, Outlet};
+use meridian_protocol::{
+    join_notice,
+    wire::{Close, Notice, close::Reason},
+};
+use meridian_socket::{Ended, Inbox, ServerTls, Socket};
+use meridian_world::Moment;
+use mio::{Events, Poll, Token, net::TcpStream};
+use slab::Slab;
+use socket2::SockRef;
+
+use crate::{clock::wait, listener::Listener};
+
+/// Sockets take the tokens from 0 up.
+const LISTENER: Token = Token(usize::MAX);
+const MAX_HELLO_BYTES: usize = 16 << 10;
+/// Room for a Watch that lists 250,000 objects.
+const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// Kept small, so that a slow reader soon shows as a backlog and is sent newer states instead.
+const SEND_BUFFER_BYTES: usize = 64 << 10;
+/// For TLS, the upgrade and the Hello together; and again for a goodbye.
+const DOORWAY_TIME: Duration = Duration::from_secs(5);
+/// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
+const DOORWAY_ROOM: usize = 4096;
+const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
+/// Bounds the handshakes that can come between two steps.
+const PROMPT_BATCH: usize = 128;
+const READS_A_TURN: usize = 8;
+
+/// The socket of a client that the front serves.
+pub struct Client {
+    socket: Socket,
+    key: usize,
+}
+
+impl Outlet for Client {
+    fn send(&mut self, message: &[u8]) {
+        self.socket.send(message);
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        self.socket.backlog_bytes()
+    }
+}
+
+enum Slot {
+    /// It has yet to say Hello, or it has been told goodbye.
+    Doorway { since: Moment },
+    /// The front has the socket.
+    Served { id: ConnectionId, is_batched: bool },
+}
+
+/// The sockets that the front does not have, with their slots, oldest first.
+type Doorway = BTreeMap<(Moment, usize), Socket>;
+
+pub struct Clients {
+    prompt: Poll,
+    batched: Poll,
+    prompt_events: Events,
+    batched_events: Events,
+    listener: Listener,
+    tls: Option<ServerTls>,
+    slots: Slab<Slot>,
+    doorway: Doorway,
+    /// Slots that had more to read than their turn allowed, or that the front pushed back on.
+    unread: Vec<usize>,
+    inbox: Inbox,
+}
+
+impl Clients {
+    pub fn new(listener: TcpListener, tls: Option<ServerTls>) -> io::Result<Self> {
+        let prompt = Poll::new()?;
+        Ok(Self {
+            listener: Listener::new(listener, prompt.registry(), LISTENER)?,
+            prompt,
+            batched: Poll::new()?,
+            prompt_events: Events::with_capacity(PROMPT_BATCH),
+            batched_events: Events::with_capacity(1 << 16),
+            tls,
+            slots: Slab::new(),
+            doorway: BTreeMap::new(),
+            unread: Vec::new(),
+            inbox: Inbox::default(),
+        })
+    }
+
+    /// Sleeps until an arriving client needs something, or for `timeout`.
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        let may_accept = self.listener.is_ready() && self.doorway.len() < DOORWAY_ROOM;
+        let timeout = if may_accept { Duration::ZERO } else { timeout };
+        wait(&mut self.prompt, &mut self.prompt_events, timeout)
+    }
+
+    /// Serves whatever ended the last wait.
+    pub fn serve_arrivals(&mut self, now: Moment, front: &mut Front<Client>) {
+        let mut keys = Vec::new();
+        for event in &self.prompt_events {
+            if event.token() == LISTENER {
+                self.listener.handle_event();
+            } else if let Some(socket) =
+                socket_of(&self.slots, &mut self.doorway, front, event.token().0)
+            {
+                socket.handle_event(event);
+                keys.push(event.token().0);
+            }
+        }
+        keys.into_iter().for_each(|key| self.read(now, front, key));
+        for _ in 0..PROMPT_BATCH.min(DOORWAY_ROOM.saturating_sub(self.doorway.len())) {
+            let Some(tcp) = self.listener.accept() else { break };
+            if let Err(error) = self.accept(now, tcp) {
+                tracing::debug!(%error, "a client's connection could not be taken");
+            }
+        }
+    }
+
+    /// Reads what everyone else has sent since the last step.
+    pub fn serve_batch(&mut self, now: Moment, front: &mut Front<Client>) -> io::Result<()> {
+        wait(&mut self.batched, &mut self.batched_events, Duration::ZERO)?;
+        let mut keys = mem::take(&mut self.unread);
+        for event in &self.batched_events {
+            if let Some(socket) = socket_of(&self.slots, &mut self.doorway, front, event.token().0)
+            {
+                socket.handle_event(event);
+                keys.push(event.token().0);
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        keys.into_iter().for_each(|key| self.read(now, front, key));
+        self.clear_doorway(now);
+        Ok(())
+    }
+
+    /// Says goodbye to the clients that the front has finished with.
+    pub fn see_off(&mut self, now: Moment, front: &mut Front<Client>) {
+        while let Some(client) = front.poll_closed() {
+            self.linger(now, client);
+        }
+    }
+
+    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
+        SockRef::from(&tcp).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+        let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
+        socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
+        self.doorway.insert((now, self.slots.insert(Slot::Doorway { since: now })), socket);
+        Ok(())
+    }
+
+    fn read(&mut self, now: Moment, front: &mut Front<Client>, key: usize) {
+        for turn in 0.. {
+            let is_wanted = match self.slots.get(key) {
+                Some(&Slot::Served { id, .. }) => turn < READS_A_TURN && front.wants_input(id),
+                _ => turn == 0,
+            };
+            let Some(socket) = socket_of(&self.slots, &mut self.doorway, front, key) else { break };
+            if !socket.is_readable() {
+                break;
+            } else if !is_wanted {
+                self.unread.push(key);
+                break;
+            }
+            let received = socket.receive(&mut self.inbox);
+            if self.inbox.messages().next().is_some() {
+                let id = self.admit(now, front, key);
+                self.inbox.messages().for_each(|message| front.handle_message(now, id, message));
+            }
+            let served = received.and_then(|()| Ok(self.batch_if_settled(front, key)?));
+            self.see_off(now, front);
+            if let Err(ended) = served {
+                return self.end(now, front, key, &ended);
+            }
+        }
+    }
+
+    /// Gives a socket to the front, unless the front has it already.
+    fn admit(&mut self, now: Moment, front: &mut Front<Client>, key: usize) -> ConnectionId {
+        let since = match self.slots[key] {
+            Slot::Served { id, .. } => return id,
+            Slot::Doorway { since } => since,
+        };
+        let mut socket = self.doorway.remove(&(since, key)).expect("its slot says so");
+        socket.set_limit(MAX_MESSAGE_BYTES);
+        let id = front.handle_connect(now, Client { socket, key });
+        self.slots[key] = Slot::Served { id, is_batched: false };
+        id
+    }
+
+    fn batch_if_settled(&mut self, front: &mut Front<Client>, key: usize) -> io::Result<()> {
+        if let Slot::Served { id, is_batched: is_batched @ false } = &mut self.slots[key]
+            && !front.is_arriving(*id)
+            && let Some(Client { socket, .. }) = front.outlet_mut(*id)
+        {
+            *is_batched = true;
+            socket.deregister(self.prompt.registry())?;
+            socket.register(self.batched.registry(), Token(key))?;
+        }
+        Ok(())
+    }
+
+    fn end(&mut self, now: Moment, front: &mut Front<Client>, key: usize, ended: &Ended) {
+        tracing::trace!(%ended, "a client's connection ended");
+        let socket = match self.slots[key] {
+            Slot::Served { id, .. } => front.handle_disconnect(id).map(|client| client.socket),
+            Slot::Doorway { since } => self.doorway.remove(&(since, key)),
+        };
+        let reason = match ended {
+            Ended::Malformed(_) => Some(Reason::Malformed),
+            Ended::TooLong { .. } => Some(Reason::OverLimit),
+            Ended::Closed | Ended::Io(_) | Ended::Tls(_) => None,
+        };
+        if let Some(mut socket) = socket {
+            if let Some(reason) = reason {
+                say_why(&mut socket, reason, ended.to_string());
+                return self.linger(now, Client { socket, key });
+            }
+            socket.close();
+        }
+        self.slots.remove(key);
+    }
+
+    /// Keeps a socket until the client hangs up, so that its last message is not cut off.
+    fn linger(&mut self, now: Moment, Client { mut socket, key }: Client) {
+        socket.close();
+        self.slots[key] = Slot::Doorway { since: now };
+        self.doorway.insert((now, key), socket);
+        self.unread.push(key);
+    }
+
+    fn clear_doorway(&mut self, now: Moment) {
+        let is_crowded = self.doorway.len() >= DOORWAY_ROOM;
+        let allowed = if is_crowded { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
+        while let Some(oldest) = self.doorway.first_entry()
+            && now - oldest.key().0 > allowed
+        {
+            let ((_, key), mut socket) = oldest.remove_entry();
+            say_why(&mut socket, Reason::TooSlow, "no Hello came in time; send it first".into());
+            socket.close();
+            self.slots.remove(key);
+        }
+    }
+}
+
+fn socket_of<'a>(
+    slots: &Slab<Slot>,
+    doorway: &'a mut Doorway,
+    front: &'a mut Front<Client>,
+    key: usize,
+) -> Option<&'a mut Socket> {
+    match *slots.get(key)? {
+        Slot::Doorway { since } => doorway.get_mut(&(since, key)),
+        Slot::Served { id, .. } => front.outlet_mut(id).map(|client| &mut client.socket),
+    }
+}
+
+fn say_why(socket: &mut Socket, reason: Reason, message: String) {
+    let close = Close { reason: reason.into(), message, retry_after_ms: 0 };
+    let mut message = Vec::new();
+    join_notice(&Notice { close: Some(close), ..Notice::default() }, &mut message);
+    socket.send(&message);
+}

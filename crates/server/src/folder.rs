@@ -1,0 +1,120 @@
+//! A server's data folder: whose it is, and that only one process uses it.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use meridian_world::ServerId;
+use serde::Deserialize;
+
+/// The version of everything in a data folder. Raise it when a stored type changes.
+const FORMAT: u32 = 1;
+const LABEL: &str = "identity.toml";
+
+/// Holds the folder's lock for as long as it lives.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+#[derive(Deserialize)]
+struct Label {
+    format: u32,
+    #[serde(default)]
+    cluster: String,
+    #[serde(default)]
+    server: ServerId,
+}
+
+impl Folder {
+    /// Takes the folder for `server` of `cluster`, and makes it if it is new.
+    pub fn open(path: &Path, cluster: u64, server: ServerId) -> Result<Self> {
+        fs::create_dir_all(path)?;
+        let lock = File::create(path.join("lock"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another server is using it; stop that one"),
+            locked => locked?,
+        }
+        let folder = Self { path: path.to_owned(), _lock: lock };
+        let cluster = format!("{cluster:016x}");
+        match fs::read_to_string(path.join(LABEL)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => folder.label(&cluster, server)?,
+            text => check(&text?, &cluster, server)?,
+        }
+        Ok(folder)
+    }
+
+    fn label(&self, cluster: &str, server: ServerId) -> Result<()> {
+        ensure!(
+            !self.path.join("log").exists(),
+            "it has a log but no {LABEL} to say whose; empty it, and it will fill from other copies"
+        );
+        // Renamed into place, so that a power cut leaves a whole label or none.
+        let draft = self.path.join("identity.draft");
+        let mut file = File::create(&draft)?;
+        write!(file, "format = {FORMAT}\ncluster = \"{cluster}\"\nserver = {server}\n")?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(LABEL))?;
+        // The folder's own name must be safe too, or a power cut could take the log with it.
+        for folder in self.path.canonicalize()?.ancestors().take(2) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+fn check(text: &str, cluster: &str, server: ServerId) -> Result<()> {
+    let found: Label = toml::from_str(text).with_context(|| {
+        format!("its {LABEL} is damaged; empty the folder, and it will fill from other copies")
+    })?;
+    ensure!(
+        found.format == FORMAT,
+        "it is in format {}, and this program knows only {FORMAT}; run the release that wrote it",
+        found.format
+    );
+    ensure!(
+        found.cluster == cluster,
+        "it belongs to cluster {}, and this is cluster {cluster}; choose another folder",
+        found.cluster
+    );
+    ensure!(
+        found.server == server,
+        "it belongs to server {}, and this is server {server}; choose another folder",
+        found.server
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_its_own_server_may_open_a_folder_and_only_once() {
+        let path = tempfile::tempdir().unwrap();
+        let open = |cluster, server| Folder::open(path.path(), cluster, ServerId(server));
+        let check = |cluster, server, words: &str| {
+            let error = open(cluster, server).unwrap_err().to_string();
+            assert!(error.contains(words), "{error}");
+        };
+        let held = open(7, 1).unwrap();
+        check(7, 1, "another server is using it");
+        drop(held);
+        check(8, 1, "belongs to cluster 0000000000000007");
+        check(7, 2, "belongs to server 1");
+        drop(open(7, 1).unwrap());
+
+        let label = path.path().join(LABEL);
+        fs::write(&label, "format = 999").unwrap();
+        check(7, 1, "format 999");
+        fs::write(&label, "\0\0").unwrap();
+        check(7, 1, "damaged");
+        fs::remove_file(&label).unwrap();
+        fs::create_dir(path.path().join("log")).unwrap();
+        check(7, 1, "a log but no identity");
+    }
+}

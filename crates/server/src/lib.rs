@@ -1,0 +1,23 @@
+//! The shell around one server's logic: sockets, disk, clocks and threads. It decides nothing.
+//!
+//! ```text
+//! other servers ◀─ peers ─▶ host thread ◀─▶ front thread ◀─ clients ─▶ viewers and writers
+//!                               ▲▼               ▲▼
+//!                           disk thread         pool
+//! ```
+//!
+//! The host thread never waits for any other, so that neither a crowd nor a slow disk can hold up
+//! a heartbeat and set off an election.
+
+mod clients;
+mod clock;
+mod folder;
+mod listener;
+mod peers;
+mod pool;
+mod server;
+mod threads;
+
+pub use clients::Client;
+pub use meridian_socket::ServerTls;
+pub use server::{Config, Server};

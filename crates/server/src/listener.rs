@@ -1,0 +1,63 @@
+//! A listening socket that neither spins nor dies when the process runs out of files.
+
+use std::io::{self, ErrorKind};
+
+use mio::{
+    Interest, Registry, Token,
+    net::{TcpListener, TcpStream},
+};
+use socket2::SockRef;
+
+/// A whole server's viewers arrive at once when it dies. The kernel may allow fewer.
+const BACKLOG: i32 = 65_535;
+
+pub struct Listener {
+    tcp: TcpListener,
+    state: State,
+}
+
+#[derive(PartialEq)]
+enum State {
+    Drained,
+    Ready,
+    /// Connections wait in the kernel, and are tried again whenever the thread next wakes.
+    Failing,
+}
+
+impl Listener {
+    pub fn new(tcp: std::net::TcpListener, registry: &Registry, token: Token) -> io::Result<Self> {
+        tcp.set_nonblocking(true)?;
+        SockRef::from(&tcp).listen(BACKLOG)?;
+        let mut tcp = TcpListener::from_std(tcp);
+        registry.register(&mut tcp, token, Interest::READABLE)?;
+        Ok(Self { tcp, state: State::Ready })
+    }
+
+    pub fn handle_event(&mut self) {
+        if self.state == State::Drained {
+            self.state = State::Ready;
+        }
+    }
+
+    /// Whether a connection may be waiting. No further event comes for it.
+    pub fn is_ready(&self) -> bool {
+        self.state == State::Ready
+    }
+
+    pub fn accept(&mut self) -> Option<TcpStream> {
+        if self.state == State::Drained {
+            return None;
+        }
+        match self.tcp.accept() {
+            Ok((tcp, _)) => return Some(tcp),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.state = State::Drained,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(_) if self.state == State::Failing => {}
+            Err(error) => {
+                tracing::warn!(%error, "can't accept connections; raise the limit on open files");
+                self.state = State::Failing;
+            }
+        }
+        None
+    }
+}

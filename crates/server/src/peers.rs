@@ -1,0 +1,284 @@
+//! Packets to and from other servers. Any of them may be lost.
+//!
+//! A server dials a peer when it has something to say and no link. It reads from every link, and
+//! sends on the newest. So two servers that dial each other at once need no tie-break, and a link
+//! that the other end has given up is simply overtaken.
+
+mod address;
+mod greeting;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeMap,
+    io::{self, IoSlice},
+    mem,
+    net::TcpListener,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use meridian_placement::Map;
+use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
+use meridian_world::{HashMap, Moment, ServerId};
+use mio::{Registry, Token, event::Event, net::TcpStream};
+use slab::Slab;
+
+use self::{
+    address::Address,
+    greeting::{Greeting, Mismatch},
+    link::{Link, MAX_PACKET_BYTES, Stage, append_packet},
+};
+use crate::listener::Listener;
+
+/// Links take the tokens from 0 up.
+const LISTENER: Token = Token(usize::MAX);
+/// Packets for a peer that is this far behind are dropped.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// So are those that have waited this long for a link.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+const FIRST_REDIAL: Duration = Duration::from_millis(25);
+/// The longest that a healed partition goes unnoticed.
+const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
+/// A peer that is turned away needs an operator, so there is no hurry.
+const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(3);
+const OPENING_TIME: Duration = Duration::from_secs(5);
+const SWEEP_PERIOD: Duration = Duration::from_millis(250);
+/// Bounds what strangers can tie up.
+const MAX_OPENING_LINKS: usize = 1024;
+const MAX_LINKS_A_PEER: usize = 2;
+
+pub struct Peers {
+    registry: Registry,
+    listener: Listener,
+    tls: (ServerTls, ClientTls),
+    greeting: Greeting,
+    routes: BTreeMap<ServerId, String>,
+    peers: HashMap<ServerId, Peer>,
+    links: Slab<Link>,
+    /// Links with bytes to read.
+    unread: Vec<usize>,
+    /// Peers with packets to send.
+    unsent: Vec<ServerId>,
+    buffer: Buffer,
+    next_sweep: Moment,
+}
+
+#[derive(Default)]
+struct Peer {
+    address: Address,
+    /// Its open links, oldest first.
+    links: Vec<usize>,
+    batch: Vec<u8>,
+    batch_began: Moment,
+    next_dial: Moment,
+    redial: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Ended(#[from] Ended),
+    #[error(transparent)]
+    Mismatch(#[from] Mismatch),
+}
+
+impl Peers {
+    pub fn new(
+        me: ServerId,
+        secret: &[u8; 32],
+        listener: TcpListener,
+        routes: BTreeMap<ServerId, String>,
+        map: &Map,
+        registry: &Registry,
+    ) -> anyhow::Result<Self> {
+        let mut peers = Self {
+            registry: registry.try_clone()?,
+            listener: Listener::new(listener, registry, LISTENER)?,
+            tls: Authority::derive(secret, "peers")?.mutual()?,
+            greeting: Greeting { cluster: map.cluster, world: map.world.clone(), from: me },
+            routes,
+            peers: HashMap::default(),
+            links: Slab::new(),
+            unread: Vec::new(),
+            unsent: Vec::new(),
+            buffer: Buffer::default(),
+            next_sweep: Moment(0),
+        };
+        peers.handle_map(map);
+        Ok(peers)
+    }
+
+    /// Addresses are never forgotten: a server that has left the map may still hold a replica.
+    pub fn handle_map(&mut self, map: &Map) {
+        for (&id, member) in &map.members {
+            let address = self.routes.get(&id).unwrap_or(&member.peer_address);
+            self.peers.entry(id).or_default().address.set(address);
+        }
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        if event.token() == LISTENER {
+            self.listener.handle_event();
+        } else if let Some(link) = self.links.get_mut(event.token().0) {
+            link.stream.handle_event(event);
+            link.is_connected = true;
+            self.unread.push(event.token().0);
+        }
+    }
+
+    /// Whether [`Self::receive`] has more to do without any further event.
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Reads once from each link that has something, so that a snapshot delays no heartbeat.
+    pub fn receive(&mut self, now: Moment, mut deliver: impl FnMut(ServerId, Bytes)) {
+        while let Some(tcp) = self.listener.accept() {
+            if let Err(error) = self.accept(now, tcp) {
+                tracing::debug!(%error, "a peer's connection could not be taken");
+            }
+        }
+        let mut unread = mem::take(&mut self.unread);
+        unread.sort_unstable();
+        unread.dedup();
+        for key in unread {
+            if let Err(failure) = self.read(key, &mut deliver) {
+                self.report(now, key, &failure);
+                self.remove(key);
+            }
+        }
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_PERIOD;
+            self.links.retain(
+                |_, link| !matches!(link.stage, Stage::Opening { deadline, .. } if deadline < now),
+            );
+        }
+    }
+
+    /// Adds a packet to the peer's batch, or drops it if the peer is far behind.
+    pub fn send(&mut self, now: Moment, to: ServerId, packet: &[u8]) {
+        let Some(peer) = self.peers.get_mut(&to) else { return };
+        let backlog = peer.links.last().map_or(0, |&key| self.links[key].stream.backlog_bytes());
+        if backlog + peer.batch.len() > MAX_BACKLOG_BYTES || packet.len() > MAX_PACKET_BYTES {
+            return;
+        }
+        if peer.batch.is_empty() {
+            peer.batch_began = now;
+            self.unsent.push(to);
+        }
+        append_packet(&mut peer.batch, packet);
+    }
+
+    /// Writes each peer's batch with one system call, and dials those that have no link.
+    pub fn flush(&mut self, now: Moment) {
+        for id in mem::take(&mut self.unsent) {
+            let peer = self.peers.get_mut(&id).expect("peers are never forgotten");
+            if let Some(&key) = peer.links.last() {
+                self.links[key].stream.send(&[IoSlice::new(&mem::take(&mut peer.batch))]);
+            } else if now - peer.batch_began > MAX_WAIT {
+                peer.batch = Vec::new();
+            } else {
+                self.unsent.push(id);
+                if now >= peer.next_dial
+                    && let Err(error) = self.dial(now, id)
+                {
+                    tracing::debug!(peer = %id, %error, "a peer could not be dialled");
+                }
+            }
+        }
+    }
+
+    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
+        if self.links.len() >= MAX_OPENING_LINKS + MAX_LINKS_A_PEER * self.peers.len() {
+            return Err(io::Error::other("too many connections have yet to say who they are"));
+        }
+        self.add(now, tcp, self.tls.0.accept()?.into(), None)
+    }
+
+    fn dial(&mut self, now: Moment, id: ServerId) -> io::Result<()> {
+        let peer = self.peers.entry(id).or_default();
+        peer.redial = (peer.redial * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
+        peer.next_dial = now + peer.redial;
+        // A dial that nothing has answered may be lost in a partition, so it is overtaken, and left
+        // to run in case the way is merely long. One that got through only waits on a busy peer.
+        if self.links.iter().any(|(_, link)| link.is_dial_to(id) && link.is_connected) {
+            return Ok(());
+        }
+        let address = peer.address.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let tls = self.tls.1.connect(Authority::MEMBER)?;
+        self.add(now, TcpStream::connect(address)?, tls.into(), Some(id))
+    }
+
+    fn add(
+        &mut self,
+        now: Moment,
+        tcp: TcpStream,
+        tls: rustls::Connection,
+        dialled: Option<ServerId>,
+    ) -> io::Result<()> {
+        let stage = Stage::Opening { dialled, deadline: now + OPENING_TIME };
+        let mut link = Link::new(tcp, tls, stage, &self.greeting.encode())?;
+        link.stream.register(&self.registry, Token(self.links.vacant_key()))?;
+        self.links.insert(link);
+        Ok(())
+    }
+
+    fn read(
+        &mut self,
+        key: usize,
+        deliver: &mut impl FnMut(ServerId, Bytes),
+    ) -> Result<(), Failure> {
+        let Some(link) = self.links.get_mut(key).filter(|link| link.stream.is_readable()) else {
+            return Ok(());
+        };
+        let packets = link.receive(&mut self.buffer)?;
+        if link.stream.is_readable() {
+            self.unread.push(key);
+        }
+        for packet in packets {
+            match self.links[key].stage {
+                Stage::Open(id) => deliver(id, packet),
+                Stage::Opening { dialled, .. } => {
+                    self.open(key, self.greeting.check(&packet, dialled)?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, key: usize, id: ServerId) {
+        tracing::debug!(peer = %id, "linked");
+        self.links[key].stage = Stage::Open(id);
+        // A dial that got through may be the other end's newest link by now, so it is left alone.
+        self.links.retain(|_, link| !link.is_dial_to(id) || link.is_connected);
+        let peer = self.peers.entry(id).or_default();
+        peer.redial = Duration::ZERO;
+        peer.links.push(key);
+        if peer.links.len() > MAX_LINKS_A_PEER {
+            self.links.remove(peer.links.remove(0));
+        }
+    }
+
+    fn remove(&mut self, key: usize) {
+        if let Stage::Open(id) = self.links.remove(key).stage {
+            self.peers.entry(id).or_default().links.retain(|&other| other != key);
+        }
+    }
+
+    /// Only the end that dialled warns of a refusal, so that a stranger can't fill the log.
+    fn report(&mut self, now: Moment, key: usize, failure: &Failure) {
+        match (self.links[key].stage, failure) {
+            (Stage::Open(id), _) => tracing::info!(peer = %id, %failure, "a link ended"),
+            (
+                Stage::Opening { dialled: Some(id), .. },
+                Failure::Mismatch(_) | Failure::Ended(Ended::Tls(_)),
+            ) => {
+                tracing::warn!(peer = %id, %failure, "a peer is refused: is it of this cluster, with its secret?");
+                self.peers.entry(id).or_default().next_dial = now + REDIAL_AFTER_REFUSAL;
+            }
+            (Stage::Opening { .. }, _) => tracing::debug!(%failure, "a link failed to open"),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! One connection between two servers: packets with their lengths in front, under mutual TLS.
+
+use std::{
+    io::{self, IoSlice},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use meridian_socket::{Buffer, Ended, Stream};
+use meridian_world::{Moment, ServerId};
+use mio::net::TcpStream;
+
+/// Far above the snapshot of the fullest region.
+pub const MAX_PACKET_BYTES: usize = 1 << 30;
+
+/// How long bytes may go unacknowledged before the kernel gives the link up.
+///
+/// Left alone, TCP doubles its wait after each loss, and would sleep through the end of a long
+/// partition. A new connection finds the way open at once.
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+const PATIENCE: Duration = Duration::from_millis(800);
+
+pub struct Link {
+    pub stream: Stream,
+    pub stage: Stage,
+    /// Whether the other machine has answered at all.
+    pub is_connected: bool,
+    /// The start of a packet whose end has yet to arrive.
+    partial: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Stage {
+    /// The other end has yet to prove who it is.
+    Opening {
+        dialled: Option<ServerId>,
+        deadline: Moment,
+    },
+    Open(ServerId),
+}
+
+impl Link {
+    pub fn new(
+        tcp: TcpStream,
+        tls: rustls::Connection,
+        stage: Stage,
+        greeting: &[u8],
+    ) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&tcp).set_tcp_user_timeout(Some(PATIENCE))?;
+        let mut stream = Stream::new(tcp, Some(tls))?;
+        let mut first = Vec::new();
+        append_packet(&mut first, greeting);
+        stream.send(&[IoSlice::new(&first)]);
+        Ok(Self { stream, stage, is_connected: false, partial: Vec::new() })
+    }
+
+    pub fn is_dial_to(&self, id: ServerId) -> bool {
+        matches!(self.stage, Stage::Opening { dialled, .. } if dialled == Some(id))
+    }
+
+    /// Reads once, and returns the packets that this completes.
+    pub fn receive(&mut self, buffer: &mut Buffer) -> Result<Vec<Bytes>, Ended> {
+        self.partial.extend_from_slice(self.stream.read(buffer)?);
+        let (mut packets, mut rest) = (Vec::new(), &self.partial[..]);
+        while let Some((length, body)) = rest.split_first_chunk() {
+            let length = u32::from_le_bytes(*length) as usize;
+            if length > MAX_PACKET_BYTES {
+                return Err(Ended::TooLong { limit_bytes: MAX_PACKET_BYTES });
+            }
+            let Some((packet, next)) = body.split_at_checked(length) else { break };
+            // Copied, so that one entry kept in a log doesn't keep a whole read alive.
+            packets.push(Bytes::copy_from_slice(packet));
+            rest = next;
+        }
+        if !packets.is_empty() {
+            self.partial = rest.to_vec();
+        }
+        Ok(packets)
+    }
+}
+
+pub fn append_packet(batch: &mut Vec<u8>, packet: &[u8]) {
+    batch.extend_from_slice(&(packet.len() as u32).to_le_bytes());
+    batch.extend_from_slice(packet);
+}

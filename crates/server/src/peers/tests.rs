@@ -1,0 +1,153 @@
+use std::thread;
+
+use meridian_placement::{Member, Standing};
+use meridian_world::World;
+use mio::{Events, Poll};
+
+use super::*;
+use crate::clock::Clock;
+
+const SECRET: [u8; 32] = [1; 32];
+
+fn world() -> World {
+    World::from_toml("name = 'town'\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 0.02")
+        .unwrap()
+}
+
+/// Two listeners, and a map that names them as servers 0 and 1 on `host`.
+fn cluster(host: &str) -> ([TcpListener; 2], Map) {
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let member = |listener: &TcpListener| Member {
+        peer_address: format!("{host}:{}", listener.local_addr().unwrap().port()),
+        client_url: String::new(),
+        domain: String::new(),
+        standing: Standing::Serving,
+    };
+    let members = (0..).map(ServerId).zip(listeners.iter().map(member)).collect();
+    let (placement, founders) = Default::default();
+    (listeners, Map { revision: 1, cluster: 7, world: world(), members, placement, founders })
+}
+
+struct End {
+    poll: Poll,
+    peers: Peers,
+    clock: Clock,
+    other: ServerId,
+    received: Vec<Bytes>,
+}
+
+impl End {
+    fn new(me: usize, secret: [u8; 32], listeners: &[TcpListener; 2], map: &Map) -> Self {
+        let (poll, listener) = (Poll::new().unwrap(), listeners[me].try_clone().unwrap());
+        let [me, other] = [me, 1 - me].map(|id| ServerId(id as _));
+        let peers = Peers::new(me, &secret, listener, BTreeMap::new(), map, poll.registry());
+        Self { poll, peers: peers.unwrap(), clock: Clock::start(), other, received: Vec::new() }
+    }
+
+    fn send(&mut self, packet: &[u8]) {
+        self.peers.send(self.clock.now(), self.other, packet);
+    }
+
+    fn turn(&mut self) {
+        let mut events = Events::with_capacity(16);
+        self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| self.peers.handle_event(event));
+        self.peers.receive(self.clock.now(), |from, packet| {
+            assert_eq!(from, self.other);
+            self.received.push(packet);
+        });
+        self.peers.flush(self.clock.now());
+    }
+}
+
+/// Lets both ends run until `is_done`, which may also send.
+fn run(a: &mut End, b: &mut End, mut is_done: impl FnMut(&mut End, &mut End) -> bool) {
+    let clock = Clock::start();
+    while !is_done(a, b) {
+        assert!(clock.now() < Moment(0) + Duration::from_secs(60), "it never happened");
+        a.turn();
+        b.turn();
+        thread::sleep(Duration::from_micros(100));
+    }
+}
+
+fn exchange(a: &mut End, b: &mut End, packet: &'static [u8]) {
+    run(a, b, |a, b| {
+        [a, b].map(|end| {
+            end.send(packet);
+            end.received.contains(&packet.into())
+        }) == [true; 2]
+    });
+}
+
+#[test]
+fn servers_that_dial_each_other_at_once_by_name_pass_packets_of_any_size() {
+    let (listeners, map) = cluster("localhost");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    exchange(&mut a, &mut b, b"hello");
+
+    let snapshot: Bytes = (0..40 << 20).map(|i| (i % 251) as u8).collect();
+    a.send(&snapshot);
+    run(&mut a, &mut b, |_, b| b.received.contains(&snapshot));
+}
+
+#[test]
+fn a_restarted_server_is_linked_again() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    exchange(&mut a, &mut b, b"before");
+    b = End::new(1, SECRET, &listeners, &map);
+    run(&mut a, &mut b, |a, b| {
+        a.send(b"after");
+        !b.received.is_empty()
+    });
+}
+
+#[test]
+fn a_peer_that_stops_reading_costs_bounded_memory() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    exchange(&mut a, &mut b, b"hello");
+    let packet = vec![0; 1 << 20];
+    for _ in 0..100 {
+        a.send(&packet);
+        a.turn();
+        let backlogs = a.peers.links.iter().map(|(_, link)| link.stream.backlog_bytes());
+        assert!(backlogs.sum::<usize>() < MAX_BACKLOG_BYTES + 2 * packet.len());
+    }
+}
+
+#[test]
+fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let other_cluster = Map { cluster: 8, ..map.clone() };
+    for (secret, their_map) in [([2; 32], &map), (SECRET, &other_cluster)] {
+        let mut member = End::new(0, SECRET, &listeners, &map);
+        let mut stranger = End::new(1, secret, &listeners, their_map);
+        run(&mut member, &mut stranger, |member, stranger| {
+            [member, stranger].map(|end| {
+                end.send(b"let me in");
+                end.peers.peers[&end.other].next_dial - end.clock.now() > SLOWEST_REDIAL
+            }) == [true; 2]
+        });
+        assert!(member.received.is_empty() && stranger.received.is_empty());
+    }
+}
+
+#[test]
+fn a_greeting_that_differs_is_refused_with_the_difference() {
+    let ours = Greeting { cluster: 7, world: world(), from: ServerId(0) };
+    let theirs = Greeting { from: ServerId(1), ..ours.clone() };
+    let other_world = World { avatar_grace_ms: 1234, ..world() };
+    for (packet, dialled, outcome) in [
+        (theirs.encode(), None, Ok(ServerId(1))),
+        (theirs.encode(), Some(ServerId(2)), Err(Mismatch::Server(ServerId(1)))),
+        (ours.encode(), None, Err(Mismatch::Server(ServerId(0)))),
+        (Greeting { cluster: 8, ..theirs.clone() }.encode(), None, Err(Mismatch::Cluster(8))),
+        (Greeting { world: other_world, ..theirs }.encode(), None, Err(Mismatch::World)),
+        (vec![99], None, Err(Mismatch::Format(99))),
+        (vec![], None, Err(Mismatch::Garbled)),
+    ] {
+        assert_eq!(ours.check(&packet, dialled), outcome);
+    }
+}

@@ -1,0 +1,220 @@
+//! Starting and stopping a server.
+
+use std::{
+    collections::BTreeMap,
+    net::TcpListener,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::Ordering::Relaxed,
+        mpsc::{SyncSender, sync_channel},
+    },
+    thread::{self, JoinHandle},
+};
+
+use anyhow::{Context, Result, anyhow};
+use meridian_node::{Front, Host, Settings};
+use meridian_placement::Map;
+use meridian_replication::{Disk, OnDamage};
+use meridian_socket::ServerTls;
+use meridian_world::ServerId;
+use mio::{Poll, Waker};
+
+use crate::{
+    clients::{Client, Clients},
+    folder::Folder,
+    peers::Peers,
+    pool::Pool,
+    threads::{Call, DiskThread, FrontThread, HostThread, Shared, WAKER},
+};
+
+/// Batches that may wait between the host and the front, each way.
+const QUEUED_BATCHES: usize = 4096;
+const QUEUED_CALLS: usize = 16;
+
+/// What one server is started with.
+pub struct Config {
+    /// Who it is, the cluster's secret, and what can be tuned.
+    pub settings: Settings,
+    /// Its data folder, which is made if it is missing.
+    pub data: PathBuf,
+    /// Where other servers reach it.
+    pub peer_listener: TcpListener,
+    /// Where clients reach it.
+    pub client_listener: TcpListener,
+    /// Addresses to dial for some peers, instead of those in the map.
+    pub routes: BTreeMap<ServerId, String>,
+    /// How many threads may write frames at once. 0 means one for each core.
+    pub threads: usize,
+    /// Without this, clients speak plain `ws://`. Servers always use TLS among themselves.
+    pub client_tls: Option<ServerTls>,
+}
+
+impl Config {
+    /// The least that must be said. `incarnation` is random for each process, and `secret` is the
+    /// same throughout the cluster.
+    pub fn new(
+        id: ServerId,
+        incarnation: u64,
+        data: PathBuf,
+        secret: [u8; 32],
+        peer_listener: TcpListener,
+        client_listener: TcpListener,
+    ) -> Self {
+        Self {
+            settings: Settings::new(id, incarnation, secret),
+            data,
+            peer_listener,
+            client_listener,
+            routes: BTreeMap::new(),
+            threads: 0,
+            client_tls: None,
+        }
+    }
+}
+
+/// A running server. Dropping it stops it.
+pub struct Server {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<Result<()>>>,
+    host_calls: SyncSender<Call<Host>>,
+    front_calls: SyncSender<Call<Front<Client>>>,
+    _folder: Folder,
+}
+
+impl Server {
+    /// Reads the data folder, and starts to serve.
+    pub fn start(config: Config, map: Arc<Map>) -> Result<Self> {
+        let Config { settings, data, peer_listener, client_listener, routes, .. } = config;
+        let unusable = || format!("the data folder {} can't be used", data.display());
+        let folder = Folder::open(&data, map.cluster, settings.me).with_context(unusable)?;
+        let on_damage = if map.copies() > 1 { OnDamage::SetAside } else { OnDamage::Refuse };
+        let (disk, stored) = Disk::open(&data, on_damage).with_context(unusable)?;
+
+        let poll = Poll::new()?;
+        let shared = Arc::new(Shared::new(map.clone(), Waker::new(poll.registry(), WAKER)?));
+        let now = shared.clock.now();
+        let (to_disk, writes) = sync_channel(1);
+        let (saved, from_disk) = sync_channel(1);
+        let (to_front, from_host) = sync_channel(QUEUED_BATCHES);
+        let (to_host, from_front) = sync_channel(QUEUED_BATCHES);
+
+        let disk = DiskThread { disk, writes, saved };
+        let (host_calls, calls) = sync_channel(QUEUED_CALLS);
+        let host = HostThread {
+            calls,
+            host: Host::new(&settings, map.clone(), stored, now),
+            peers: Peers::new(
+                settings.me,
+                &settings.secret,
+                peer_listener,
+                routes,
+                &map,
+                poll.registry(),
+            )?,
+            poll,
+            to_disk,
+            from_disk,
+            to_front,
+            from_front,
+            is_saving: false,
+        };
+        let (front_calls, calls) = sync_channel(QUEUED_CALLS);
+        let front = FrontThread {
+            calls,
+            front: Front::new(&settings, map.clone(), now),
+            clients: Clients::new(client_listener, config.client_tls)?,
+            pool: Pool::new(config.threads)?,
+            to_host,
+            from_host,
+        };
+        let mut server =
+            Self { shared, threads: Vec::new(), host_calls, front_calls, _folder: folder };
+        let host_map = map.clone();
+        server.spawn("disk", move |shared| disk.run(shared))?;
+        server.spawn("host", move |shared| host.run(shared, host_map))?;
+        server.spawn("front", move |shared| front.run(shared, map))?;
+        Ok(server)
+    }
+
+    /// Passes on the directory's latest word.
+    pub fn set_map(&self, map: Arc<Map>) {
+        self.shared.set_map(map);
+    }
+
+    /// Waits for the host's thread to run `call`, which must be quick. `None` if it has stopped.
+    pub fn with_host<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Host) -> T + Send + 'static,
+    ) -> Option<T> {
+        ask(&self.host_calls, call)
+    }
+
+    /// The same as [`Self::with_host`], for the front.
+    pub fn with_front<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Front<Client>) -> T + Send + 'static,
+    ) -> Option<T> {
+        ask(&self.front_calls, call)
+    }
+
+    /// Whether every region's feed is flowing, so that any viewer could be served.
+    pub fn is_ready(&self) -> bool {
+        self.is_running() && self.shared.is_ready.load(Relaxed)
+    }
+
+    /// False once the server has failed. [`Self::stop`] then says why.
+    pub fn is_running(&self) -> bool {
+        !self.shared.is_stopping.load(Relaxed)
+    }
+
+    /// Stops at once, as a crash would, and returns what made the server fail, if anything did.
+    pub fn stop(mut self) -> Result<()> {
+        self.join()
+    }
+
+    fn join(&mut self) -> Result<()> {
+        self.shared.is_stopping.store(true, Relaxed);
+        let join =
+            |thread: JoinHandle<_>| thread.join().map_err(|_| anyhow!("a thread panicked"))?;
+        self.threads.drain(..).map(join).reduce(Result::and).unwrap_or(Ok(()))
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let all_or_none = StopsAll(self.shared.clone());
+        let thread = thread::Builder::new().name(name.to_owned());
+        self.threads.push(thread.spawn(move || run(&all_or_none.0))?);
+        Ok(())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Err(error) = self.join() {
+            tracing::error!("{error:#}");
+        }
+    }
+}
+
+fn ask<L, T: Send + 'static>(
+    calls: &SyncSender<Call<L>>,
+    call: impl FnOnce(&mut L) -> T + Send + 'static,
+) -> Option<T> {
+    let (reply, answer) = sync_channel(1);
+    calls.send(Box::new(move |logic| _ = reply.send(call(logic)))).ok()?;
+    answer.recv().ok()
+}
+
+/// However one thread ends, the others follow. Half a server would hold on to regions or viewers
+/// that it can't serve.
+struct StopsAll(Arc<Shared>);
+
+impl Drop for StopsAll {
+    fn drop(&mut self) {
+        self.0.is_stopping.store(true, Relaxed);
+    }
+}

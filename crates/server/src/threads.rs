@@ -1,0 +1,202 @@
+//! The three loops that carry input to the logic, and its output away.
+
+use std::{
+    iter,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{Receiver, SyncSender},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use meridian_node::{Front, Host, ToFront, ToHost};
+use meridian_placement::Map;
+use meridian_replication::{Disk, Write, WriteId};
+use meridian_world::Moment;
+use mio::{Events, Poll, Token, Waker};
+
+use crate::{
+    clients::{Client, Clients},
+    clock::{Clock, wait, wall_clock},
+    peers::Peers,
+    pool::Pool,
+};
+
+/// Beyond any link's token, and not the peer listener's.
+pub const WAKER: Token = Token(usize::MAX - 1);
+
+/// Something to do on the thread that has an `L`.
+pub type Call<L> = Box<dyn FnOnce(&mut L) + Send>;
+
+/// What all of a server's threads can see.
+pub struct Shared {
+    pub clock: Clock,
+    pub is_stopping: AtomicBool,
+    pub is_ready: AtomicBool,
+    map: Mutex<Arc<Map>>,
+    host: Waker,
+}
+
+impl Shared {
+    pub fn new(map: Arc<Map>, host: Waker) -> Self {
+        let (is_stopping, is_ready) = Default::default();
+        Self { clock: Clock::start(), is_stopping, is_ready, map: Mutex::new(map), host }
+    }
+
+    pub fn set_map(&self, map: Arc<Map>) {
+        *self.map.lock().expect("no holder panics") = map;
+    }
+
+    /// Brings `map` up to date, and says whether that changed it.
+    fn refresh(&self, map: &mut Arc<Map>) -> bool {
+        let latest = self.map.lock().expect("no holder panics");
+        let is_new = !Arc::ptr_eq(map, &latest);
+        if is_new {
+            *map = latest.clone();
+        }
+        is_new
+    }
+}
+
+pub struct DiskThread {
+    pub disk: Disk,
+    pub writes: Receiver<Write>,
+    pub saved: SyncSender<WriteId>,
+}
+
+impl DiskThread {
+    /// Never retries: after a failed fsync the kernel may call lost pages clean.
+    pub fn run(mut self, shared: &Shared) -> Result<()> {
+        for write in self.writes {
+            let id = write.id();
+            self.disk
+                .write(&[write])
+                .context("the server has stopped, since it can't save changes")?;
+            _ = self.saved.send(id);
+            shared.host.wake()?;
+        }
+        Ok(())
+    }
+}
+
+pub struct HostThread {
+    pub host: Host,
+    pub peers: Peers,
+    pub poll: Poll,
+    pub to_disk: SyncSender<Write>,
+    pub from_disk: Receiver<WriteId>,
+    pub to_front: SyncSender<Vec<ToFront>>,
+    pub from_front: Receiver<Vec<ToHost>>,
+    pub calls: Receiver<Call<Host>>,
+    /// One write at a time. Whatever gathers meanwhile shares the next fsync.
+    pub is_saving: bool,
+}
+
+impl HostThread {
+    pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
+        let mut events = Events::with_capacity(1024);
+        while !shared.is_stopping.load(Relaxed) {
+            let idle = self.host.next_timeout() - shared.clock.now();
+            let timeout = if self.peers.has_unread() { Duration::ZERO } else { idle };
+            wait(&mut self.poll, &mut events, timeout)?;
+            events.iter().for_each(|event| self.peers.handle_event(event));
+            let now = shared.clock.now();
+            if shared.refresh(&mut map) {
+                self.peers.handle_map(&map);
+                self.host.handle_map(now, map.clone());
+            }
+            // Input comes before timeouts, so that a peer isn't blamed for this thread's own delay.
+            self.take_input(now);
+            if now >= self.host.next_timeout() {
+                self.host.handle_timeout(now, wall_clock());
+            }
+            self.calls.try_iter().for_each(|call| call(&mut self.host));
+            self.give_output(now);
+        }
+        Ok(())
+    }
+
+    fn take_input(&mut self, now: Moment) {
+        if let Ok(write) = self.from_disk.try_recv() {
+            self.is_saving = false;
+            self.host.handle_saved(now, write);
+        }
+        self.peers.receive(now, |from, packet| self.host.handle_packet(now, from, packet));
+        for message in self.from_front.try_iter().flatten() {
+            self.host.handle_front(now, message);
+        }
+    }
+
+    fn give_output(&mut self, now: Moment) {
+        if !self.is_saving
+            && let Some(write) = self.host.poll_write()
+        {
+            self.is_saving = true;
+            _ = self.to_disk.send(write);
+        }
+        while let Some((to, packet)) = self.host.poll_packet() {
+            self.peers.send(now, to, &packet);
+        }
+        self.peers.flush(now);
+        // The front isn't woken: it could do nothing with these before its next step.
+        offer(&self.to_front, || self.host.poll_front());
+    }
+}
+
+pub struct FrontThread {
+    pub front: Front<Client>,
+    pub clients: Clients,
+    pub pool: Pool,
+    pub to_host: SyncSender<Vec<ToHost>>,
+    pub from_host: Receiver<Vec<ToFront>>,
+    pub calls: Receiver<Call<Front<Client>>>,
+}
+
+impl FrontThread {
+    pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
+        while !shared.is_stopping.load(Relaxed) {
+            self.clients.wait(self.front.next_step() - shared.clock.now())?;
+            self.clients.serve_arrivals(shared.clock.now(), &mut self.front);
+            let now = shared.clock.now();
+            if now >= self.front.next_step() {
+                if shared.refresh(&mut map) {
+                    self.front.handle_map(now, map.clone());
+                }
+                self.step(shared)?;
+                self.calls.try_iter().for_each(|call| call(&mut self.front));
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, shared: &Shared) -> Result<()> {
+        self.clients.serve_batch(shared.clock.now(), &mut self.front)?;
+        let now = shared.clock.now();
+        for message in self.from_host.try_iter().flatten() {
+            self.front.handle_host(now, message);
+        }
+        // First, so that changes are being committed while the frames are written.
+        self.front.forward(now);
+        self.tell_host(shared)?;
+        self.front.step(now, &self.pool);
+        self.clients.see_off(now, &mut self.front);
+        shared.is_ready.store(self.front.is_ready(), Relaxed);
+        self.tell_host(shared)
+    }
+
+    fn tell_host(&mut self, shared: &Shared) -> Result<()> {
+        if offer(&self.to_host, || self.front.poll_host()) {
+            shared.host.wake()?;
+        }
+        Ok(())
+    }
+}
+
+/// Passes all that `poll` gives to another thread, and says whether there was any.
+/// If that thread is far behind the batch is dropped, which the logic takes as lost packets.
+fn offer<M>(queue: &SyncSender<Vec<M>>, poll: impl FnMut() -> Option<M>) -> bool {
+    let batch: Vec<M> = iter::from_fn(poll).collect();
+    !batch.is_empty() && queue.try_send(batch).is_ok()
+}
