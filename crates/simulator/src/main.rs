@@ -1,0 +1,129 @@
+//! `simulate`: runs many seeds on all cores, or one seed in detail.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use clap::Parser;
+use indicatif::ProgressBar;
+use meridian_simulator::{Bug, Scenario, Verdict, Weather};
+use tracing_subscriber::EnvFilter;
+
+/// Runs the whole cluster in virtual time under faults, and checks every promise.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    seed: u64,
+    /// Run this many seeds, and sum them up. Without it, one seed is shown in detail;
+    /// MERIDIAN_LOG=debug then tells its story.
+    #[arg(long)]
+    count: Option<u64>,
+    /// How many cores to use. The default is all.
+    #[arg(long, default_value_t = 0)]
+    jobs: usize,
+    /// Make the servers make this mistake. Needs `--features planted-bugs`.
+    #[arg(long)]
+    bug: Option<Bug>,
+    /// Write the one seed's history to this folder.
+    #[arg(long, conflicts_with = "count")]
+    record: Option<PathBuf>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    anyhow::ensure!(
+        args.bug.is_none() || cfg!(feature = "planted-bugs"),
+        "--bug needs a build with --features planted-bugs"
+    );
+    rayon::ThreadPoolBuilder::new().num_threads(args.jobs).build_global()?;
+    match args.count {
+        Some(count) => sweep(args.seed..args.seed + count, args.bug),
+        None => show(&args),
+    }
+}
+
+fn scenario(seed: u64, bug: Option<Bug>) -> Scenario {
+    let mut scenario = Scenario::new(seed);
+    scenario.bug = bug;
+    scenario
+}
+
+fn show(args: &Args) -> anyhow::Result<()> {
+    let filter = EnvFilter::from_env("MERIDIAN_LOG");
+    tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).init();
+    let scenario = scenario(args.seed, args.bug);
+    println!("{scenario}");
+    let verdict = scenario.run();
+    print!("{verdict}");
+    if let (Some(folder), Some(history)) = (&args.record, &verdict.history) {
+        history.save(folder)?;
+    }
+    anyhow::ensure!(verdict.is_clean(), "seed {} failed", args.seed);
+    Ok(())
+}
+
+fn sweep(seeds: Range<u64>, bug: Option<Bug>) -> anyhow::Result<()> {
+    let (began, count) = (Instant::now(), seeds.end - seeds.start);
+    let (next, totals, bar) =
+        (AtomicU64::new(seeds.start), Mutex::new(Totals::default()), ProgressBar::new(count));
+    rayon::broadcast(|_| {
+        while let seed = next.fetch_add(1, Relaxed)
+            && seed < seeds.end
+        {
+            let scenario = scenario(seed, bug);
+            let verdict = scenario.run();
+            if !verdict.is_clean() {
+                bar.suspend(|| {
+                    println!(
+                        "seed {seed} ({:?}): {}",
+                        scenario.weather,
+                        verdict.failures().join("; ")
+                    )
+                });
+            }
+            totals.lock().expect("no holder panics").add(scenario.weather, &verdict);
+            bar.inc(1);
+        }
+    });
+    bar.finish_and_clear();
+
+    let Totals { failed, changes, paths, longest_pause_ms } = totals.into_inner()?;
+    println!("\n{:45} {:>12} {:>10}", "path", "times", "in runs");
+    paths.iter().for_each(|(path, (times, runs))| println!("{path:45} {times:12} {runs:10}"));
+    println!("\n{count} seeds and {changes} changes in {:.0?}.", began.elapsed());
+    println!("The longest pause after one machine's failure was {longest_pause_ms:.0} ms.");
+    anyhow::ensure!(failed == 0, "{failed} seeds failed; run one by itself to see why");
+    Ok(())
+}
+
+#[derive(Default)]
+struct Totals {
+    failed: u64,
+    changes: u64,
+    longest_pause_ms: f64,
+    /// How often each path was taken, and in how many runs.
+    paths: BTreeMap<&'static str, (u64, u64)>,
+}
+
+impl Totals {
+    fn add(&mut self, weather: Weather, verdict: &Verdict) {
+        self.failed += u64::from(!verdict.is_clean());
+        if let Some(report) = &verdict.report {
+            self.changes += report.changes_checked;
+            if weather == Weather::Showers {
+                self.longest_pause_ms = self.longest_pause_ms.max(report.longest_pause_ms);
+            }
+        }
+        for (path, &times) in &verdict.coverage {
+            let (total, runs) = self.paths.entry(path).or_default();
+            (*total, *runs) = (*total + times, *runs + u64::from(times > 0));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! All that a seed decides before the run starts.
+//!
+//! It doesn't depend on how the servers behave, so a seed that once failed asks the same of every
+//! later version.
+
+pub(crate) mod faults;
+pub(crate) mod workload;
+
+use std::{fmt, ops::Range, time::Duration};
+
+use meridian_world::{Land, Moment, World};
+
+use self::{faults::Fault, workload::Role};
+use crate::dice::Dice;
+
+/// By then a new cluster is ready, and clients begin.
+pub(crate) const OPENING: Moment = Moment(2_500_000);
+
+/// One run's world, clients and faults.
+#[derive(Debug)]
+pub struct Scenario {
+    /// How bad things get.
+    pub weather: Weather,
+    /// A mistake for the servers to make. It has no effect without the feature `planted-bugs`.
+    pub bug: Option<Bug>,
+    pub(crate) world: World,
+    /// Each server's machine, which is its failure domain.
+    pub(crate) machines: Vec<usize>,
+    pub(crate) min_log_bytes: usize,
+    pub(crate) most_latency_us: u32,
+    pub(crate) most_fsync_us: u32,
+    pub(crate) roles: Vec<Role>,
+    pub(crate) faults: Vec<(Range<Moment>, Fault)>,
+    /// The last fault is over.
+    pub(crate) healed: Moment,
+    /// The last change has been submitted.
+    pub(crate) quiet: Moment,
+    /// Seeds the chance events of the run itself.
+    pub(crate) luck: u64,
+}
+
+/// How bad things get, which decides what is promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// Nothing fails. Every promise holds throughout.
+    Calm,
+    /// One machine fails at a time. Each failure excuses 5 s.
+    Showers,
+    /// Anything fails, and at once. Until 5 s after the last of it, only safety is promised.
+    Storm,
+}
+
+/// A planted bug, to show that the simulator can catch one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Bug {
+    /// Followers acknowledge entries that aren't on their disks yet.
+    AckBeforeFsync,
+    /// A handoff that is resent is admitted again.
+    AdmitTwice,
+    /// A restarted replica votes on whatever its disk says.
+    VoteFromOldDisk,
+    /// A leader acts on an entry as soon as it is proposed.
+    PublishBeforeCommit,
+    /// The floor that a client brings from another server is ignored.
+    DropFloor,
+}
+
+impl Scenario {
+    /// Draws the scenario of `seed`.
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let server_count = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7]);
+        let machine_count = if server_count > 3 && dice.chance(30) { 3 } else { server_count };
+        let machines: Vec<usize> = (0..server_count).map(|server| server % machine_count).collect();
+        let weather = match dice.roll(0..=9) {
+            0 => Weather::Calm,
+            1..=3 if machine_count >= 3 => Weather::Showers,
+            _ => Weather::Storm,
+        };
+        let world = draw_world(&mut dice, weather);
+        let faults = faults::draw(&mut Dice::new(dice.any()), weather, &machines);
+        let healed = faults.iter().map(|(span, _)| span.end).fold(OPENING, Moment::max);
+        let last_began = faults.iter().map(|(span, _)| span.start).fold(OPENING, Moment::max);
+        let quiet = match weather {
+            Weather::Calm => OPENING + Duration::from_secs(10),
+            Weather::Showers => {
+                (healed + Duration::from_secs(3)).max(last_began + Duration::from_secs(7))
+            }
+            // A storm's damage may show best with nothing written over it.
+            Weather::Storm => healed + Duration::from_secs(dice.pick(&[0, 0, 1, 7])),
+        };
+        Self {
+            weather,
+            bug: None,
+            roles: workload::draw(&mut Dice::new(dice.any()), &world, OPENING..quiet),
+            world,
+            machines,
+            min_log_bytes: dice.scale(1 << 10..=1 << 17) as usize,
+            most_latency_us: dice.scale(100..=2000),
+            most_fsync_us: dice.scale(200..=8000),
+            faults,
+            healed,
+            quiet,
+            luck: dice.any(),
+        }
+    }
+}
+
+fn draw_world(dice: &mut Dice, weather: Weather) -> World {
+    let [columns, rows] =
+        dice.pick(&[[1, 1], [2, 1], [1, 3], [2, 2], [2, 2], [3, 2], [5, 1], [3, 3]]);
+    let threshold = dice.pick(&["0.02", "0.02", "0.1", "0.0375", "0.005", "0.7", "3"]);
+    // A client that is looking for a new server mustn't lose its avatar to one machine's failure.
+    let least_grace_ms = if weather == Weather::Showers { 6000 } else { 1000 };
+    World {
+        name: "simulated".to_owned(),
+        land: Land { columns, rows, region_side_mm: dice.scale(8000..=1_000_000) },
+        threshold: threshold.parse().expect("these are thresholds"),
+        avatar_grace_ms: dice.scale(least_grace_ms..=30_000),
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { weather, world, machines, roles, .. } = self;
+        let World {
+            land: Land { columns, rows, region_side_mm }, threshold, avatar_grace_ms, ..
+        } = world;
+        writeln!(
+            f,
+            "{weather:?}: {columns}x{rows} regions of {region_side_mm} mm, threshold {threshold}, grace {avatar_grace_ms} ms"
+        )?;
+        writeln!(f, "{} clients; servers on machines {machines:?}", roles.len())?;
+        let seconds = |moment: Moment| moment.0 as f64 / 1e6;
+        for (span, fault) in &self.faults {
+            writeln!(
+                f,
+                "  {:6.3} s to {:6.3} s: {fault:?}",
+                seconds(span.start),
+                seconds(span.end)
+            )?;
+        }
+        writeln!(f, "  {:6.3} s: the last change", seconds(self.quiet))
+    }
+}

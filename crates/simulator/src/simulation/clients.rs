@@ -1,0 +1,260 @@
+//! Real sessions, which follow their cues and record all that they send and see.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_checker::{ChangeLog, Recorder, SightLog};
+use meridian_client::{
+    Action, CloseReason, Config, ConnectionId, Error, Event as News, Session, Status,
+};
+use meridian_protocol::frame::Event as Sight;
+use meridian_world::{
+    Change, Edit, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId, Version,
+};
+
+use super::{
+    Simulation,
+    agenda::Event,
+    pipes::{Segment, Way},
+    url,
+};
+use crate::scenario::workload::{Cue, Role};
+
+pub(super) struct Clients<'a> {
+    /// One for each role, and then the auditor, who reads the world back.
+    all: Vec<Client<'a>>,
+    log: ChangeLog,
+    /// The newest version of each object that any client was acknowledged.
+    newest: HashMap<ObjectId, Version>,
+    /// The regions whose scans are awaited, by request.
+    scans: BTreeMap<u64, RegionId>,
+}
+
+#[derive(Default)]
+struct Client<'a> {
+    role: Option<&'a Role>,
+    cues_taken: usize,
+    session: Option<Session>,
+    sights: Option<SightLog>,
+    pipes: BTreeMap<ConnectionId, usize>,
+    /// For each read that is awaited, the oldest version that it may find.
+    reads: BTreeMap<u64, Version>,
+    has_logged_out: bool,
+    wakes_at: Option<Moment>,
+}
+
+impl<'a> Clients<'a> {
+    pub fn new(roles: &'a [Role], recorder: &Recorder) -> Self {
+        let roles = roles.iter().map(Some).chain([None]);
+        let all = roles.map(|role| Client { role, ..Client::default() }).collect();
+        Self { all, log: recorder.changes(), newest: HashMap::default(), scans: BTreeMap::new() }
+    }
+
+    /// The clients that still wait for an answer.
+    pub fn waiting(&self) -> Vec<usize> {
+        let is_waiting = |session: &Session| session.end().is_none() && session.unanswered() > 0;
+        (0..self.all.len())
+            .filter(|&index| self.all[index].session.as_ref().is_some_and(is_waiting))
+            .collect()
+    }
+}
+
+impl Simulation<'_> {
+    fn start_client(&mut self, index: usize) {
+        let mut urls: Vec<String> = (0..self.servers.len()).map(url).collect();
+        urls.rotate_left(self.dice.index(self.servers.len()));
+        let client = &mut self.clients.all[index];
+        let avatar = client.role.and_then(|role| role.avatar);
+        let config = Config { avatar, patience: Duration::from_secs(3600), ..Config::new(urls) };
+        client.session = Some(Session::new(config, self.dice.any(), self.agenda.now));
+        client.sights = avatar.map(|(id, _)| self.recorder.witness(id, self.agenda.now));
+    }
+
+    pub(super) fn take_cue(&mut self, index: usize) {
+        if self.clients.all[index].session.is_none() {
+            self.start_client(index);
+        }
+        let (now, Clients { all, log, newest, .. }) = (self.agenda.now, &mut self.clients);
+        let client = &mut all[index];
+        let (Some(role), Some(session)) = (client.role, &mut client.session) else { return };
+        let (_, cue) = &role.cues[client.cues_taken];
+        client.cues_taken += 1;
+        role.cues
+            .get(client.cues_taken)
+            .into_iter()
+            .for_each(|(at, _)| self.agenda.at(*at, Event::Cue(index)));
+        let newest = |id: &ObjectId| newest.get(id).copied().unwrap_or_default();
+        match cue {
+            Cue::Submit(change) | Cue::SubmitGuarded(change) => {
+                let expected = matches!(cue, Cue::SubmitGuarded(_)).then(|| newest(&change.id));
+                let change = Change { expected, ..change.clone() };
+                client.has_logged_out |= change.edit == Edit::Delete
+                    && role.avatar.is_some_and(|(id, _)| id == change.id);
+                if let Ok(sequence) = session.submit(change.clone()) {
+                    log.submit(index as u64, sequence, now, &change);
+                }
+            }
+            Cue::Read(id) => {
+                client.reads.extend(session.read(*id).map(|request| (request, newest(id))))
+            }
+            Cue::SetBudget(bytes_per_s) => {
+                session.set_budget(*bytes_per_s);
+                client.sights.iter_mut().for_each(|sights| sights.budget(now, *bytes_per_s));
+            }
+            Cue::Vanish => session.stop(),
+        }
+        self.flush_client(index);
+    }
+
+    pub(super) fn scan_all_regions(&mut self) {
+        let auditor = self.clients.all.len() - 1;
+        self.start_client(auditor);
+        let session = self.clients.all[auditor].session.as_mut().expect("it was just started");
+        for region in self.scenario.world.land.regions() {
+            self.clients.scans.extend(session.scan(region).map(|request| (request, region)));
+        }
+        self.flush_client(auditor);
+    }
+
+    pub(super) fn wake_client(&mut self, index: usize) {
+        let (now, client) = (self.agenda.now, &mut self.clients.all[index]);
+        if client.wakes_at.take_if(|at| *at <= now).is_some() {
+            client.session.iter_mut().for_each(|session| session.handle_timeout(now));
+            self.flush_client(index);
+        }
+    }
+
+    pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
+        let now = self.agenda.now;
+        let Client { session: Some(session), sights, .. } = &mut self.clients.all[index] else {
+            return;
+        };
+        match segment {
+            Segment::Open => session.handle_opened(id),
+            Segment::Close => session.handle_closed(now, id, "the connection broke"),
+            Segment::Message(message) => {
+                let record = |sight: Sight| match (sight, &mut *sights) {
+                    (Sight::Enter(object), Some(sights)) => sights.enter(object),
+                    (Sight::Update(object), Some(sights)) => sights.update(object),
+                    (Sight::Leave(id), Some(sights)) => sights.leave(id),
+                    (_, None) => panic!("a client with no avatar was sent a frame"),
+                };
+                let named = session
+                    .handle_message(now, id, &message, |set, frame| set.apply(frame, record));
+                if let (Some(version), Some(sights)) = (named, sights) {
+                    sights.frame(now, version);
+                }
+            }
+        }
+        self.flush_client(index);
+    }
+
+    fn flush_client(&mut self, index: usize) {
+        while let Some(news) =
+            self.clients.all[index].session.as_mut().and_then(Session::poll_event)
+        {
+            self.take_news(index, news);
+        }
+        while let Some(action) =
+            self.clients.all[index].session.as_mut().and_then(Session::poll_action)
+        {
+            let (id, segment) = match action {
+                Action::Open(id, to) => {
+                    tracing::debug!(client = index, to, "dials");
+                    let server = (0..self.servers.len()).find(|&server| url(server) == to);
+                    let pipe = self.dial(index, id, server.expect("servers name only each other"));
+                    self.clients.all[index].pipes.insert(id, pipe);
+                    continue;
+                }
+                Action::Send(id, message) => (id, Segment::Message(message)),
+                Action::Close(id) => (id, Segment::Close),
+            };
+            self.transmit(self.clients.all[index].pipes[&id], Way::ToServer, segment);
+        }
+        let client = &mut self.clients.all[index];
+        let due = client.session.as_ref().and_then(Session::next_timeout);
+        if let Some(due) = due.filter(|due| client.wakes_at.is_none_or(|planned| *due < planned)) {
+            client.wakes_at = Some(due);
+            self.agenda.at(due, Event::ClientTimeout(index));
+        }
+    }
+
+    fn take_news(&mut self, index: usize, news: News) {
+        match news {
+            News::Answered { sequence, id, outcome } => {
+                self.take_answer(index, sequence, id, outcome)
+            }
+            News::Read { request, result } => self.take_reading(index, request, result),
+            News::Scanned { request, result } => {
+                let region = self.clients.scans.remove(&request).expect("only the auditor scans");
+                result
+                    .iter()
+                    .for_each(|scan| self.recorder.stored(region, &scan.owned, &scan.departed));
+            }
+            News::Status(status) => {
+                tracing::debug!(client = index, ?status);
+                match status {
+                    Status::TurnedAway { reason, .. } => {
+                        self.clients.log.turned_away(
+                            index as u64,
+                            self.agenda.now,
+                            reason.as_str_name(),
+                        );
+                    }
+                    Status::Lost => self.count("clients: lost their server", 1),
+                    Status::Throttled(true) => self.count("viewers: throttled", 1),
+                    Status::RegionsStopped(_) => self.count("clients: told of a stopped region", 1),
+                    _ => {}
+                }
+            }
+            News::Ended(why) => self.take_end(index, &why),
+        }
+    }
+
+    fn take_answer(&mut self, index: usize, sequence: u64, id: ObjectId, outcome: Outcome) {
+        self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
+        let client = &mut self.clients.all[index];
+        match outcome {
+            Ok(version) => {
+                let newest = self.clients.newest.entry(id).or_default();
+                *newest = version.max(*newest);
+            }
+            // A viewer's first change is its login, without which it has nothing to do.
+            Err(_) if sequence == 1 && client.sights.is_some() => {
+                client.session.iter_mut().for_each(Session::stop)
+            }
+            Err(Refusal::Unavailable) => self.count("changes refused by a stopped region", 1),
+            Err(Refusal::Forgotten) => self.count("retries too old to recognise", 1),
+            Err(Refusal::Superseded) => self.count("changes refused after a takeover", 1),
+            Err(_) => {}
+        }
+    }
+
+    fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>) {
+        let oldest = self.clients.all[index].reads.remove(&request);
+        if let Some(Object { id, version, .. }) =
+            result.ok().filter(|found| Some(found.version) < oldest)
+        {
+            self.complaints.push(format!(
+                "a read of {id} found version {version}, older than was acknowledged"
+            ));
+        }
+    }
+
+    fn take_end(&mut self, index: usize, why: &Error) {
+        tracing::debug!(client = index, %why, "ends");
+        let (now, Clients { all, log, .. }) = (self.agenda.now, &mut self.clients);
+        let client = &mut all[index];
+        let is_replaced = client.role.and_then(|role| role.replaced).is_some_and(|at| at <= now);
+        match why {
+            Error::Stopped => {}
+            Error::Closed { reason: CloseReason::AvatarGone | CloseReason::Superseded, .. } => {
+                if !is_replaced && !client.has_logged_out {
+                    log.turned_away(index as u64, now, &why.to_string());
+                }
+            }
+            _ => self.complaints.push(format!("client {index} was ended: {why}")),
+        }
+        log.quit(index as u64, now);
+        client.sights.take().into_iter().for_each(|sights| sights.stop(now));
+    }
+}

@@ -1,0 +1,107 @@
+//! Once all is healed, the cluster must come to rest and show what it stored.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_checker::{Excuse, Run, Scope};
+use meridian_replication::Role;
+use meridian_world::RegionId;
+
+use super::Simulation;
+use crate::{
+    Weather,
+    scenario::{OPENING, faults::Fault},
+};
+
+const RECOVERY: Duration = Duration::from_secs(5);
+/// A cluster that has not come to rest by then never will.
+const PATIENCE: Duration = Duration::from_secs(30);
+const GLANCE: Duration = Duration::from_millis(250);
+
+impl Simulation<'_> {
+    pub(super) fn settle(&mut self) {
+        self.play_until(self.scenario.healed + RECOVERY);
+        self.wait_for("the cluster never came to rest", |simulation| {
+            let is_ready = |&server: &usize| {
+                simulation.servers[server].process.as_ref().is_some_and(|it| it.front.is_ready())
+            };
+            let unready: Vec<usize> =
+                (0..simulation.servers.len()).filter(|server| !is_ready(server)).collect();
+            let (regions, clients) = (simulation.unsettled_regions(), simulation.clients.waiting());
+            let is_at_rest = unready.is_empty() && regions.is_empty() && clients.is_empty();
+            (!is_at_rest)
+                .then(|| format!("servers {unready:?}, regions {regions:?}, clients {clients:?}"))
+        });
+        self.play_until(self.agenda.now + 4 * GLANCE);
+    }
+
+    pub(super) fn read_back(&mut self) {
+        self.scan_all_regions();
+        self.wait_for("the world could not be read back", |simulation| {
+            Some(simulation.clients.waiting())
+                .filter(|clients| !clients.is_empty())
+                .map(|clients| format!("clients {clients:?}"))
+        });
+        self.play_until(self.agenda.now + 2 * GLANCE);
+    }
+
+    /// Plays on until `missing` names nothing.
+    fn wait_for(&mut self, complaint: &str, missing: impl Fn(&Self) -> Option<String>) {
+        let limit = self.agenda.now + PATIENCE;
+        while let Some(missing) = missing(self) {
+            if self.agenda.now > limit {
+                for (server, process) in self
+                    .servers
+                    .iter()
+                    .enumerate()
+                    .filter_map(|(n, it)| Some((n, it.process.as_ref()?)))
+                {
+                    process
+                        .host
+                        .replicas()
+                        .status()
+                        .for_each(|status| tracing::debug!(server, ?status));
+                }
+                return self.complaints.push(format!("{complaint}: {missing}"));
+            }
+            self.play_until(self.agenda.now + GLANCE);
+        }
+    }
+
+    /// Those whose newest leader doesn't have all its replicas, well and in their places.
+    pub(super) fn unsettled_regions(&self) -> Vec<RegionId> {
+        let mut newest = BTreeMap::new();
+        for (server, process) in self.servers.iter().enumerate() {
+            for status in process.process.iter().flat_map(|it| it.host.replicas().status()) {
+                let is_settled = status.role == Role::Leader
+                    && status.is_settled
+                    && self.host_wakes_at(server).is_none();
+                let known = newest.entry(status.region).or_insert((0, false));
+                *known = (status.term, is_settled).max(*known);
+            }
+        }
+        let is_settled =
+            |region: &RegionId| newest.get(region).is_some_and(|(_, is_settled)| *is_settled);
+        self.scenario.world.land.regions().filter(|region| !is_settled(region)).collect()
+    }
+
+    /// What the checker is told of the faults.
+    pub(super) fn account(&self) -> Run {
+        let mut run = Run::new(self.scenario.world.clone(), OPENING, self.agenda.now);
+        let failures =
+            self.scenario.faults.iter().filter(|(_, fault)| !matches!(fault, Fault::Replan { .. }));
+        run.faults = failures
+            .map(|(span, fault)| meridian_checker::Fault {
+                at: span.start,
+                what: format!("{fault:?}"),
+            })
+            .collect();
+        if let (Weather::Storm, Some(first)) = (self.scenario.weather, run.faults.first()) {
+            run.excuses.push(Excuse {
+                from: first.at,
+                until: self.scenario.healed,
+                scope: Scope::Everything,
+            });
+        }
+        run
+    }
+}

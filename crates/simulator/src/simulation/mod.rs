@@ -1,0 +1,130 @@
+//! The shell around the real logic: a network, disks and clocks that exist only in one loop.
+
+mod agenda;
+mod clients;
+mod ending;
+mod mischief;
+mod network;
+mod pipes;
+mod servers;
+
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+};
+
+use meridian_checker::Recorder;
+use meridian_placement::{Map, Member, Standing};
+use meridian_world::{Moment, ServerId};
+
+use self::{
+    agenda::{Agenda, Event},
+    clients::Clients,
+    mischief::Mischief,
+    network::Network,
+    pipes::Pipes,
+    servers::Server,
+};
+use crate::{Coverage, Scenario, Verdict, dice::Dice};
+
+pub(crate) struct Simulation<'a> {
+    scenario: &'a Scenario,
+    dice: Dice,
+    agenda: Agenda,
+    /// What the directory would say.
+    map: Arc<Map>,
+    servers: Vec<Server>,
+    network: Network,
+    pipes: Pipes,
+    clients: Clients<'a>,
+    mischief: Mischief,
+    recorder: Recorder,
+    complaints: Vec<String>,
+    coverage: Coverage,
+    digest: DefaultHasher,
+}
+
+fn url(server: usize) -> String {
+    format!("ws://{server}")
+}
+
+impl<'a> Simulation<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let mut dice = Dice::new(scenario.luck);
+        let count = scenario.machines.len();
+        let member = |server: usize| Member {
+            peer_address: String::new(),
+            client_url: url(server),
+            domain: scenario.machines[server].to_string(),
+            standing: Standing::Serving,
+        };
+        let members = (0..count).map(|server| (ServerId(server as u32), member(server))).collect();
+        let founders = (0..count).map(|server| (ServerId(server as u32), dice.any())).collect();
+        let recorder = Recorder::in_memory();
+        Self {
+            scenario,
+            agenda: Agenda::default(),
+            map: Arc::new(Map::found(dice.any(), scenario.world.clone(), members, founders)),
+            servers: (0..count).map(|_| Server::new(&mut dice)).collect(),
+            network: Network::new(count),
+            pipes: Pipes::default(),
+            clients: Clients::new(&scenario.roles, &recorder),
+            mischief: Mischief::default(),
+            recorder,
+            complaints: Vec::new(),
+            coverage: Coverage::new(),
+            digest: DefaultHasher::new(),
+            dice,
+        }
+    }
+
+    pub fn run(mut self) -> Verdict {
+        for (server, incarnation) in self.map.founders.clone() {
+            self.start(server.0 as usize, incarnation);
+        }
+        self.schedule_faults();
+        for (client, role) in self.scenario.roles.iter().enumerate() {
+            self.agenda.at(role.cues[0].0, Event::Cue(client));
+        }
+        self.play_until(self.scenario.quiet);
+        self.settle();
+        self.read_back();
+
+        let run = self.account();
+        (0..self.servers.len()).for_each(|server| self.tally(server));
+        drop(self.clients);
+        Verdict {
+            history: Some(self.recorder.into_history(run)),
+            report: None,
+            complaints: self.complaints,
+            coverage: self.coverage,
+            digest: self.digest.finish(),
+        }
+    }
+
+    fn play_until(&mut self, limit: Moment) {
+        while let Some(event) = self.agenda.next_until(limit) {
+            let _span = tracing::debug_span!("at", us = self.agenda.now.0).entered();
+            match event {
+                Event::Server { server, incarnation, input } => {
+                    self.feed_server(server, incarnation, input)
+                }
+                Event::Supervise(server) => self.supervise(server),
+                Event::Pipe(pipe, way) => self.pump(pipe, way),
+                Event::Cue(client) => self.take_cue(client),
+                Event::ClientTimeout(client) => self.wake_client(client),
+                Event::Backup(fault) => self.back_up(fault),
+                Event::Begin(fault) => self.begin(fault),
+                Event::End(fault) => self.end(fault),
+            }
+        }
+    }
+
+    fn count(&mut self, path: &'static str, times: u64) {
+        *self.coverage.entry(path).or_default() += times;
+    }
+
+    fn digest(&mut self, bytes: &[u8]) {
+        (self.agenda.now, bytes).hash(&mut self.digest);
+    }
+}

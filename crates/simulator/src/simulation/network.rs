@@ -1,0 +1,60 @@
+//! The links between servers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_world::Moment;
+
+use super::{Simulation, agenda::Event, servers::Input};
+use crate::scenario::faults::Fault;
+
+pub(super) struct Network {
+    /// By sender and then receiver: when the last packet arrives, so that the next can follow it.
+    last_arrivals: Vec<Vec<Moment>>,
+}
+
+impl Network {
+    pub fn new(servers: usize) -> Self {
+        Self { last_arrivals: vec![vec![Moment(0); servers]; servers] }
+    }
+}
+
+impl Simulation<'_> {
+    pub(super) fn latency(&mut self) -> Duration {
+        Duration::from_micros(self.dice.roll(20..=self.scenario.most_latency_us).into())
+    }
+
+    pub(super) fn send_packet(&mut self, sender: usize, receiver: usize, packet: Bytes) {
+        let mut leaves_at = self.agenda.now;
+        let (mut copies, mut most_delay_ms) = (1, 0);
+        for (span, fault) in self.mischief.active(self.scenario) {
+            match fault {
+                Fault::Cut { from, to, is_both_ways, is_held } => {
+                    let is_cut = |a, b| from.contains(&a) && to.contains(&b);
+                    if is_cut(sender, receiver) || *is_both_ways && is_cut(receiver, sender) {
+                        if !is_held {
+                            return;
+                        }
+                        leaves_at = leaves_at.max(span.end);
+                    }
+                }
+                &Fault::Noise { loss_percent, duplicate_percent, most_delay_ms: most } => {
+                    if self.dice.chance(loss_percent) {
+                        return;
+                    }
+                    copies += u32::from(self.dice.chance(duplicate_percent));
+                    most_delay_ms = most.max(most_delay_ms);
+                }
+                _ => {}
+            }
+        }
+        let arrival =
+            (leaves_at + self.latency()).max(self.network.last_arrivals[sender][receiver]);
+        self.network.last_arrivals[sender][receiver] = arrival;
+        for _ in 0..copies {
+            let input = Input::Packet(sender, packet.clone());
+            let arrival = arrival + self.dice.millis(0..most_delay_ms);
+            self.agenda.at(arrival, Event::Server { server: receiver, incarnation: None, input });
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Clients' connections. Like TCP, each keeps order, waits out a cut, and loses its tail if it breaks.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
+};
+
+use meridian_node::Outlet;
+use meridian_world::Moment;
+
+use super::{Simulation, agenda::Event};
+use crate::scenario::faults::Fault;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    ToServer,
+    ToClient,
+}
+
+pub(super) enum Segment {
+    /// A handshake, or its answer.
+    Open,
+    Message(Vec<u8>),
+    Close,
+}
+
+pub(super) struct Pipes {
+    all: Vec<Pipe>,
+    /// What fronts have written to their outlets.
+    written: (mpsc::Sender<Written>, mpsc::Receiver<Written>),
+}
+
+type Written = (usize, Vec<u8>);
+
+impl Default for Pipes {
+    fn default() -> Self {
+        Self { all: Vec::new(), written: mpsc::channel() }
+    }
+}
+
+struct Pipe {
+    client: usize,
+    at_client: meridian_client::ConnectionId,
+    server: usize,
+    /// While the server has it open.
+    at_server: Option<meridian_node::ConnectionId>,
+    /// For each way, what is in transit and when it is due.
+    segments: [VecDeque<(Moment, Segment)>; 2],
+    is_backed_up: Arc<AtomicBool>,
+}
+
+/// A front's end of a pipe.
+pub(super) struct Spout {
+    pipe: usize,
+    written: mpsc::Sender<Written>,
+    is_backed_up: Arc<AtomicBool>,
+}
+
+impl Outlet for Spout {
+    fn send(&mut self, message: &[u8]) {
+        self.written
+            .send((self.pipe, message.to_vec()))
+            .expect("the simulation outlives its fronts");
+    }
+
+    /// These worlds are too small to fill a socket's buffer, so one that is blocked counts as full.
+    fn backlog_bytes(&self) -> usize {
+        if self.is_backed_up.load(Relaxed) { 1 << 20 } else { 0 }
+    }
+}
+
+impl Simulation<'_> {
+    pub(super) fn dial(
+        &mut self,
+        client: usize,
+        at_client: meridian_client::ConnectionId,
+        server: usize,
+    ) -> usize {
+        let (at_server, segments, is_backed_up) = Default::default();
+        self.pipes.all.push(Pipe { client, at_client, server, at_server, segments, is_backed_up });
+        let pipe = self.pipes.all.len() - 1;
+        self.transmit(pipe, Way::ToServer, Segment::Open);
+        pipe
+    }
+
+    pub(super) fn transmit(&mut self, pipe: usize, way: Way, segment: Segment) {
+        let due = self.agenda.now + self.latency();
+        let segments = &mut self.pipes.all[pipe].segments[way as usize];
+        if segments.is_empty() {
+            self.agenda.at(due, Event::Pipe(pipe, way));
+        }
+        segments.push_back((due, segment));
+    }
+
+    /// Delivers the first segment in transit, if it can be.
+    pub(super) fn pump(&mut self, index: usize, way: Way) {
+        let blocked_until = self.blocked_until(&self.pipes.all[index], way);
+        let pipe = &mut self.pipes.all[index];
+        if way == Way::ToClient {
+            pipe.is_backed_up.store(blocked_until.is_some(), Relaxed);
+        }
+        if let Some(until) = blocked_until {
+            // Retransmission timers differ, so connections don't all wake at once.
+            return self.agenda.at(until + self.dice.millis(0..200), Event::Pipe(index, way));
+        }
+        let segments = &mut pipe.segments[way as usize];
+        let Some((_, segment)) = segments.pop_front() else { return };
+        segments
+            .front()
+            .into_iter()
+            .for_each(|(due, _)| self.agenda.at(*due, Event::Pipe(index, way)));
+        let (client, at_client) = (pipe.client, pipe.at_client);
+        if let Segment::Message(message) = &segment {
+            self.digest(message);
+        }
+        match way {
+            Way::ToServer => self.reach_server(index, segment),
+            Way::ToClient => self.reach_client(client, at_client, segment),
+        }
+    }
+
+    fn blocked_until(&self, pipe: &Pipe, way: Way) -> Option<Moment> {
+        let cut = self.until(|fault| match fault {
+            Fault::CutFromClients { servers }
+            | Fault::Crash { servers, is_power_loss: true, .. } => servers.contains(&pipe.server),
+            Fault::StalledClients { one_in } => pipe.client.is_multiple_of(*one_in),
+            _ => false,
+        });
+        cut.max(self.front_wakes_at(pipe.server).filter(|_| way == Way::ToServer))
+    }
+
+    fn reach_server(&mut self, index: usize, segment: Segment) {
+        let pipe = &mut self.pipes.all[index];
+        let (server, is_backed_up) = (pipe.server, pipe.is_backed_up.clone());
+        let Some(process) = &mut self.servers[server].process else {
+            return self.transmit(index, Way::ToClient, Segment::Close);
+        };
+        let now = process.clock(self.agenda.now);
+        match (segment, pipe.at_server) {
+            (Segment::Open, _) => {
+                let spout =
+                    Spout { pipe: index, written: self.pipes.written.0.clone(), is_backed_up };
+                pipe.at_server = Some(process.front.handle_connect(now, spout));
+                self.transmit(index, Way::ToClient, Segment::Open);
+            }
+            (Segment::Message(message), Some(id)) => {
+                process.front.handle_message(now, id, &message)
+            }
+            (Segment::Close, Some(id)) => {
+                pipe.at_server = None;
+                process.front.handle_disconnect(id);
+            }
+            (_, None) => {}
+        }
+        self.flush_front(server);
+    }
+
+    pub(super) fn flush_front(&mut self, server: usize) {
+        while let Ok((pipe, message)) = self.pipes.written.1.try_recv() {
+            self.transmit(pipe, Way::ToClient, Segment::Message(message));
+        }
+        while let Some(spout) =
+            self.servers[server].process.as_mut().and_then(|it| it.front.poll_closed())
+        {
+            self.pipes.all[spout.pipe].at_server = None;
+            self.transmit(spout.pipe, Way::ToClient, Segment::Close);
+        }
+    }
+
+    /// The process has gone. After a power loss the news waits until the machine is back.
+    pub(super) fn orphan_pipes(&mut self, server: usize) {
+        for index in 0..self.pipes.all.len() {
+            let pipe = &mut self.pipes.all[index];
+            if pipe.server == server && pipe.at_server.take().is_some() {
+                self.snap(index, Way::ToClient);
+            }
+        }
+    }
+
+    pub(super) fn reset_pipes(&mut self, percent: u32) {
+        for index in 0..self.pipes.all.len() {
+            if self.pipes.all[index].at_server.is_some() && self.dice.chance(percent) {
+                self.snap(index, Way::ToClient);
+                self.snap(index, Way::ToServer);
+            }
+        }
+    }
+
+    /// What was in transit is lost, and the next that this end hears is that the pipe is closed.
+    fn snap(&mut self, pipe: usize, way: Way) {
+        match self.pipes.all[pipe].segments[way as usize].front_mut() {
+            Some((_, first)) => *first = Segment::Close,
+            None => self.transmit(pipe, way, Segment::Close),
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! A server's process, driven the way the real shell's threads drive it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_node::{Front, Host, Settings, ToFront, Workers};
+use meridian_replication::{MemoryDisk, Write};
+use meridian_world::{Moment, ServerId, Stamp};
+
+use super::{Simulation, agenda::Event, pipes::Spout};
+use crate::{dice::Dice, scenario::faults::Fault};
+
+/// Where wall clocks start: some time in 2027.
+const EPOCH_US: i64 = 1_800_000_000_000_000;
+/// A front that has let this many messages pile up loses the rest.
+const MAX_UNREAD_NEWS: usize = 64;
+
+pub(super) struct Server {
+    pub process: Option<Process>,
+    pub disk: MemoryDisk,
+    pub clock_offset_us: i64,
+}
+
+impl Server {
+    pub fn new(dice: &mut Dice) -> Self {
+        let clock_offset_us = EPOCH_US + i64::from(dice.scale(1..=2_000_000));
+        Self { process: None, disk: MemoryDisk::default(), clock_offset_us }
+    }
+}
+
+pub(super) struct Process {
+    pub incarnation: u64,
+    pub started_at: Moment,
+    pub host: Host,
+    pub front: Front<Spout>,
+    /// The one write that is on its way to the disk.
+    saving: Option<Write>,
+    unread_news: Vec<ToFront>,
+    /// The one timeout on the agenda that counts.
+    wakes_at: Option<Moment>,
+}
+
+impl Process {
+    /// Each process has a steady clock of its own, which starts with it.
+    pub fn clock(&self, now: Moment) -> Moment {
+        Moment(now.0 - self.started_at.0)
+    }
+
+    fn on_agenda(&self, own: Moment) -> Moment {
+        Moment(own.0 + self.started_at.0)
+    }
+}
+
+pub(super) enum Input {
+    Packet(usize, Bytes),
+    /// The directory has a newer map.
+    Map,
+    Timeout(Moment),
+    Saved,
+    Step,
+}
+
+struct Inline;
+
+impl Workers for Inline {
+    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
+        jobs.iter_mut().for_each(work);
+    }
+}
+
+impl Simulation<'_> {
+    pub(super) fn start(&mut self, server: usize, incarnation: u64) {
+        tracing::debug!(server, "starts");
+        let mut settings = Settings::new(ServerId(server as u32), incarnation, [7; 32]);
+        settings.replication.min_log_bytes = self.scenario.min_log_bytes;
+        #[cfg(feature = "planted-bugs")]
+        self.scenario.bug.into_iter().for_each(|bug| plant(bug, &mut settings));
+        let stored = self.servers[server].disk.stored();
+        self.servers[server].process = Some(Process {
+            incarnation,
+            started_at: self.agenda.now,
+            host: Host::new(&settings, self.map.clone(), stored, Moment(0)),
+            front: Front::new(&settings, self.map.clone(), Moment(0)),
+            saving: None,
+            unread_news: Vec::new(),
+            wakes_at: None,
+        });
+        let first_step =
+            Event::Server { server, incarnation: Some(incarnation), input: Input::Step };
+        self.agenda.after(self.dice.millis(0..20), first_step);
+        self.flush_host(server);
+    }
+
+    /// Ends a process. A write that was under way may or may not have reached the disk.
+    pub(super) fn stop(&mut self, server: usize) {
+        tracing::debug!(server, "stops");
+        self.tally(server);
+        let Some(process) = self.servers[server].process.take() else { return };
+        match process.saving {
+            Some(write) if self.dice.chance(30) => self.servers[server].disk.write(&[write]),
+            Some(_) => self.count("disks: unsynced writes dropped", 1),
+            None => {}
+        }
+        self.orphan_pipes(server);
+    }
+
+    pub(super) fn feed_server(&mut self, server: usize, incarnation: Option<u64>, input: Input) {
+        let _span = tracing::debug_span!("in", server).entered();
+        let is_meant = |process: &Process| incarnation.is_none_or(|it| it == process.incarnation);
+        if !self.servers[server].process.as_ref().is_some_and(is_meant) {
+            return;
+        }
+        let waits_until = match input {
+            Input::Step => self.front_wakes_at(server),
+            _ => self.host_wakes_at(server),
+        };
+        if let Some(until) = waits_until {
+            return self.agenda.at(until, Event::Server { server, incarnation, input });
+        }
+        if let Input::Packet(_, packet) = &input {
+            self.digest(packet);
+        }
+        if matches!(input, Input::Saved) && self.is_disk_failing(server) {
+            self.stop(server);
+            return self.agenda.after(self.dice.millis(200..1500), Event::Supervise(server));
+        }
+
+        let Server { process: Some(process), disk, clock_offset_us } = &mut self.servers[server]
+        else {
+            return;
+        };
+        let now = process.clock(self.agenda.now);
+        match input {
+            Input::Packet(from, packet) => {
+                process.host.handle_packet(now, ServerId(from as u32), packet)
+            }
+            Input::Map => {
+                process.host.handle_map(now, self.map.clone());
+                process.front.handle_map(now, self.map.clone());
+            }
+            Input::Timeout(at) if process.wakes_at != Some(at) => return,
+            Input::Timeout(_) => {
+                process.wakes_at = None;
+                let wall_clock = Stamp(self.agenda.now.0.saturating_add_signed(*clock_offset_us));
+                process.host.handle_timeout(now, wall_clock);
+            }
+            Input::Saved => {
+                let write = process.saving.take().expect("a write was under way");
+                process.host.handle_saved(now, write.id());
+                disk.write(&[write]);
+            }
+            Input::Step => self.step_front(server),
+        }
+        self.flush_host(server);
+    }
+
+    fn step_front(&mut self, server: usize) {
+        let Some(process) = &mut self.servers[server].process else { return };
+        let now = process.clock(self.agenda.now);
+        process.unread_news.drain(..).for_each(|news| process.front.handle_host(now, news));
+        process.front.step(now, &Inline);
+        while let Some(errand) = process.front.poll_host() {
+            process.host.handle_front(now, errand);
+        }
+        let next =
+            Event::Server { server, incarnation: Some(process.incarnation), input: Input::Step };
+        self.agenda.at(process.on_agenda(process.front.next_step()), next);
+        self.flush_front(server);
+    }
+
+    fn flush_host(&mut self, server: usize) {
+        let (fsync, is_front_stalled) =
+            (self.fsync_time(server), self.front_wakes_at(server).is_some());
+        let Some(process) = &mut self.servers[server].process else { return };
+        let event = |input| Event::Server { server, incarnation: Some(process.incarnation), input };
+        if process.saving.is_none() {
+            process.saving = process.host.poll_write();
+            process.saving.iter().for_each(|_| self.agenda.after(fsync, event(Input::Saved)));
+        }
+        let packets: Vec<_> = std::iter::from_fn(|| process.host.poll_packet()).collect();
+        process.unread_news.extend(std::iter::from_fn(|| process.host.poll_front()));
+        if is_front_stalled {
+            process.unread_news.truncate(MAX_UNREAD_NEWS);
+        }
+        let wakes_at = process.on_agenda(process.host.next_timeout());
+        if process.wakes_at.is_none_or(|planned| wakes_at < planned) {
+            process.wakes_at = Some(wakes_at);
+            self.agenda.at(wakes_at, event(Input::Timeout(wakes_at)));
+        }
+        packets
+            .into_iter()
+            .for_each(|(to, packet)| self.send_packet(server, to.0 as usize, packet));
+    }
+
+    fn fsync_time(&mut self, server: usize) -> Duration {
+        let slow = self.mischief.active(self.scenario).find_map(|(span, fault)| match fault {
+            Fault::SlowDisk { servers, most_fsync_ms } if servers.contains(&server) => {
+                Some((span.end, *most_fsync_ms))
+            }
+            _ => None,
+        });
+        let usual = Duration::from_micros(self.dice.roll(50..=self.scenario.most_fsync_us).into());
+        slow.map_or(usual, |(end, most_ms)| {
+            self.dice.millis(most_ms / 4..most_ms).min(end - self.agenda.now + usual)
+        })
+    }
+
+    /// Adds what a process has counted to the run's coverage.
+    pub(super) fn tally(&mut self, server: usize) {
+        let Some(Process { host, front, .. }) = &self.servers[server].process else { return };
+        let (of_replicas, host, front) =
+            (host.replicas().counters().named(), host.counters(), front.counters());
+        let of_node = [
+            ("handoffs", host.handoffs),
+            ("handoffs: shipments repeated", host.repeated_shipments),
+            ("handoffs: shipments ahead of a lost one", host.early_shipments),
+            ("commands for a deposed owner", host.dropped_commands),
+            ("packets relayed round a cut", host.relayed_packets),
+            ("batches retried", front.retried_batches),
+            ("errands that missed their object", front.misses),
+            ("viewers: redirected", front.redirects),
+            ("viewers: resumed on a new connection", front.resumes),
+            ("viewers: held back by their floor", front.holdbacks),
+            ("feeds restarted after a gap", front.feed_gaps),
+        ];
+        of_replicas.chain(of_node).for_each(|(path, times)| self.count(path, times));
+    }
+}
+
+#[cfg(feature = "planted-bugs")]
+fn plant(bug: crate::Bug, settings: &mut Settings) {
+    use meridian_node::Bug as OfNode;
+    use meridian_replication::Bug as OfReplication;
+    match bug {
+        crate::Bug::AckBeforeFsync => {
+            settings.replication.bug = Some(OfReplication::AckBeforeFsync)
+        }
+        crate::Bug::VoteFromOldDisk => {
+            settings.replication.bug = Some(OfReplication::VoteFromOldDisk)
+        }
+        crate::Bug::PublishBeforeCommit => {
+            settings.replication.bug = Some(OfReplication::PublishBeforeCommit)
+        }
+        crate::Bug::AdmitTwice => settings.bug = Some(OfNode::AdmitTwice),
+        crate::Bug::DropFloor => settings.bug = Some(OfNode::DropFloor),
+    }
+}
