@@ -43,4 +43,7 @@ a read buffer for each connection. We did not measure it; we use only its parser
 
 ## Wrong guesses
 
-None so far.
+We first gave only links a time limit. But a server keeps an avatar alive for as long as its
+connection is open, and clients need send nothing. So a client that lost power would have left its
+avatar standing until TCP gave up, about 15 minutes later. This was found by reading, not by a test.
+Clients' sockets now give up after 20 s.

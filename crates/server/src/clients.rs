@@ -18,7 +18,10 @@ use mio::{Events, Poll, Token, net::TcpStream};
 use slab::Slab;
 use socket2::SockRef;
 
-use crate::{clock::wait, listener::Listener};
+use crate::{
+    clock::wait,
+    listener::{Listener, give_up_after},
+};
 
 /// Sockets take the tokens from 0 up.
 const LISTENER: Token = Token(usize::MAX);
@@ -27,6 +30,9 @@ const MAX_HELLO_BYTES: usize = 16 << 10;
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// Kept small, so that a slow reader soon shows as a backlog and is sent newer states instead.
 const SEND_BUFFER_BYTES: usize = 64 << 10;
+/// A client whose machine has acknowledged nothing for this long is gone, and its avatar's grace
+/// must begin. TCP alone would keep trying for a quarter of an hour.
+const VANISHED_AFTER: Duration = Duration::from_secs(20);
 /// For TLS, the upgrade and the Hello together; and again for a goodbye.
 const DOORWAY_TIME: Duration = Duration::from_secs(5);
 /// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
@@ -149,6 +155,7 @@ impl Clients {
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         SockRef::from(&tcp).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+        give_up_after(&tcp, VANISHED_AFTER)?;
         let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
         self.doorway.insert((now, self.slots.insert(Slot::Doorway { since: now })), socket);

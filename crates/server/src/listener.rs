@@ -1,6 +1,9 @@
 //! A listening socket that neither spins nor dies when the process runs out of files.
 
-use std::io::{self, ErrorKind};
+use std::{
+    io::{self, ErrorKind},
+    time::Duration,
+};
 
 use mio::{
     Interest, Registry, Token,
@@ -60,4 +63,12 @@ impl Listener {
         }
         None
     }
+}
+
+/// Has the kernel end a connection on which bytes go unacknowledged for `patience`, if it can.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn give_up_after(tcp: &TcpStream, patience: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(tcp).set_tcp_user_timeout(Some(patience))?;
+    Ok(())
 }

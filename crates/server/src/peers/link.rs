@@ -10,6 +10,8 @@ use meridian_socket::{Buffer, Ended, Stream};
 use meridian_world::{Moment, ServerId};
 use mio::net::TcpStream;
 
+use crate::listener::give_up_after;
+
 /// Far above the snapshot of the fullest region.
 pub const MAX_PACKET_BYTES: usize = 1 << 30;
 
@@ -17,7 +19,6 @@ pub const MAX_PACKET_BYTES: usize = 1 << 30;
 ///
 /// Left alone, TCP doubles its wait after each loss, and would sleep through the end of a long
 /// partition. A new connection finds the way open at once.
-#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
 const PATIENCE: Duration = Duration::from_millis(800);
 
 pub struct Link {
@@ -46,8 +47,7 @@ impl Link {
         stage: Stage,
         greeting: &[u8],
     ) -> io::Result<Self> {
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&tcp).set_tcp_user_timeout(Some(PATIENCE))?;
+        give_up_after(&tcp, PATIENCE)?;
         let mut stream = Stream::new(tcp, Some(tls))?;
         let mut first = Vec::new();
         append_packet(&mut first, greeting);

@@ -1,0 +1,186 @@
+use std::{
+    collections::VecDeque,
+    net::{TcpListener, TcpStream},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use meridian_placement::{Map, Member, Standing};
+use meridian_protocol::{
+    PROTOCOL,
+    frame::Set,
+    split_message,
+    wire::{self, Notice, close::Reason, request::Kind},
+};
+use meridian_server::{Config, Server};
+use meridian_world::{Change, Edit, ObjectId, Outcome, Patch, Place, Pose, ServerId, World};
+use prost::Message as _;
+use tempfile::TempDir;
+use tungstenite::{Message, WebSocket};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+/// One region, so that one server has all the viewers. A thing 1 m wide is seen from 50 m.
+const TOWN: &str = "name = 'town'\nregions = [1, 1]\nregion_side_m = 1000\nthreshold = 0.02";
+
+pub struct Cluster {
+    _servers: Vec<Server>,
+    _data: TempDir,
+    /// Of the server that has the viewers.
+    address: String,
+}
+
+impl Cluster {
+    pub fn start(count: u32, configure: impl Fn(&mut Config)) -> Self {
+        let data = tempfile::tempdir().unwrap();
+        let listener = || TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = |id: u32| {
+            let folder = data.path().join(id.to_string());
+            Config::new(ServerId(id), id.into(), folder, [1; 32], listener(), listener())
+        };
+        let mut configs: Vec<_> = (0..count).map(config).collect();
+        configs.iter_mut().for_each(configure);
+        let members = configs.iter().map(|config| (config.settings.me, member(config))).collect();
+        let founders = (0..count).map(|id| (ServerId(id), id.into())).collect();
+        let map = Arc::new(Map::found(7, World::from_toml(TOWN).unwrap(), members, founders));
+        let start = |config| Server::start(config, map.clone()).unwrap();
+        let servers: Vec<_> = configs.into_iter().map(start).collect();
+        let began = Instant::now();
+        while !servers.iter().all(Server::is_ready) {
+            assert!(began.elapsed() < PATIENCE, "the cluster never became ready");
+            thread::sleep(Duration::from_millis(20));
+        }
+        let address = map.members[&map.placement[0][0]].client_url.replace("ws://", "");
+        Self { _servers: servers, _data: data, address }
+    }
+
+    /// A client that has said nothing yet.
+    pub fn connect(&self) -> Client {
+        let tcp = TcpStream::connect(&self.address).unwrap();
+        tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+        let (socket, _) = tungstenite::client(format!("ws://{}", self.address), tcp).unwrap();
+        Client { socket, set: Set::default(), sequence: 0, unread: VecDeque::new() }
+    }
+
+    /// A client that has been welcomed, and has sent its Watch.
+    pub fn join(&self, hello: wire::Hello) -> Client {
+        let mut client = self.connect();
+        client.greet(hello);
+        client.say(Kind::Watch(wire::Watch::default()));
+        client
+    }
+}
+
+fn member(config: &Config) -> Member {
+    Member {
+        peer_address: config.peer_listener.local_addr().unwrap().to_string(),
+        client_url: format!("ws://{}", config.client_listener.local_addr().unwrap()),
+        domain: config.settings.me.to_string(),
+        standing: Standing::Serving,
+    }
+}
+
+pub struct Client {
+    pub socket: WebSocket<TcpStream>,
+    pub set: Set,
+    sequence: u64,
+    /// Notices that came while the test was waiting for frames.
+    unread: VecDeque<Notice>,
+}
+
+impl Client {
+    pub fn say(&mut self, kind: Kind) {
+        let request = wire::Request { kind: Some(kind) };
+        self.socket.send(Message::binary(request.encode_to_vec())).unwrap();
+    }
+
+    pub fn greet(&mut self, hello: wire::Hello) -> wire::Welcome {
+        self.say(Kind::Hello(hello));
+        self.expect(|notice| notice.welcome)
+    }
+
+    pub fn submit(&mut self, changes: impl IntoIterator<Item = Change>) {
+        let number = |change| {
+            self.sequence += 1;
+            wire::Change::new(self.sequence, &change)
+        };
+        let changes = changes.into_iter().map(number).collect();
+        self.say(Kind::Submit(wire::Submit { answers_read: 0, changes }));
+    }
+
+    pub fn write(&mut self, change: Change) -> Outcome {
+        self.submit([change]);
+        self.expect(|notice| notice.answers().next()).unwrap().1
+    }
+
+    /// Reads until the set holds exactly these objects.
+    pub fn see(&mut self, ids: &[u64]) {
+        let began = Instant::now();
+        while self.set.len() != ids.len()
+            || !ids.iter().all(|&id| self.set.get(ObjectId(id)).is_some())
+        {
+            assert!(began.elapsed() < PATIENCE, "the set never became {ids:?}");
+            let notice = self.receive();
+            self.unread.push_back(notice);
+        }
+    }
+
+    /// Reads until `pick` finds something in a notice.
+    pub fn expect<T>(&mut self, mut pick: impl FnMut(Notice) -> Option<T>) -> T {
+        let began = Instant::now();
+        loop {
+            assert!(began.elapsed() < PATIENCE, "it never came");
+            let notice = self.unread.pop_front().unwrap_or_else(|| self.receive());
+            let close = notice.close.clone();
+            if let Some(found) = pick(notice) {
+                return found;
+            }
+            assert_eq!(close, None);
+        }
+    }
+
+    #[track_caller]
+    pub fn check_closed(mut self, reason: Reason, words: &str) {
+        let close = self.expect(|notice| notice.close);
+        assert!(close.reason() == reason && close.message.contains(words), "{close:?}");
+        assert!(self.socket.read().unwrap().is_close());
+    }
+
+    fn receive(&mut self) -> Notice {
+        let message = self.socket.read().unwrap().into_data();
+        let (notice, frame) = split_message(&message).unwrap();
+        if !frame.is_empty() {
+            self.set.apply(frame, |_| {}).unwrap();
+        }
+        notice
+    }
+}
+
+/// From a client whose avatar is `avatar`, or that has none if that is 0.
+pub fn hello(avatar: u64) -> wire::Hello {
+    wire::Hello { protocol: PROTOCOL, avatar, near: Some(place(0).into()), ..Default::default() }
+}
+
+fn place(x_m: u32) -> Place {
+    Place::new(x_m * 1000, 0, 0)
+}
+
+pub fn pose(x_m: u32) -> Pose {
+    Pose { place: place(x_m), size_mm: 1000, ..Pose::default() }
+}
+
+pub fn change(id: u64, edit: Edit) -> Change {
+    Change { id: ObjectId(id), edit, expected: None }
+}
+
+pub fn create(id: u64, x_m: u32) -> Change {
+    change(id, Edit::Create(pose(x_m), Default::default()))
+}
+
+pub fn login(id: u64, x_m: u32) -> Change {
+    change(id, Edit::Login(pose(x_m), Default::default()))
+}
+
+pub fn go(id: u64, x_m: u32) -> Change {
+    change(id, Edit::Update(Patch { place: Some(place(x_m)), ..Patch::default() }))
+}

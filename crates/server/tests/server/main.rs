@@ -1,0 +1,4 @@
+//! Real servers in this process, and clients that say exactly what a test tells them to.
+
+mod kit;
+mod serving;
