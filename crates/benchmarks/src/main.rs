@@ -2,6 +2,7 @@
 
 mod floor;
 mod index;
+mod view;
 
 use std::alloc::System;
 
@@ -19,6 +20,8 @@ enum Command {
     Index(index::Args),
     /// Measure how many clients a core serves when it does nothing but read and write sockets.
     Floor(floor::Args),
+    /// Measure what view servers cost without their sockets: the index, rationing and frames.
+    View(view::Args),
     /// One process of the floor's clients.
     #[command(hide = true)]
     FloorClients(floor::clients::Args),
@@ -28,6 +31,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Index(args) => index::run(&args),
         Command::Floor(args) => floor::run(&args),
+        Command::View(args) => view::run(&args),
         Command::FloorClients(args) => floor::clients::run(&args),
     }
 }

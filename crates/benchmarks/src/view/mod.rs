@@ -1,0 +1,141 @@
+//! What view servers cost without their sockets and feeds: the index, the rationing and the frames.
+//!
+//! All the servers take turns on one thread, in virtual time. One viewer in a hundred is decoded
+//! and held to brute force.
+
+mod server;
+mod witness;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meridian_view::Config;
+use meridian_workloads::{Kind, Recipe, Schedule, Script};
+use meridian_world::{Area, Change, Edit, HashMap, Object, ObjectId, Place, Version};
+
+use self::server::{Server, Tally};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    recipe: Recipe,
+    /// How many view servers share the viewers.
+    #[arg(long, default_value_t = 16)]
+    servers: usize,
+    /// Run only this one of them, counted from 0, for a quicker answer.
+    #[arg(long, value_name = "N")]
+    only: Option<usize>,
+}
+
+/// Shorter than a script's own warm-up, since there is nothing to wait for but the logins.
+const WARMUP_MS: u32 = 4_000;
+
+/// Every live object's newest state.
+type Truth = HashMap<ObjectId, Object>;
+
+pub fn run(args: &Args) -> Result<()> {
+    let script = args.recipe.generate()?;
+    let config = Config::default();
+    let mut areas = divide(script.world.land.area(), &mut avatar_places(&script), args.servers);
+    if let Some(only) = args.only {
+        areas = vec![*areas.get(only).context("--only must be less than --servers")?];
+    }
+    let mut servers: Vec<_> =
+        areas.into_iter().map(|area| Server::new(&script.world, config, area)).collect();
+    let mut schedule = Schedule::new(&script, |_| true);
+    let (mut truth, mut versions) = (Truth::default(), HashMap::default());
+    let (mut tally, mut homeless) = (Tally::default(), Vec::new());
+    let timed_ms = script.duration_ms - script.warmup_ms;
+    for t_ms in (0..WARMUP_MS + timed_ms).step_by(config.step_ms as usize) {
+        if t_ms == WARMUP_MS {
+            tally = Tally::default();
+            servers.iter_mut().for_each(Server::start_counting);
+        }
+        while let Some((track, timed)) = schedule.pop_due(t_ms) {
+            let id = timed.change.id;
+            let is_login = script.tracks[track].kind == Kind::Avatar && !truth.contains_key(&id);
+            let version = versions.entry(id).or_insert(Version(0));
+            *version = version.next();
+            let object = apply(&mut truth, &timed.change, *version);
+            homeless.extend(is_login.then_some(id));
+            servers.iter_mut().for_each(|server| server.hear(id, object));
+        }
+        for avatar in std::mem::take(&mut homeless).iter().filter_map(|id| truth.get(id)) {
+            let owners =
+                servers.iter_mut().filter(|server| server.area.contains(avatar.pose.place));
+            if let Some(server) = owners.min_by_key(|server| server.viewers()) {
+                server.add_viewer(avatar.id);
+            }
+        }
+        for server in &mut servers {
+            server.step(&truth, &mut homeless, &mut tally)?;
+        }
+    }
+    report(&tally, &servers, f64::from(timed_ms) / 1000.0);
+    Ok(())
+}
+
+fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<&'a Object> {
+    let id = change.id;
+    match &change.edit {
+        Edit::Create(pose, data) | Edit::Login(pose, data) => {
+            truth.insert(id, Object { id, version, pose: *pose, data: data.clone() });
+        }
+        Edit::Update(patch) => {
+            let object = truth.get_mut(&id)?;
+            (object.version, object.pose) = (version, patch.applied_to(object.pose));
+            patch.data.iter().for_each(|data| object.data = data.clone());
+        }
+        Edit::Delete => drop(truth.remove(&id)),
+    }
+    truth.get(&id)
+}
+
+fn avatar_places(script: &Script) -> Vec<Place> {
+    let avatars = script.tracks.iter().filter(|track| track.kind == Kind::Avatar);
+    avatars.filter_map(|track| track.place_at(WARMUP_MS)).collect()
+}
+
+/// Cuts `area` into `parts` with equally many of `places` in each. Neighbours share their border.
+fn divide(area: Area, places: &mut [Place], parts: usize) -> Vec<Area> {
+    if parts <= 1 || places.is_empty() {
+        return vec![area];
+    }
+    let axis = parts.ilog2() as usize % 2;
+    let along = |place: &Place| [place.x, place.y][axis];
+    places.sort_unstable_by_key(along);
+    let (low_places, high_places) = places.split_at_mut(places.len() * (parts / 2) / parts);
+    let (mut low, mut high) = (area, area);
+    (low.max[axis], high.min[axis]) = (along(&high_places[0]), along(&high_places[0]));
+    [divide(low, low_places, parts / 2), divide(high, high_places, parts - parts / 2)].concat()
+}
+
+fn report(tally: &Tally, servers: &[Server], seconds: f64) {
+    let cores = |cpu: Duration| cpu.as_secs_f64() / seconds;
+    let Tally { changing, stepping, writing, frames, bytes, enters, updates, leaves, .. } = *tally;
+    let millions = |count: usize| count as f64 / seconds / 1e6;
+    let viewers: usize = servers.iter().map(Server::viewers).sum();
+    let busiest = servers.iter().map(Server::most_bytes).max().unwrap_or(0);
+    println!(
+        "{:.2} cores: {:.2} taking in changes, {:.2} preparing cells, {:.2} writing frames ({:.1} µs each)",
+        cores(changing + stepping + writing),
+        cores(changing),
+        cores(stepping),
+        cores(writing),
+        writing.as_secs_f64() * 1e6 / frames as f64,
+    );
+    println!(
+        "millions a second: {:.2} changes mirrored, {:.2} enters, {:.1} updates, {:.2} leaves",
+        millions(tally.changes),
+        millions(enters),
+        millions(updates),
+        millions(leaves),
+    );
+    println!(
+        "{viewers} viewers: {:.2} bytes an update, {:.0} kB/s on average, {:.0} kB/s for the busiest",
+        bytes as f64 / (enters + updates + leaves) as f64,
+        bytes as f64 / viewers as f64 / seconds / 1e3,
+        busiest as f64 / seconds / 1e3,
+    );
+    println!("{} sets checked; no state was over {} versions old", tally.checks, tally.most_behind);
+}

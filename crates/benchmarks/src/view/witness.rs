@@ -1,0 +1,57 @@
+//! A viewer whose frames are decoded and checked.
+
+use anyhow::{Result, ensure};
+use meridian_protocol::frame::{Event, Set};
+use meridian_world::{ObjectId, Threshold};
+
+use super::{Truth, server::Tally};
+
+/// Brute force over the whole world is slow, so only one frame in so many gets it.
+const FRAMES_PER_CHECK: u64 = 23;
+
+pub struct Witness {
+    avatar: ObjectId,
+    threshold: Threshold,
+    set: Set,
+    frames: u64,
+}
+
+impl Witness {
+    pub fn new(avatar: ObjectId, threshold: Threshold) -> Self {
+        Self { avatar, threshold, set: Set::default(), frames: avatar.0 }
+    }
+
+    pub fn read(
+        &mut self,
+        frame: &[u8],
+        is_throttled: bool,
+        truth: &Truth,
+        tally: &mut Tally,
+    ) -> Result<()> {
+        let (avatar, mut is_true) = (self.avatar, true);
+        if !frame.is_empty() {
+            self.set.apply(frame, |event| {
+                if let Event::Enter(object) | Event::Update(object) = event {
+                    is_true &= truth.get(&object.id) == Some(object);
+                }
+            })?;
+        }
+        ensure!(is_true, "viewer {avatar} was sent a state that is not the newest");
+        self.frames += 1;
+        if !self.frames.is_multiple_of(FRAMES_PER_CHECK) {
+            return Ok(());
+        }
+        let (from, mut visible) = (truth[&avatar].pose.place, 0);
+        for object in truth.values().filter(|object| self.threshold.is_visible(&object.pose, from))
+        {
+            let behind = self.set.get(object.id).map(|held| object.version.0 - held.version.0);
+            let is_fresh_enough = behind.is_some_and(|behind| behind == 0 || is_throttled);
+            ensure!(is_fresh_enough, "viewer {avatar} lacks the newest of object {}", object.id);
+            tally.most_behind = tally.most_behind.max(behind.unwrap_or(0));
+            visible += 1;
+        }
+        ensure!(self.set.len() == visible, "viewer {avatar} holds objects that it can't see");
+        tally.checks += 1;
+        Ok(())
+    }
+}
