@@ -15,6 +15,7 @@ mod object;
 mod progress;
 mod recover;
 mod script;
+mod serve;
 mod signals;
 mod status;
 mod up;
@@ -22,6 +23,7 @@ mod up;
 use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -59,6 +61,8 @@ enum Command {
     Import(import::Args),
     /// Restart regions that have lost most of their copies for good.
     Recover(recover::Args),
+    /// Run one server.
+    Serve(serve::Args),
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
     /// Play bots against a cluster, check every promise, and measure.
@@ -81,6 +85,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(args) => export::run(args),
         Command::Import(args) => import::run(args),
         Command::Recover(args) => recover::run(args),
+        Command::Serve(args) => serve::run(args),
         Command::Config(args) => config::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Bench(args) => bench::run(*args),
@@ -91,6 +96,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     start_logging();
+    allow_many_sockets();
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -98,6 +104,12 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// The usual limit of 1,024 open files is far below what a server or its bots hold.
+fn allow_many_sockets() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// Logs go to stderr, filtered by `MERIDIAN_LOG`, so that stdout holds only a command's answer.

@@ -1,0 +1,101 @@
+//! The admin endpoint. It has a thread of its own, so that no request can delay a frame.
+
+use std::{
+    io,
+    net::TcpListener,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use meridian_directory::{Health, Profile};
+use meridian_placement::{Map, Standing};
+use meridian_world::ServerId;
+use serde_json::json;
+use tokio::sync::watch;
+
+/// A server that hasn't been examined for this long is stuck.
+const FRESH_FOR: Duration = Duration::from_secs(5);
+const STARTING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "not in a world yet\n");
+
+/// Serves HTTP for as long as the process lives.
+pub struct Admin {
+    latest: watch::Sender<Option<Snapshot>>,
+}
+
+/// What the handlers can see.
+#[derive(Clone)]
+struct Context {
+    profile: Arc<Profile>,
+    latest: watch::Receiver<Option<Snapshot>>,
+}
+
+struct Snapshot {
+    taken_at: Instant,
+    id: ServerId,
+    map: Arc<Map>,
+    health: Health,
+}
+
+impl Admin {
+    /// Starts to answer at `listener`, which it can before the server has joined a world.
+    pub fn start(listener: TcpListener, profile: Profile) -> io::Result<Self> {
+        let (sender, latest) = watch::channel(None);
+        let routes = Router::new()
+            .route("/ready", get(ready))
+            .route("/status", get(status))
+            .route("/map", get(map))
+            .with_state(Context { profile: Arc::new(profile), latest });
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        listener.set_nonblocking(true)?;
+        let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+        let serve = move || runtime.block_on(async { axum::serve(listener, routes).await });
+        thread::Builder::new().name("admin".to_owned()).spawn(serve)?;
+        Ok(Self { latest: sender })
+    }
+
+    /// Sets what it says from now on.
+    pub fn publish(&self, id: ServerId, map: Arc<Map>, health: Health) {
+        self.latest.send_replace(Some(Snapshot { taken_at: Instant::now(), id, map, health }));
+    }
+}
+
+impl Context {
+    fn show<R: IntoResponse>(&self, show: impl FnOnce(&Snapshot) -> R) -> Response {
+        self.latest.borrow().as_ref().map(show).ok_or(STARTING).into_response()
+    }
+}
+
+/// For load balancers, and for whoever must know when the next server may be restarted.
+async fn ready(State(context): State<Context>) -> Response {
+    context.show(|Snapshot { taken_at, id, map, health }| {
+        if taken_at.elapsed() > FRESH_FOR {
+            (StatusCode::SERVICE_UNAVAILABLE, "stuck\n")
+        } else if !health.is_ready {
+            (StatusCode::SERVICE_UNAVAILABLE, "catching up\n")
+        } else if map.members[id].standing != Standing::Serving {
+            (StatusCode::SERVICE_UNAVAILABLE, "taking no work\n")
+        } else {
+            (StatusCode::OK, "ready\n")
+        }
+    })
+}
+
+/// This one server's part of `meridian status`, which works with the directory down.
+async fn status(State(context): State<Context>) -> Response {
+    context.show(|Snapshot { id, health, .. }| {
+        Json(json!({"id": id, "profile": context.profile, "health": health}))
+    })
+}
+
+async fn map(State(context): State<Context>) -> Response {
+    context.show(|snapshot| Json(snapshot.map.clone()))
+}

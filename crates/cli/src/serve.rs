@@ -1,0 +1,217 @@
+//! `meridian serve`: one server, from joining the cluster to handing its work over.
+
+use std::{
+    fs,
+    net::{IpAddr, SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use meridian_admin::{Admin, Monitor};
+use meridian_directory::{Health, Membership, Profile, lock_folder};
+use meridian_placement::{Map, Standing};
+use meridian_server::{Config, Server};
+use meridian_world::ServerId;
+use ring::digest;
+
+use crate::{create, directory::Location, signals::StopRequest};
+
+const PULSE: Duration = Duration::from_millis(250);
+/// Shorter than the time after which a silent server is replaced, or systemd loses patience.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
+const MIN_SECRET_BYTES: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for this server's data.
+    #[arg(long, env = "MERIDIAN_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// A file of 32 random bytes or more, the same on every server.
+    #[arg(long, env = "MERIDIAN_SECRET_FILE", value_name = "FILE")]
+    secret_file: PathBuf,
+    /// This machine's address, as other servers and clients reach it.
+    #[arg(long, env = "MERIDIAN_HOST", default_value = "127.0.0.1")]
+    host: String,
+    /// Servers that may fail together share a domain, and hold no two copies [default: HOST]
+    #[arg(long, env = "MERIDIAN_DOMAIN")]
+    domain: Option<String>,
+    /// Unique in the cluster, and the same after a restart [default: HOST:PORT for peers]
+    #[arg(long, env = "MERIDIAN_NAME")]
+    name: Option<String>,
+    /// Where to listen for other servers: PORT on HOST, or IP:PORT.
+    #[arg(long, default_value = "6400", value_name = "ADDRESS")]
+    peers: String,
+    /// Where to listen for clients.
+    #[arg(long, default_value = "7400", value_name = "ADDRESS")]
+    clients: String,
+    /// Where to listen for operators.
+    #[arg(long, default_value = "8400", value_name = "ADDRESS")]
+    admin: String,
+    /// The address to give clients, if they come another way [default: ws://HOST:PORT]
+    #[arg(long, env = "MERIDIAN_CLIENT_URL", value_name = "URL")]
+    client_url: Option<String>,
+    /// Dial this peer at this address, and not at its own. It can be repeated.
+    #[arg(long, value_name = "ID=HOST:PORT", value_parser = parse_route)]
+    route: Vec<(ServerId, String)>,
+    /// How many threads may write frames at once. 0 means one for each core.
+    #[arg(long, default_value_t = 0)]
+    threads: usize,
+    /// Stop at once when stdin closes, so as not to outlive a parent process.
+    #[arg(long)]
+    exit_with_stdin: bool,
+    #[command(flatten)]
+    directory: Location,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    if args.exit_with_stdin {
+        std::thread::spawn(|| {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0);
+        });
+    }
+    let secret = read_secret(&args.secret_file)?;
+    let _lock = lock_folder(&args.data)?;
+    let peers = args.listen("--peers", &args.peers)?;
+    let clients = args.listen("--clients", &args.clients)?;
+    let admin = args.listen("--admin", &args.admin)?;
+    let profile = args.profile(&peers, &clients, &admin)?;
+    let admin = Admin::start(admin, profile.clone())?;
+
+    let incarnation = rand::random();
+    let membership = Membership::join(args.directory.open()?, &args.data, profile, incarnation)?;
+    let (id, map) = wait_for_map(&membership)?;
+    tracing::info!(%id, "serving {}", create::describe(&map).replace('\n', " "));
+    let mut config = Config::new(id, incarnation, args.data, secret, peers, clients);
+    config.routes = args.route.into_iter().collect();
+    config.threads = args.threads;
+    let server = Server::start(config, map.clone())?;
+    Running { id, map, server, membership, admin, monitor: Monitor::new(id) }.serve()
+}
+
+fn wait_for_map(membership: &Membership) -> Result<(ServerId, Arc<Map>)> {
+    let mut wait = Duration::from_secs(2);
+    loop {
+        if let Some(first) = membership.next_map(wait)? {
+            return Ok(first);
+        }
+        tracing::info!("waiting to be admitted; if there is no world yet, run `meridian create`");
+        wait = Duration::from_secs(60);
+    }
+}
+
+struct Running {
+    id: ServerId,
+    map: Arc<Map>,
+    server: Server,
+    membership: Membership,
+    admin: Admin,
+    monitor: Monitor,
+}
+
+impl Running {
+    fn serve(mut self) -> Result<()> {
+        let stop = StopRequest::listen()?;
+        while self.server.is_running() && !stop.is_made() {
+            self.pulse()?;
+        }
+        if self.server.is_running() {
+            self.hand_over()?;
+        }
+        self.server.stop()
+    }
+
+    /// Carries the directory's word to the server, and the server's health to those who ask.
+    fn pulse(&mut self) -> Result<Option<Health>> {
+        if let Some((_, map)) = self.membership.next_map(PULSE)? {
+            self.server.set_map(map.clone());
+            self.map = map;
+        }
+        let Some(health) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        self.membership.set_health(health.clone());
+        self.admin.publish(self.id, self.map.clone(), health.clone());
+        for region in self.membership.recoveries() {
+            let forced =
+                self.server.with_host(move |host| host.replicas_mut().force_recovery(region));
+            tracing::warn!(%region, ?forced, "an operator has ordered recovery from this copy");
+        }
+        Ok(Some(health))
+    }
+
+    /// Stopping without this costs the cluster a short pause, and no more.
+    fn hand_over(&mut self) -> Result<()> {
+        tracing::info!("handing regions and clients over; a second signal stops at once");
+        self.membership.leave();
+        let deadline = Instant::now() + HANDOVER_PATIENCE;
+        loop {
+            let is_idle = self.pulse()?.is_some_and(|it| it.owned.is_empty() && it.clients == 0);
+            let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
+            let obstacle = if is_idle && !is_serving(&self.id) {
+                tracing::info!("all is handed over");
+                return Ok(());
+            } else if !self.map.members.keys().any(|id| *id != self.id && is_serving(id)) {
+                "no other server takes work"
+            } else if !self.membership.is_directory_reachable() {
+                "the directory is down"
+            } else if Instant::now() > deadline {
+                "it takes too long"
+            } else {
+                continue;
+            };
+            tracing::warn!("stopping without a full hand-over, since {obstacle}");
+            return Ok(());
+        }
+    }
+}
+
+impl Args {
+    fn listen(&self, flag: &str, address: &str) -> Result<TcpListener> {
+        let listener = match address.parse::<u16>() {
+            Ok(port) => TcpListener::bind((self.host.as_str(), port)),
+            Err(_) => TcpListener::bind(address),
+        };
+        listener.with_context(|| format!("can't listen at {address} (see {flag} and --host)"))
+    }
+
+    fn profile(
+        &self,
+        peers: &TcpListener,
+        clients: &TcpListener,
+        admin: &TcpListener,
+    ) -> Result<Profile> {
+        let address = |listener: &TcpListener| {
+            let port = listener.local_addr()?.port();
+            anyhow::Ok(match self.host.parse::<IpAddr>() {
+                Ok(ip) => {
+                    ensure!(!ip.is_unspecified(), "--host must be an address that others can dial");
+                    SocketAddr::new(ip, port).to_string()
+                }
+                Err(_) => format!("{}:{port}", self.host),
+            })
+        };
+        Ok(Profile {
+            name: self.name.clone().unwrap_or(address(peers)?),
+            peer_address: address(peers)?,
+            client_url: self.client_url.clone().unwrap_or(format!("ws://{}", address(clients)?)),
+            admin_url: format!("http://{}", address(admin)?),
+            domain: self.domain.as_ref().unwrap_or(&self.host).clone(),
+        })
+    }
+}
+
+fn read_secret(file: &Path) -> Result<[u8; 32]> {
+    let advice =
+        || format!("make one with `head -c 32 /dev/urandom | base64 > {}`", file.display());
+    let bytes = fs::read(file).with_context(|| format!("can't read the secret; {}", advice()))?;
+    // A copy that has gained or lost a newline is still the same secret.
+    let secret = bytes.strip_suffix(b"\n").filter(|_| bytes.is_ascii()).unwrap_or(&bytes);
+    ensure!(secret.len() >= MIN_SECRET_BYTES, "the secret is too short; {}", advice());
+    Ok(digest::digest(&digest::SHA256, secret).as_ref().try_into()?)
+}
+
+fn parse_route(text: &str) -> Result<(ServerId, String)> {
+    let (id, address) = text.split_once('=').context("write ID=HOST:PORT")?;
+    Ok((ServerId(id.parse()?), address.to_owned()))
+}
