@@ -5,12 +5,12 @@
 use std::ops::Range;
 
 use meridian_index::Key;
+use smallvec::SmallVec;
 
 use super::{
     Trace,
     motions::{Finder, Motions},
     shells::{Probe, Shell, Shells},
-    simd::Simd,
 };
 
 /// How often objects that have stopped moving are laid to rest.
@@ -98,11 +98,10 @@ impl Finder for Grid {
         self.tick += 1;
     }
 
-    #[inline(always)]
-    fn find(&self, simd: Simd, _: &Motions, probe: &Probe, found: &mut Shells) {
-        self.moving.find(simd, probe, found);
+    fn find(&self, _: &Motions, probe: &Probe, found: &mut Shells) {
+        self.moving.find(probe, found);
         if probe.finds_all || probe.radius_mm > 0.0 {
-            self.resting.find(simd, probe, found);
+            self.resting.find(probe, found);
         }
     }
 }
@@ -144,20 +143,21 @@ impl Layer {
         }
     }
 
-    #[inline(always)]
-    fn find(&self, simd: Simd, probe: &Probe, found: &mut Shells) {
+    fn find(&self, probe: &Probe, found: &mut Shells) {
         let [x, y, _] = probe.centre;
+        let mut ranges = SmallVec::<[_; 64]>::new();
         for class in &self.classes {
             let reach_mm = class.reach_mm + probe.radius_mm;
             let (left, right) = (class.along(0, x - reach_mm), class.along(0, x + reach_mm));
             for row in class.along(1, y - reach_mm)..class.along(1, y + reach_mm) + 1 {
                 let cells = class.cell(left, row)..class.cell(right, row) + 1;
-                self.shells.select(simd, self.objects_in(cells), probe, found);
+                ranges.push(self.objects_in(cells));
             }
         }
+        self.shells.select(&ranges, probe, found);
     }
 
-    #[inline(always)]
+    #[inline]
     fn objects_in(&self, cells: Range<usize>) -> Range<usize> {
         self.starts[cells.start] as usize..self.starts[cells.end] as usize
     }
@@ -176,12 +176,12 @@ impl Class {
     }
 
     /// The column or row that holds a coordinate, or is nearest to it.
-    #[inline(always)]
+    #[inline]
     fn along(&self, axis: usize, mm: f32) -> u32 {
         ((mm * self.cells_per_mm[axis]) as u32).min(self.last[axis])
     }
 
-    #[inline(always)]
+    #[inline]
     fn cell(&self, column: u32, row: u32) -> usize {
         (self.first_cell + row * (self.last[0] + 1) + column) as usize
     }

@@ -6,7 +6,6 @@ use meridian_world::{MAX_HEIGHT_MM, Place, Threshold};
 use super::{
     Tick, Trace,
     shells::{Probe, Shell, Shells},
-    simd::Simd,
 };
 
 /// A structure that finds shells near a place.
@@ -15,7 +14,7 @@ pub trait Finder {
     fn update(&mut self, motions: &Motions);
     /// Appends the shells that `probe` finds. If its viewers stood still and only changes matter,
     /// it may leave out objects that stood still too.
-    fn find(&self, simd: Simd, motions: &Motions, probe: &Probe, found: &mut Shells);
+    fn find(&self, motions: &Motions, probe: &Probe, found: &mut Shells);
 }
 
 /// One object at one moment.
@@ -28,7 +27,7 @@ pub struct State {
 }
 
 impl State {
-    #[inline(always)]
+    #[inline]
     pub fn is_seen(&self, from: Place) -> bool {
         // Faster than the world's own, which must also cope with places that are off the land.
         let square = |a: u32, b: u32| (i64::from(a) - i64::from(b)).pow(2) as u64;
@@ -81,7 +80,7 @@ impl Motions {
     }
 
     /// An object that doesn't exist has a shell with nothing in it.
-    #[inline(always)]
+    #[inline]
     pub fn shell(&self, key: Key) -> Shell {
         let [before, after] = self.states[key as usize];
         let Probe { centre, radius_mm, .. } = Probe::around([before.place, after.place], false);

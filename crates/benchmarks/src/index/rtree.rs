@@ -12,7 +12,6 @@ use super::{
     Trace,
     motions::{Finder, Motions},
     shells::{Point, Probe, Shells},
-    simd::Simd,
 };
 
 type Square = AABB<[f32; 2]>;
@@ -66,12 +65,12 @@ impl Finder for Tree {
         }
     }
 
-    #[inline(always)]
-    fn find(&self, _: Simd, motions: &Motions, probe: &Probe, found: &mut Shells) {
+    fn find(&self, motions: &Motions, probe: &Probe, found: &mut Shells) {
         let area = square(probe.centre, probe.radius_mm);
         _ = self.tree.locate_in_envelope_intersecting_int(area, |entry| {
             let shell = motions.shell(entry.data);
-            if probe.finds(&shell) {
+            let (reached, touched) = probe.test(&shell);
+            if reached && (touched || probe.finds_all) {
                 found.push(entry.data, &shell);
             }
             ControlFlow::<()>::Continue(())

@@ -10,7 +10,6 @@ use super::{
     Answer, Contender, Tick, Trace,
     motions::{Finder, Motions, by_cube},
     shells::{Probe, Shells},
-    simd::Simd,
     trace::Viewer,
 };
 
@@ -33,8 +32,7 @@ impl<F: Finder> Setless<F> {
         self.finder.update(&self.motions);
     }
 
-    #[inline(always)]
-    fn look(&self, simd: Simd, tick: &Tick, answers: &mut [Answer]) {
+    fn look(&self, tick: &Tick, answers: &mut [Answer]) {
         let [mut shared, mut own] = <[Shells; 2]>::default();
         let mut walkers: Vec<(usize, [Place; 2])> = Vec::new();
         for group in by_cube(tick, self.group_m).chunk_by(|a, b| a.0 == b.0) {
@@ -43,7 +41,7 @@ impl<F: Finder> Setless<F> {
                 let viewer @ Viewer { before, after, .. } = &tick.viewers[at];
                 match before.filter(|before| before.distance_squared(*after) <= STRIDE_MM.pow(2)) {
                     Some(before) => walkers.push((at, [before, *after])),
-                    None => answers[at] = self.arrive(simd, viewer, &mut own),
+                    None => answers[at] = self.arrive(viewer, &mut own),
                 }
             }
             if walkers.is_empty() {
@@ -51,25 +49,20 @@ impl<F: Finder> Setless<F> {
             }
             let probe = Probe::around(walkers.iter().flat_map(|&(_, places)| places), false);
             shared.clear(walkers.len() == 1);
-            self.finder.find(simd, &self.motions, &probe, &mut shared);
+            self.finder.find(&self.motions, &probe, &mut shared);
             if let [(at, places)] = walkers[..] {
                 answers[at] = self.walk(places, &shared);
                 continue;
             }
             for &(at, places) in &walkers {
                 own.clear(true);
-                shared.select(
-                    simd,
-                    0..shared.keys().len(),
-                    &Probe::around(places, false),
-                    &mut own,
-                );
+                let all = 0..shared.keys().len();
+                shared.select(&[all], &Probe::around(places, false), &mut own);
                 answers[at] = self.walk(places, &own);
             }
         }
     }
 
-    #[inline(always)]
     fn walk(&self, [from, to]: [Place; 2], touched: &Shells) -> Answer {
         let mut answer = Answer::default();
         for &key in touched.keys() {
@@ -80,13 +73,12 @@ impl<F: Finder> Setless<F> {
     }
 
     /// After a login or a teleport, enters are all near the new place, and leaves near the old.
-    #[inline(always)]
-    fn arrive(&self, simd: Simd, viewer: &Viewer, found: &mut Shells) -> Answer {
+    fn arrive(&self, viewer: &Viewer, found: &mut Shells) -> Answer {
         let mut answer = Answer::default();
         for (place, is_new) in [(Some(viewer.after), true), (viewer.before, false)] {
             let Some(place) = place else { continue };
             found.clear(true);
-            self.finder.find(simd, &self.motions, &Probe::around([place], true), found);
+            self.finder.find(&self.motions, &Probe::around([place], true), found);
             for &key in found.keys() {
                 let [before, after] = &self.motions.states[key as usize];
                 if after.is_seen(viewer.after) == is_new {
@@ -109,9 +101,6 @@ impl<F: Finder> Contender for Setless<F> {
 
     fn play(&mut self, tick: &Tick, answers: &mut [Answer]) {
         self.apply(tick);
-        Simd::run(
-            #[inline(always)]
-            |simd| self.look(simd, tick, answers),
-        );
+        self.look(tick, answers);
     }
 }

@@ -6,7 +6,6 @@ use super::{
     Answer, Contender, Tick, Trace,
     motions::{Finder, Motions, by_cube},
     shells::{Probe, Shells},
-    simd::Simd,
 };
 
 pub struct Sets<F> {
@@ -30,19 +29,16 @@ impl<F: Finder> Sets<F> {
         self.finder.update(&self.motions);
     }
 
-    #[inline(always)]
-    fn look(&mut self, simd: Simd, tick: &Tick, answers: &mut [Answer]) {
+    fn look(&mut self, tick: &Tick, answers: &mut [Answer]) {
         let [mut shared, mut surely, mut maybe] = <[Shells; 3]>::default();
         let mut seen = Vec::new();
         for group in by_cube(tick, self.group_m).chunk_by(|a, b| a.0 == b.0) {
             let probe = Probe::around(group.iter().map(|&(_, at)| tick.viewers[at].after), true);
             shared.clear(false);
-            self.finder.find(simd, &self.motions, &probe, &mut shared);
+            self.finder.find(&self.motions, &probe, &mut shared);
             for &(_, at) in group {
                 let viewer = &tick.viewers[at];
-                surely.clear(true);
-                maybe.clear(true);
-                shared.split(simd, &Probe::around([viewer.after], true), &mut surely, &mut maybe);
+                shared.split(Probe::around([viewer.after], true), &mut surely, &mut maybe);
                 let is_seen =
                     |key: &&Key| self.motions.states[**key as usize][1].is_seen(viewer.after);
                 seen.clear();
@@ -90,9 +86,6 @@ impl<F: Finder> Contender for Sets<F> {
 
     fn play(&mut self, tick: &Tick, answers: &mut [Answer]) {
         self.apply(tick);
-        Simd::run(
-            #[inline(always)]
-            |simd| self.look(simd, tick, answers),
-        );
+        self.look(tick, answers);
     }
 }

@@ -4,9 +4,8 @@ use std::{array::from_fn, ops::Range};
 
 use meridian_index::Key;
 use meridian_world::Place;
-use pulp::bytemuck::cast;
 
-use super::simd::{LANES, Simd};
+use super::simd::{LANES, Row, Simd, with_simd};
 
 /// A point, in millimetres.
 pub type Point = [f32; 3];
@@ -41,20 +40,13 @@ impl Probe {
         Self { centre: from_fn(|axis| low[axis] as f32 + half[axis]), radius_mm, finds_all }
     }
 
-    /// Whether the probe finds `shell`.
+    /// Whether it reaches the outer sphere, and whether it is not wholly inside the inner one.
     #[inline(always)]
-    pub fn finds(&self, shell: &Shell) -> bool {
-        let [near, distance, far] = self.squares(shell);
-        (distance <= far) & (self.finds_all | (near <= distance))
-    }
-
-    /// The least distance between centres at which the two touch, the actual one, and the greatest.
-    #[inline(always)]
-    fn squares(&self, shell: &Shell) -> [f32; 3] {
+    pub fn test(&self, shell: &Shell) -> (bool, bool) {
         let [x, y, z] = from_fn(|axis| shell.centre[axis] - self.centre[axis]);
-        let near = shell.inner_mm - self.radius_mm;
-        let far = shell.outer_mm + self.radius_mm;
-        [near * near.abs(), x * x + y * y + z * z, far * far]
+        let distance = x * x + y * y + z * z;
+        let (near, far) = (shell.inner_mm - self.radius_mm, shell.outer_mm + self.radius_mm);
+        (distance <= far * far, near * near.abs() <= distance)
     }
 }
 
@@ -112,59 +104,88 @@ impl Shells {
         self.columns[1][at] = f32::INFINITY.to_bits();
     }
 
-    /// Appends to `found` those in `range` that `probe` finds.
-    #[inline(always)]
-    pub fn select(&self, simd: Simd, range: Range<usize>, probe: &Probe, found: &mut Self) {
-        let unless_touched = if probe.finds_all { 0 } else { u16::MAX };
-        found.reserve(range.len());
-        for start in range.clone().step_by(LANES) {
-            let (rows, reached, touched) = self.test(simd, start..range.end, probe);
-            found.append(simd, &rows, reached & (touched | !unless_touched));
+    /// Appends to `found` those in `ranges` that `probe` finds.
+    pub fn select(&self, ranges: &[Range<usize>], probe: &Probe, found: &mut Self) {
+        found.reserve(ranges.iter().map(Range::len).sum());
+        let (probe, untouched) = (*probe, if probe.finds_all { u16::MAX } else { 0 });
+        if found.keys_only {
+            with_simd!(simd => self.copy::<1>(simd, ranges, probe, untouched, found));
+        } else {
+            with_simd!(simd => self.copy::<6>(simd, ranges, probe, untouched, found));
         }
     }
 
-    /// Sorts all into those that `probe` is wholly inside, and those that it touches.
-    #[inline(always)]
-    pub fn split(&self, simd: Simd, probe: &Probe, around: &mut Self, touching: &mut Self) {
-        around.reserve(self.len);
-        touching.reserve(self.len);
-        for start in (0..self.len).step_by(LANES) {
-            let (rows, reached, touched) = self.test(simd, start..self.len, probe);
-            around.append(simd, &rows, reached & !touched);
-            touching.append(simd, &rows, reached & touched);
-        }
-    }
-
-    /// The first row of `range`, with masks of the shells whose outer sphere `probe` reaches, and
-    /// of those whose inner sphere it is not wholly inside.
-    #[inline(always)]
-    fn test(&self, simd: Simd, range: Range<usize>, probe: &Probe) -> (Rows, u16, u16) {
-        let mut rows = [[0; LANES]; 6];
-        for (row, column) in rows.iter_mut().zip(&self.columns) {
-            row.copy_from_slice(&column[range.start..range.start + LANES]);
-        }
-        let [_, x, y, z, inner, outer]: [[f32; LANES]; 6] = cast(rows);
-        let [mut near, mut distance, mut far] = [[0.0; LANES]; 3];
-        for i in 0..LANES {
-            let shell =
-                Shell { centre: [x[i], y[i], z[i]], inner_mm: inner[i], outer_mm: outer[i] };
-            [near[i], distance[i], far[i]] = probe.squares(&shell);
-        }
-        let in_range = ((1u32 << range.len().min(LANES)) - 1) as u16;
-        (rows, simd.at_most(distance, far) & in_range, simd.at_most(near, distance))
-    }
-
-    #[inline(always)]
-    fn append(&mut self, simd: Simd, rows: &Rows, mask: u16) {
-        let room = self.len..self.len + LANES;
-        self.columns[0][room.clone()].copy_from_slice(&simd.compress(mask, rows[0]));
-        if !self.keys_only && mask != 0 {
-            for (column, &row) in self.columns.iter_mut().zip(rows).skip(1) {
-                column[room.clone()].copy_from_slice(&simd.compress(mask, row));
+    /// Sorts the keys into those whose shell `probe` is wholly inside, and those that it touches.
+    pub fn split(&self, probe: Probe, around: &mut Self, touching: &mut Self) {
+        around.resize(self.len);
+        touching.resize(self.len);
+        (around.len, touching.len) = with_simd!(simd => {
+            let (mut around, mut touching) = (Tail::<1>::of(around, 0), Tail::<1>::of(touching, 0));
+            for (rows, in_range) in self.rows(0..self.len) {
+                let [_, shells @ ..] = rows;
+                let (reached, touched) = simd.test(&probe, shells);
+                around.append(simd, rows, in_range & reached & !touched);
+                touching.append(simd, rows, in_range & reached & touched);
             }
+            (around.len, touching.len)
+        });
+    }
+
+    #[inline(always)]
+    fn copy<const COLUMNS: usize>(
+        &self,
+        simd: impl Simd,
+        ranges: &[Range<usize>],
+        probe: Probe,
+        untouched: u16,
+        found: &mut Self,
+    ) {
+        let mut tail = Tail::<COLUMNS>::of(found, found.len);
+        for range in ranges {
+            for (rows, in_range) in self.rows(range.clone()) {
+                let [_, shells @ ..] = rows;
+                let (reached, touched) = simd.test(&probe, shells);
+                tail.append(simd, rows, in_range & reached & (touched | untouched));
+            }
+        }
+        found.len = tail.len;
+    }
+
+    /// A row of each column at a time, with a mask of the lanes that are in `range`.
+    #[inline(always)]
+    fn rows(&self, range: Range<usize>) -> impl Iterator<Item = ([&Row; 6], u16)> {
+        let (len, count) = (range.len(), range.len().div_ceil(LANES));
+        let column = |at: usize| &self.columns[at][range.start..].as_chunks().0[..count];
+        let [a, b, c, d, e, f] = [column(0), column(1), column(2), column(3), column(4), column(5)];
+        (0..count).map(
+            #[inline(always)]
+            move |i| {
+                let in_range = (1u32 << (len - i * LANES).min(LANES)) - 1;
+                ([&a[i], &b[i], &c[i], &d[i], &e[i], &f[i]], in_range as u16)
+            },
+        )
+    }
+}
+
+/// The first few columns of some [`Shells`], borrowed so that a loop can keep them in registers.
+struct Tail<'a, const COLUMNS: usize> {
+    columns: [&'a mut [u32]; COLUMNS],
+    len: usize,
+}
+
+impl<'a, const COLUMNS: usize> Tail<'a, COLUMNS> {
+    #[inline(always)]
+    fn of(shells: &'a mut Shells, len: usize) -> Self {
+        let room = shells.columns[0].len();
+        let columns = shells.columns.first_chunk_mut().expect("there are enough columns");
+        Self { columns: columns.each_mut().map(|column| &mut column[..room]), len }
+    }
+
+    #[inline(always)]
+    fn append(&mut self, simd: impl Simd, rows: [&Row; 6], mask: u16) {
+        for (column, row) in self.columns.iter_mut().zip(rows) {
+            column[self.len..][..LANES].copy_from_slice(&simd.compress(mask, row));
         }
         self.len += mask.count_ones() as usize;
     }
 }
-
-type Rows = [[u32; LANES]; 6];
