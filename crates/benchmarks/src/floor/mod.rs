@@ -4,23 +4,19 @@
 //! clients are other processes. Connections are plain TCP, and messages have WebSocket's sizes.
 
 pub mod clients;
-mod epoll;
-mod tasks;
-mod uring;
 
 use std::{
-    io,
+    io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    os::fd::AsRawFd,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use cpu_time::ProcessTime;
+use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 
 use self::clients::Clients;
 
@@ -31,9 +27,6 @@ const WARMUP: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How the server is built.
-    #[arg(long, value_enum, default_value_t = Style::Epoll)]
-    style: Style,
     /// Connections. One thread must keep up with them all.
     #[arg(long, default_value_t = 1172, value_parser = clap::value_parser!(u32).range(1..))]
     clients: u32,
@@ -43,16 +36,6 @@ pub struct Args {
     /// How long to measure.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Style {
-    /// A tokio task for each connection.
-    Tasks,
-    /// Every 20 ms, ask epoll what to read, and write to a fifth of the connections.
-    Epoll,
-    /// Every 20 ms, one io_uring call for all reads and a fifth of the writes.
-    Uring,
 }
 
 /// What the serving thread shares with the measuring one.
@@ -74,22 +57,17 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let (clients, streams) = Clients::connect(&listener, args.clients)
         .context("can't connect the clients; is `ulimit -n` high enough?")?;
-    let service = Arc::new(Service {
+    let service = Service {
         frame: vec![0x82; args.frame_bytes as usize],
         bytes_read: AtomicU64::new(0),
         bytes_written: AtomicU64::new(0),
         is_over: AtomicBool::new(false),
-    });
-    let (figures, streams) = thread::scope(|scope| {
+    };
+    let figures = thread::scope(|scope| {
         let meter = scope.spawn(|| service.measure(Duration::from_secs(args.seconds)));
-        let streams = match args.style {
-            Style::Tasks => tasks::serve(streams, &service),
-            Style::Epoll => epoll::serve(streams, &service),
-            Style::Uring => uring::serve(streams, &service),
-        };
-        (meter.join().expect("measuring doesn't panic"), streams)
-    });
-    let streams = streams?;
+        let served = service.serve(&streams);
+        served.map(|()| meter.join().expect("measuring doesn't panic"))
+    })?;
     streams.iter().try_for_each(|stream| stream.shutdown(Shutdown::Write))?;
     let (received, written) = (clients.bytes_received()?, service.bytes_written.load(Relaxed));
     ensure!(received == written, "{written} bytes were written, but {received} arrived");
@@ -121,20 +99,29 @@ impl Service {
         }
     }
 
-    /// Calls `step` five times a tick, with the position of the first connection that is due.
-    fn each_step(&self, mut step: impl FnMut(usize) -> io::Result<()>) -> io::Result<()> {
+    /// Wakes once a step, reads whatever has come, and writes to a fifth of the connections.
+    /// journal/sockets.md compares this with tokio tasks and with io_uring.
+    fn serve(&self, streams: &[TcpStream]) -> io::Result<()> {
+        let mut poll = Poll::new()?;
+        for (position, stream) in streams.iter().enumerate() {
+            let mut source = SourceFd(&stream.as_raw_fd());
+            poll.registry().register(&mut source, Token(position), Interest::READABLE)?;
+        }
+        let (mut events, mut buffer) = (Events::with_capacity(streams.len()), vec![0; 1 << 16]);
         let start = Instant::now();
-        for number in (0..).take_while(|_| !self.is_over.load(Relaxed)) {
-            thread::sleep((start + TICK / STEPS_PER_TICK * number).duration_since(Instant::now()));
-            step((number % STEPS_PER_TICK) as usize)?;
+        for step in (0..).take_while(|_| !self.is_over.load(Relaxed)) {
+            thread::sleep((start + TICK / STEPS_PER_TICK * step).duration_since(Instant::now()));
+            poll.poll(&mut events, Some(Duration::ZERO))?;
+            for mut stream in events.iter().map(|event| &streams[event.token().0]) {
+                self.bytes_read.fetch_add(moved(stream.read(&mut buffer))?, Relaxed);
+            }
+            let due = streams.iter().skip((step % STEPS_PER_TICK) as usize);
+            for mut stream in due.step_by(STEPS_PER_TICK as usize) {
+                self.bytes_written.fetch_add(moved(stream.write(&self.frame))?, Relaxed);
+            }
         }
         Ok(())
     }
-}
-
-/// The connections that get a frame in the step that begins with the one at `first`.
-fn due(streams: &[TcpStream], first: usize) -> impl Iterator<Item = &TcpStream> {
-    streams.iter().skip(first).step_by(STEPS_PER_TICK as usize)
 }
 
 /// Takes a socket that isn't ready as one that moved no bytes.
