@@ -100,7 +100,7 @@ impl Service {
     }
 
     /// Wakes once a step, reads whatever has come, and writes to a fifth of the connections.
-    /// journal/sockets.md compares this with tokio tasks and with io_uring.
+    /// journal/socket-floor.md compares this with tokio tasks and with io_uring.
     fn serve(&self, streams: &[TcpStream]) -> io::Result<()> {
         let mut poll = Poll::new()?;
         for (position, stream) in streams.iter().enumerate() {
