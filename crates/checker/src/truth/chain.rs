@@ -5,7 +5,7 @@ use meridian_world::{HashSet, ObjectId};
 use super::{
     End, Presence, State, Track,
     guess::{Guess, flaws},
-    ledger::{Quits, Submission},
+    ledger::{Quits, Submission, Verb},
     stored::{Record, Stored},
 };
 use crate::{
@@ -157,6 +157,9 @@ impl Chain<'_> {
         }
         self.guesses.iter_mut().for_each(|guess| guess.apply(change));
         self.push(true);
+        if change.verb == Verb::Delete {
+            self.track.deletions.insert(version + 1, change.answered);
+        }
     }
 
     /// Accounts for versions that no writer was told of, though a later one was known `at`.

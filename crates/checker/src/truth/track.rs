@@ -79,6 +79,8 @@ pub(crate) struct Track {
     pub states: Vec<State>,
     /// For versions that are not known for sure, all that they may be if they are present.
     pub alternatives: BTreeMap<u64, Vec<State>>,
+    /// When each deletion was acknowledged, by its version.
+    pub deletions: BTreeMap<u64, Time>,
     /// Nothing is known from this version on.
     pub untraced_from: u64,
     pub end: End,
@@ -92,6 +94,7 @@ impl Track {
             id,
             states: vec![State::bare(-NEVER, Presence::Absent)],
             alternatives: BTreeMap::new(),
+            deletions: BTreeMap::new(),
             untraced_from: u64::MAX,
             end: End::Unknown,
             whole: Bounds::EMPTY,

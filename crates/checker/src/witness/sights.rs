@@ -8,7 +8,7 @@ use crate::{
     history::Log,
     line::{Line, Problem, UNKNOWN_WORD},
     spans::{NEVER, Spans, Time},
-    truth::{End, Presence, State, Track, Truth},
+    truth::{End, State, Track, Truth},
 };
 
 /// All that one witness was sent.
@@ -215,19 +215,18 @@ impl Frame<'_> {
         }
     }
 
-    /// The version that deleted an object, if nothing else can be why it left the set. Otherwise 0.
+    /// The version that deleted an object, if that was acknowledged before it left the set and it
+    /// was in sight until then. Otherwise 0.
     fn deletion(&self, track: &Track, held: u64) -> u64 {
         let is_in_sight = |state: &State| {
             state.is_present()
                 && self.eyes.iter().all(|eye| state.is_visible_from(eye, &self.terms.rule))
         };
-        let since = track.states.iter().skip(held as usize).zip(held..);
-        let first_out = since
-            .take_while(|(state, _)| state.from <= self.at)
-            .find(|(state, _)| !is_in_sight(state));
-        first_out
-            .filter(|(state, _)| state.presence == Presence::Absent)
-            .map_or(0, |(_, version)| version)
+        let next = track.deletions.range(held..).next().filter(|(version, acknowledged)| {
+            let since_held = &track.states[held as usize..**version as usize];
+            **acknowledged <= self.at && since_held.iter().all(is_in_sight)
+        });
+        next.map_or(0, |(version, _)| *version)
     }
 
     fn check_state(&mut self, track: &Track, Sent { version, fingerprint }: Sent) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_checker::{ChangeLog, Recorder, SightLog};
+use meridian_checker::{ChangeLog, Recorder, Run, SightLog};
 use meridian_client::{
     Action, CloseReason, Config, ConnectionId, Error, Event as News, Session, Status,
 };
@@ -38,6 +38,7 @@ struct Client<'a> {
     pipes: BTreeMap<ConnectionId, usize>,
     /// For each read that is awaited, the oldest version that it may find.
     reads: BTreeMap<u64, Version>,
+    budget: Option<u32>,
     has_logged_out: bool,
     wakes_at: Option<Moment>,
 }
@@ -47,6 +48,12 @@ impl<'a> Clients<'a> {
         let roles = roles.iter().map(Some).chain([None]);
         let all = roles.map(|role| Client { role, ..Client::default() }).collect();
         Self { all, log: recorder.changes(), newest: HashMap::default(), scans: BTreeMap::new() }
+    }
+
+    /// Among the witnesses that are still there.
+    pub fn lowest_budget(&self) -> u32 {
+        let witnesses = self.all.iter().filter(|client| client.sights.is_some());
+        witnesses.filter_map(|client| client.budget).fold(Run::DEFAULT_BUDGET_BYTES_PER_S, u32::min)
     }
 
     /// The clients that still wait for an answer.
@@ -98,6 +105,7 @@ impl Simulation<'_> {
             }
             Cue::SetBudget(bytes_per_s) => {
                 session.set_budget(*bytes_per_s);
+                client.budget = Some(*bytes_per_s);
                 client.sights.iter_mut().for_each(|sights| sights.budget(now, *bytes_per_s));
             }
             Cue::Vanish => session.stop(),

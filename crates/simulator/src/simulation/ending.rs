@@ -31,7 +31,9 @@ impl Simulation<'_> {
             (!is_at_rest)
                 .then(|| format!("servers {unready:?}, regions {regions:?}, clients {clients:?}"))
         });
-        self.play_until(self.agenda.now + 4 * GLANCE);
+        // A lowered budget stretches the time that the last changes may take.
+        let stretch = Run::DEFAULT_BUDGET_BYTES_PER_S.div_ceil(self.clients.lowest_budget());
+        self.play_until(self.agenda.now + (3 + stretch) * GLANCE);
     }
 
     pub(super) fn read_back(&mut self) {
