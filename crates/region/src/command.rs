@@ -113,6 +113,17 @@ pub enum Errand {
     Scan,
 }
 
+impl Errand {
+    /// The one object that it is about, if there is one.
+    pub(crate) fn object(&self) -> Option<ObjectId> {
+        match self {
+            Self::Change { change, .. } => Some(change.id),
+            Self::Touch(id) | Self::Read(id) => Some(*id),
+            Self::Scan => None,
+        }
+    }
+}
+
 /// A region's reply to one [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {

@@ -31,6 +31,13 @@ pub struct Region {
     admits_twice: bool,
 }
 
+/// Changes to one object that have been made, and that nobody has been told of yet.
+struct Unsettled {
+    id: ObjectId,
+    before: Option<Pose>,
+    sets_data: bool,
+}
+
 impl Region {
     /// A region in which nothing has happened yet.
     pub fn new(id: RegionId, land: Land) -> Self {
@@ -72,25 +79,35 @@ impl Region {
         }
     }
 
+    /// Changes to one object that follow each other in a batch are settled as one. So an object
+    /// that crosses borders faster than it can be handed off goes straight to where it ends up.
     fn serve<E: Effects>(&mut self, batch: Batch, effects: &mut E) {
         let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
+        let mut unsettled: Option<Unsettled> = None;
         for request in batch.requests {
-            if E::HEARD {
-                answers.push(self.answer(request, batch.sent, effects));
-            } else if request.errand != Errand::Scan {
-                self.answer(request, batch.sent, effects);
+            if let Some(run) = unsettled.take_if(|run| Some(run.id) != request.errand.object()) {
+                self.settle(run, effects);
             }
+            if E::HEARD {
+                answers.push(self.answer(request, batch.sent, &mut unsettled));
+            } else if request.errand != Errand::Scan {
+                self.answer(request, batch.sent, &mut unsettled);
+            }
+        }
+        if let Some(run) = unsettled {
+            self.settle(run, effects);
         }
         effects.answered(batch.gateway, batch.number, answers);
     }
 
-    fn answer(&mut self, request: Request, sent: Stamp, effects: &mut impl Effects) -> Answer {
+    fn answer(
+        &mut self,
+        request: Request,
+        sent: Stamp,
+        unsettled: &mut Option<Unsettled>,
+    ) -> Answer {
         let Request { writer, errand } = request;
-        let id = match &errand {
-            Errand::Scan => return Answer::Scanned(Box::new(self.contents())),
-            Errand::Change { change, .. } => change.id,
-            Errand::Touch(id) | Errand::Read(id) => *id,
-        };
+        let Some(id) = errand.object() else { return Answer::Scanned(Box::new(self.contents())) };
         let record = self.records.get_mut(&id);
         if record.is_none() {
             let next = self.whereabouts.of(id).unwrap_or_else(|| self.land.home_of(id));
@@ -113,26 +130,24 @@ impl Region {
         };
         let born = Stamp(sent.0.saturating_sub(age_ms.saturating_mul(1000)));
         if let Some(outcome) = record.receipts.recall(writer, sequence, born) {
-            return Answer::Changed(outcome, self.id);
+            return Answer::Changed(outcome, record.residence(id, &self.land));
         }
         let (before, sets_data) = (record.pose(), change.edit.data().is_some());
         let outcome = record.change(change, writer, as_avatar);
         let receipt = Receipt { writer, sequence, outcome, stamp: self.stamp };
         record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
-        match outcome {
-            Ok(_) => Answer::Changed(outcome, self.settle(id, before, sets_data, effects)),
-            Err(_) => Answer::Changed(outcome, self.id),
+        if outcome.is_ok() {
+            unsettled.get_or_insert(Unsettled { id, before, sets_data }).sets_data |= sets_data;
         }
+        Answer::Changed(outcome, record.residence(id, &self.land))
     }
 
-    /// Tells of a change just made, and hands the record off if it now belongs elsewhere.
+    /// Tells of changes just made, and hands the record off if it now belongs elsewhere.
     fn settle(
         &mut self,
-        id: ObjectId,
-        before: Option<Pose>,
-        sets_data: bool,
+        Unsettled { id, before, sets_data }: Unsettled,
         effects: &mut impl Effects,
-    ) -> RegionId {
+    ) {
         let record = &self.records[&id];
         let target = record.residence(id, &self.land);
         let departure = (target != self.id).then(|| Departure {
@@ -144,7 +159,6 @@ impl Region {
         if departure.is_some() {
             self.depart(id, target);
         }
-        target
     }
 
     /// The one moment at which ownership moves.
@@ -217,7 +231,7 @@ impl Region {
             let record = self.records.get_mut(&id).expect("it was just counted");
             let before = record.body.take().map(|body| body.pose);
             record.version = record.version.next();
-            self.settle(id, before, false, effects);
+            self.settle(Unsettled { id, before, sets_data: false }, effects);
         }
     }
 

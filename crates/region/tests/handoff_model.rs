@@ -10,6 +10,7 @@ mod kit;
 use std::{
     collections::BTreeSet,
     hash::{Hash, Hasher},
+    ops::Range,
 };
 
 use kit::*;
@@ -45,20 +46,19 @@ impl Hash for State {
 #[derive(Clone, Debug, PartialEq)]
 enum Step {
     Commit(RegionId, Command),
-    /// The batch that starts with this change. Whether the writer hears the answers.
-    Serve(RegionId, usize, bool),
+    /// The batch of these changes. Whether the writer hears the answers.
+    Serve(RegionId, Range<usize>, bool),
 }
 
 impl Handoff {
-    fn serve(&self, state: &mut State, region: RegionId, first: usize, is_heard: bool) {
-        let errands =
-            (first..self.edits.len()).map(|n| change(n as u64 + 1, self.edits[n].clone()));
+    fn serve(&self, state: &mut State, region: RegionId, run: Range<usize>, is_heard: bool) {
+        let errands = run.clone().map(|n| change(n as u64 + 1, self.edits[n].clone()));
         let heard = commit(&mut state.regions[region.index()], &batch(1, errands));
         for version in heard.made {
-            state.made += 1;
-            state.is_wrong |= version != Version(state.made);
+            state.is_wrong |= version.0 <= state.made || version.0 != run.end as u64;
+            state.made = version.0;
         }
-        for (answer, n) in heard.answers.iter().zip(first..) {
+        for (answer, n) in heard.answers.iter().zip(run) {
             if let Answer::Changed(outcome, _) = answer {
                 state.is_wrong |= *outcome != Ok(Version(n as u64 + 1));
                 state.answered = state.answered.max(if is_heard { n + 1 } else { 0 });
@@ -79,8 +79,11 @@ impl Model for Handoff {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for region in LAND.regions() {
             steps.push(Step::Commit(region, Command::Report));
-            steps.extend((0..=state.answered).map(|first| Step::Serve(region, first, false)));
-            steps.push(Step::Serve(region, state.answered, true));
+            for end in 1..=self.edits.len() {
+                let firsts = 0..end.min(state.answered + 1);
+                steps.extend(firsts.map(|first| Step::Serve(region, first..end, false)));
+                steps.push(Step::Serve(region, state.answered..end, true));
+            }
         }
         let decode = |command| postcard::from_bytes(command).unwrap();
         steps.extend(state.sent.iter().map(|(to, command)| Step::Commit(*to, decode(command))));
@@ -94,7 +97,7 @@ impl Model for Handoff {
         }
         let (Step::Commit(at, _) | Step::Serve(at, ..)) = step;
         match step {
-            Step::Serve(_, first, is_heard) => self.serve(&mut state, at, first, is_heard),
+            Step::Serve(_, run, is_heard) => self.serve(&mut state, at, run, is_heard),
             Step::Commit(_, command) => {
                 let region = &mut state.regions[at.index()];
                 for (source, _) in commit(region, &command).admissions {

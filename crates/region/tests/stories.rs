@@ -61,9 +61,18 @@ fn of_two_writers_that_expect_one_version_only_the_first_wins() {
 fn changes_behind_a_crossing_are_not_made_by_the_old_owner() {
     let world = &mut regions();
     outcome(world, 1, change(1, create_in(A))).unwrap();
+    commit(&mut world[A.index()], &batch(1, [change(2, move_to(B))]));
+    let answers = commit(&mut world[A.index()], &batch(1, [change(3, move_to(A))])).answers;
+    assert_eq!(answers, [Answer::Elsewhere(B)]);
+}
+
+#[test]
+fn an_object_that_leaves_and_returns_within_one_batch_is_not_handed_off() {
+    let world = &mut regions();
+    outcome(world, 1, change(1, create_in(A))).unwrap();
     let run = batch(1, [change(2, move_to(B)), change(3, move_to(A))]);
-    let answers = commit(&mut world[A.index()], &run).answers;
-    assert_eq!(answers, [Answer::Changed(Ok(Version(2)), B), Answer::Elsewhere(B)]);
+    assert_eq!(commit(&mut world[A.index()], &run).made, [Version(3)]);
+    assert_eq!(owners(world), [A.0]);
 }
 
 #[test]
