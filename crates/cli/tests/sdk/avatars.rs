@@ -1,0 +1,85 @@
+//! Logging in, travelling, and leaving.
+
+use std::time::Instant;
+
+use meridian_client::{CloseReason, News, ObjectId, Place, Pose, Refusal, Status, Version};
+
+use crate::town::*;
+
+const ADA: ObjectId = ObjectId(1);
+const BOB: ObjectId = ObjectId(2);
+const TOWER: ObjectId = ObjectId(3);
+
+#[tokio::test]
+async fn an_avatar_logs_out_and_comes_back_at_a_higher_version() {
+    let town = Town::start(3);
+    let (_bob, mut bob_sees) = town.log_in(BOB, HERE).await;
+    let (ada, _) = town.log_in(ADA, HERE).await;
+    until_version(&mut bob_sees, ADA, 1).await;
+    ada.log_out().await.unwrap();
+    until_leave(&mut bob_sees, ADA).await;
+    let _ada = town.log_in(ADA, HERE).await;
+    until_version(&mut bob_sees, ADA, 3).await;
+}
+
+#[tokio::test]
+async fn a_second_login_takes_the_avatar_over() {
+    let town = Town::start(3);
+    let (first, mut first_hears) = town.log_in(ADA, HERE).await;
+    let (second, _) = town.log_in(ADA, FAR).await;
+    assert!(first.move_to(ADA, HERE).await.is_err());
+    assert_eq!(close_reason(&mut first_hears).await, CloseReason::Superseded);
+    assert_eq!(second.move_to(ADA, FAR).await, Ok(Version(3)));
+}
+
+#[tokio::test]
+async fn an_avatar_that_another_client_deletes_ends_its_session() {
+    let town = Town::start(1);
+    let (_ada, mut listener) = town.log_in(ADA, HERE).await;
+    town.connect().await.delete(ADA).await.unwrap();
+    assert_eq!(close_reason(&mut listener).await, CloseReason::AvatarGone);
+}
+
+#[tokio::test]
+async fn a_teleport_changes_server_and_brings_only_the_difference() {
+    let town = Town::start(3);
+    let (_bob, _) = town.log_in(BOB, FAR).await;
+    let (ada, mut listener) = town.log_in(ADA, HERE).await;
+    let tower = Pose { size_mm: 100_000, ..person(Place::new(500_000, 500_000, 0)) };
+    ada.create(TOWER, tower, b"").await.unwrap();
+    until_enter(&mut listener, TOWER).await;
+    let first_server = town.server_of(&ada);
+
+    ada.move_to(ADA, FAR).await.unwrap();
+    let heard = until_enter(&mut listener, BOB).await;
+    assert!(heard.iter().any(|news| matches!(news, News::Status(Status::Connected { .. }))));
+    assert_ne!(town.server_of(&ada), first_server);
+    assert_eq!(comings_and_goings(&heard).len(), 1, "{heard:?}");
+    assert_eq!(ada.with_set(|set| set.len()), 3);
+}
+
+#[tokio::test]
+async fn a_viewer_follows_an_avatar_that_another_client_teleports() {
+    let town = Town::start(3);
+    let (bob, _) = town.log_in(BOB, FAR).await;
+    let (_ada, mut listener) = town.log_in(ADA, HERE).await;
+    bob.move_to(ADA, FAR).await.unwrap();
+    let heard = until_enter(&mut listener, BOB).await;
+    assert_eq!(comings_and_goings(&heard).len(), 1, "{heard:?}");
+}
+
+#[tokio::test]
+async fn an_avatar_outlives_its_client_by_the_grace_and_an_idle_one_stays() {
+    let town = Town::start(3);
+    let (bob, mut bob_sees) = town.log_in(BOB, HERE).await;
+    let (ada, _) = town.log_in(ADA, HERE).await;
+    let last_word = Instant::now();
+    ada.move_to(ADA, HERE).await.unwrap();
+    drop(ada);
+
+    until_leave(&mut bob_sees, ADA).await;
+    assert!(last_word.elapsed() >= GRACE);
+    assert_eq!(bob.read(ADA).await, Err(Refusal::UnknownId.into()));
+    tokio::time::sleep(GRACE / 2).await;
+    assert_eq!(bob.move_to(BOB, HERE).await, Ok(Version(2)));
+}

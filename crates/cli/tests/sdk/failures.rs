@@ -1,0 +1,74 @@
+//! What a client's user notices of failures. `meridian bench --faults` tries them under load.
+
+use std::time::Duration;
+
+use meridian_client::{Client, Config, Error, ObjectId, Place, Version};
+use meridian_launcher::LocalCluster;
+
+use crate::town::*;
+
+const ADA: ObjectId = ObjectId(1);
+const CUP: ObjectId = ObjectId(2);
+
+/// Writes are in flight when the viewer's server fails. Each takes effect once, with no flicker.
+async fn check_riding_out(fail: fn(&mut LocalCluster, usize)) {
+    let mut town = Town::start(3);
+    let (ada, mut listener) = town.log_in(ADA, HERE).await;
+    ada.create(CUP, person(HERE), b"").await.unwrap();
+    until_enter(&mut listener, CUP).await;
+
+    let mut writes = Vec::new();
+    for step in 0..40 {
+        writes.push(ada.move_to(CUP, Place { z: step, ..HERE }));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        if step == 20 {
+            let server = town.server_of(&ada);
+            fail(&mut town.cluster, server);
+        }
+    }
+    for (version, write) in (2..).zip(writes) {
+        assert_eq!(soon(write).await, Ok(Version(version)));
+    }
+    let heard = until_version(&mut listener, CUP, 41).await;
+    assert!(comings_and_goings(&heard).is_empty(), "{heard:?}");
+}
+
+#[tokio::test]
+async fn a_client_rides_out_the_death_of_its_server() {
+    check_riding_out(LocalCluster::kill).await;
+}
+
+#[tokio::test]
+async fn a_client_leaves_a_server_that_has_frozen() {
+    check_riding_out(LocalCluster::pause).await;
+}
+
+#[tokio::test]
+async fn data_and_sessions_outlive_a_restart_of_every_server() {
+    for servers in [1, 3] {
+        let mut town = Town::start(servers);
+        let (ada, mut listener) = town.log_in(ADA, HERE).await;
+        ada.create(CUP, person(FAR), b"cup").await.unwrap();
+        let cup = ada.read(CUP).await.unwrap();
+
+        (0..servers).for_each(|server| town.cluster.kill(server));
+        (0..servers).for_each(|server| town.cluster.restart(server).unwrap());
+        town.cluster.wait_until_ready().unwrap();
+        assert_eq!(town.connect().await.read(CUP).await, Ok(cup));
+        assert_eq!(soon(ada.move_to(ADA, FAR)).await, Ok(Version(2)));
+        until_enter(&mut listener, CUP).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_that_stays_away_is_an_error_for_everyone_who_waits() {
+    let mut town = Town::start(1);
+    let config = Config { patience: Duration::from_secs(2), ..town.config() };
+    let client = Client::connect(config.clone()).await.unwrap();
+    town.cluster.kill(0);
+
+    let is_unreachable = |error| matches!(error, Some(Error::Unreachable { .. }));
+    assert!(is_unreachable(soon(client.delete(CUP)).await.err()));
+    assert!(is_unreachable(soon(client.listen().next()).await.err()));
+    assert!(is_unreachable(soon(Client::connect(config)).await.err()));
+}

@@ -1,0 +1,18 @@
+//! The Rust SDK against clusters of real processes.
+
+mod avatars;
+mod bad_input;
+mod failures;
+mod objects;
+#[path = "../../../client/examples/stroll.rs"]
+#[expect(dead_code, reason = "its main is not this one")]
+mod stroll;
+mod town;
+
+#[tokio::test]
+async fn the_example_in_the_guide_runs() {
+    let example = include_str!("../../../client/examples/stroll.rs");
+    assert!(include_str!("../../../../docs/sdk.md").contains(example), "copy it into docs/sdk.md");
+    let town = town::Town::start(1);
+    town::soon(stroll::stroll(&town.cluster.urls()[0])).await.unwrap();
+}
