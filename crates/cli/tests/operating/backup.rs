@@ -1,0 +1,61 @@
+//! Export and import.
+
+use std::fs;
+
+use meridian_backup::Backup;
+use meridian_client::Client;
+use meridian_world::{ObjectId, Version};
+
+use crate::stage::{Stage, Traffic, assert_says};
+
+#[test]
+fn an_export_has_each_object_once_and_fresh_though_all_are_crossing_borders() {
+    let stage = Stage::new(3);
+    let (traffic, client) = (Traffic::start(&stage), stage.connect());
+    for _ in 0..10 {
+        let newest = stage.runtime.block_on(client.read(ObjectId(1))).unwrap().version;
+        let backup = stage.runtime.block_on(meridian_backup::export(&client, |_| ())).unwrap();
+        assert!(backup.items.keys().map(|id| id.0).eq(Traffic::IDS));
+        for (&id, item) in &backup.items {
+            // All the objects reach one version before any of them gets the next.
+            assert!(item.object.version.next() >= newest);
+            assert_eq!(item.object.pose, Traffic::pose(id, item.object.version));
+        }
+    }
+    traffic.stop(&stage);
+}
+
+#[test]
+fn a_backup_restores_in_a_new_world_and_a_bad_file_loads_nothing() {
+    let mut old = Stage::new(1);
+    let version = Traffic::start(&old).stop(&old);
+    let (avatar, pose) = (ObjectId(500), Traffic::pose(ObjectId(500), Version(1)));
+    let _viewer = old.runtime.block_on(Client::log_in(old.config(), avatar, pose, b"")).unwrap();
+    assert_says(&old.run("export world.jsonl").unwrap(), "101 objects");
+    assert_says(&old.run("object 7").unwrap(), &format!("version   {version}"));
+    let file = fs::read_to_string(old.folder.path().join("world.jsonl")).unwrap();
+
+    let mut new = Stage::new(3);
+    let mut import = |text: String| {
+        fs::write(new.folder.path().join("world.jsonl"), text).unwrap();
+        new.run("import world.jsonl")
+    };
+    assert_says(&import(file.replace(r#""id":90,"#, r#""id":0,"#)).unwrap_err(), "line 91");
+    assert_says(
+        &import(file.clone()).unwrap(),
+        "Created 100 objects. 0 were there already; 1 avatars",
+    );
+    assert_says(&import(file.clone()).unwrap(), "Created 0 objects. 100 were there already");
+    let clash = file.replace(r#""id":1,"#, r#""id":777,"#).replace("50000", "40000");
+    assert_says(&import(clash).unwrap_err(), "another object with the id 2");
+    assert_says(&new.run("object 777").unwrap_err(), "no object has this id");
+
+    let client = new.connect();
+    let restored = new.runtime.block_on(meridian_backup::export(&client, |_| ())).unwrap();
+    let original = Backup::read(file.as_bytes(), &client.world().land).unwrap();
+    let states = |backup: Backup| {
+        let objects = backup.items.into_values().filter(|item| !item.is_avatar);
+        Vec::from_iter(objects.map(|it| (it.object.id, it.object.pose, it.object.data)))
+    };
+    assert_eq!(states(restored), states(original));
+}

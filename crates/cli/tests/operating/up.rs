@@ -1,0 +1,108 @@
+//! `meridian up`, as someone at a terminal uses it.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use meridian_client::{Client, Config};
+use meridian_world::{ObjectId, Pose};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::stage::{MERIDIAN, TOWN, assert_says, eventually, output_of};
+
+struct Up {
+    child: Child,
+    said: String,
+}
+
+fn command(folder: &Path, words: &str) -> Command {
+    let mut command = Command::new(MERIDIAN);
+    command.args(["up", "--port", "0"]).args(words.split_whitespace()).current_dir(folder);
+    command
+}
+
+impl Up {
+    fn start(folder: &Path, words: &str) -> Self {
+        let mut child = command(folder, words).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let said: Vec<_> = lines.take_while(|line| !line.starts_with("Ready")).collect();
+        Self { child, said: said.join("\n") }
+    }
+
+    fn client(&self) -> Config {
+        Config::new(self.said.split_whitespace().filter(|word| word.starts_with("ws://")))
+    }
+
+    fn server_pids(&self) -> Vec<u32> {
+        self.said.lines().filter_map(|line| line.split_once("pid ")?.1.parse().ok()).collect()
+    }
+
+    /// Signals it, and waits until nothing that it started is left.
+    fn end(mut self, name: &str) {
+        signal(name, self.child.id());
+        self.child.wait().unwrap();
+        for pid in self.server_pids() {
+            let state = || fs::read_to_string(format!("/proc/{pid}/status"));
+            eventually("a server's end", || state().map_or(true, |it| it.contains("zombie")));
+        }
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+    }
+}
+
+fn signal(name: &str, pid: u32) {
+    output_of(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")])).unwrap();
+}
+
+#[test]
+fn the_world_outlives_the_cluster_and_no_server_outlives_its_parent() {
+    let (folder, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
+    let pose = Pose { size_mm: 1000, ..Pose::default() };
+    let up = Up::start(folder.path(), "--servers 4");
+    assert_says(&up.said, "three copies");
+    let client = runtime.block_on(Client::connect(up.client())).unwrap();
+    runtime.block_on(client.create(ObjectId(7), pose, b"kept")).unwrap();
+    drop(client);
+    up.end("INT");
+
+    let up = Up::start(folder.path(), "");
+    assert_eq!(up.server_pids().len(), 4);
+    let client = runtime.block_on(Client::connect(up.client())).unwrap();
+    assert_eq!(*runtime.block_on(client.read(ObjectId(7))).unwrap().data, *b"kept");
+    signal("STOP", up.server_pids()[0]);
+    up.end("KILL");
+}
+
+#[test]
+fn mistakes_are_explained() {
+    let folder = TempDir::new().unwrap();
+    let refusal = |config: &str, words: &str| {
+        fs::write(folder.path().join("world.toml"), config).unwrap();
+        output_of(&mut command(folder.path(), words)).unwrap_err()
+    };
+    assert_says(&refusal(&TOWN.replace("0.02", "-1"), "--config world.toml"), "world.toml: line 4");
+    assert_says(&refusal(TOWN, "--config nowhere.toml"), "can't read the world's config");
+    let up = Up::start(folder.path(), "--config world.toml --servers 2");
+    assert_says(&up.said, "only two copies");
+    assert_says(&refusal(TOWN, ""), "in use by another process");
+    up.end("TERM");
+    assert_says(&refusal(&TOWN.replace("0.02", "0.03"), "--config world.toml"), "config differs");
+    assert_says(&refusal(TOWN, "--servers 1"), "stored on 2 servers");
+}
+
+#[test]
+fn a_single_server_says_that_it_keeps_one_copy_and_grows_to_three() {
+    let folder = TempDir::new().unwrap();
+    let up = Up::start(folder.path(), "--servers 1");
+    assert_says(&up.said, "only one copy");
+    up.end("INT");
+    assert_says(&Up::start(folder.path(), "--servers 3").said, "three copies");
+}
