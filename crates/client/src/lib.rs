@@ -9,6 +9,7 @@ mod dialer;
 mod error;
 mod event;
 mod outbox;
+mod pulse;
 mod roster;
 #[cfg(feature = "tokio")]
 mod sdk;

@@ -13,11 +13,9 @@ use prost::Message;
 
 use crate::{
     Action, CloseReason, Config, ConnectionId, Error, Event, Status, dialer::Dialer,
-    outbox::Outbox, roster::Roster,
+    outbox::Outbox, pulse::Pulse, roster::Roster,
 };
 
-/// A server speaks every 250 ms. After this long without a word, others are tried.
-const SILENCE: Duration = Duration::from_millis(1500);
 /// Close codes from this one up are about one server. Those below it are final.
 const FIRST_PASSING_CODE: i32 = 20;
 
@@ -67,7 +65,7 @@ pub struct Session<S = Set> {
 struct Current {
     id: ConnectionId,
     url: String,
-    heard: Moment,
+    pulse: Pulse,
 }
 
 impl<S: Holder> Session<S> {
@@ -283,7 +281,8 @@ impl<S: Holder> Session<S> {
     ) -> Result<(), Malformed> {
         self.world = Some(welcome.world.ok_or("a welcome names no world")?.try_into()?);
         let url = self.dialer.handle_welcome(id).ok_or("a connection was welcomed twice")?;
-        let old = self.current.replace(Current { id, url: url.clone(), heard: now });
+        let pulse = Pulse::new(now, self.current.as_ref().map(|old| old.pulse));
+        let old = self.current.replace(Current { id, url: url.clone(), pulse });
         self.dialer.actions.extend(old.map(|old| Action::Close(old.id)));
         self.ticket = welcome.ticket;
         self.copies = welcome.copies;
@@ -306,7 +305,7 @@ impl<S: Holder> Session<S> {
     /// Notes a sign of life. A server that had fallen silent is kept after all.
     fn hear(&mut self, now: Moment) {
         let Some(current) = &mut self.current else { return };
-        current.heard = now;
+        current.pulse.hear(now);
         if self.dialer.is_searching() {
             self.dialer.stop();
             self.dialer.roster.forgive(&current.url);
@@ -405,7 +404,7 @@ impl<S: Holder> Session<S> {
 
     fn silence_deadline(&self) -> Option<Moment> {
         let current = self.current.as_ref().filter(|_| !self.dialer.is_searching())?;
-        Some(current.heard + SILENCE)
+        Some(current.pulse.deadline())
     }
 }
 

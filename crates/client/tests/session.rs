@@ -382,3 +382,22 @@ fn an_answer_to_nothing_is_an_error_and_not_hidden() {
     stage.say("a", answers([1, 1]));
     assert!(matches!(stage.session.end(), Some(Error::Malformed(_))));
 }
+
+#[test]
+fn a_message_that_takes_longer_than_the_silence_gets_through_in_the_end() {
+    let mut stage = Stage::new(&["a", "b"]);
+    for (url, waited_ms) in [("a", 1500), ("b", 3000), ("a", 6000)] {
+        stage.welcome(url);
+        stage.wait(waited_ms - 1);
+        assert_eq!(stage.open(), [url]);
+        stage.wait(1);
+        assert_eq!(stage.open().len(), 2);
+    }
+    stage.welcome("b");
+    stage.wait(11_000);
+    stage.show("b", floor(b"at last"), &[1]);
+    stage.wait(1500);
+    stage.welcome("a");
+    stage.wait(1500);
+    assert_eq!(stage.open(), ["a", "b"], "the extra time is not kept");
+}

@@ -77,3 +77,21 @@ impl Audience {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_listener_that_falls_behind_is_told_so_and_never_sees_a_gap() {
+        let mut audience = Audience::default();
+        let mut listener = audience.join(&frame::Set::default());
+        let leave = |id| News::Leave(ObjectId(id as u64));
+        (0..=MAX_UNREAD).for_each(|id| audience.tell(|| leave(id)));
+        for id in 0..MAX_UNREAD {
+            assert_eq!(listener.next().await, Ok(leave(id)));
+        }
+        audience.tell(|| leave(0));
+        assert_eq!(listener.next().await, Err(Error::Lagged));
+    }
+}
