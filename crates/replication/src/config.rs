@@ -44,7 +44,7 @@ impl Config {
             seed,
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(600),
-            min_log_bytes: 128 << 10,
+            min_log_bytes: 32 << 10,
             max_uncommitted_bytes: 32 << 20,
             max_unsaved_bytes: 256 << 20,
             bug: None,

@@ -25,7 +25,6 @@ const FORMAT: u64 = 1;
 /// The engine's group for facts about the whole disk. No region's number is this large.
 const DISK_GROUP: u64 = 1 << 32;
 const FORMAT_KEY: &[u8] = b"format";
-const SYNCS_KEY: &[u8] = b"syncs";
 const FILE_SIZE: ReadableSize = ReadableSize::mb(16);
 /// Beyond this, old files are deleted, once what still lives in them has been copied out.
 const PURGE_THRESHOLD: ReadableSize = ReadableSize::mb(128);
@@ -73,7 +72,8 @@ pub enum DiskError {
 pub struct Disk {
     path: PathBuf,
     engine: Arc<Engine>,
-    syncs: u64,
+    /// How many records it has ever been given.
+    records: u64,
     tally: Arc<Tally>,
     upkeep: Option<Upkeep>,
 }
@@ -113,6 +113,7 @@ impl Disk {
         let mut batch = LogBatch::default();
         let mut last_numbers = meridian_world::HashMap::default();
         for record in writes.iter().flat_map(|write| &write.records) {
+            self.records += 1;
             let group = u64::from(record.region.0);
             let on_disk = || self.engine.last_index(group).unwrap_or(0);
             let index =
@@ -127,31 +128,31 @@ impl Disk {
                 batch.add_command(group, Command::Compact { index });
             }
         }
-        self.syncs += 1;
         batch.put(DISK_GROUP, FORMAT_KEY.into(), FORMAT.to_le_bytes().into())?;
-        batch.put(DISK_GROUP, SYNCS_KEY.into(), self.syncs.to_le_bytes().into())?;
         // This is the engine's only durable call: its `sync` does nothing.
         self.engine.write(&mut batch, true)?;
-        Ok(self.tally.set(self.syncs)?)
+        Ok(self.tally.set(self.records)?)
     }
 
     fn open_log(path: &Path, on_damage: OnDamage) -> Result<(Self, Stored), DiskError> {
         let tally = Arc::new(Tally::open(path).map_err(|error| failed(path, error))?);
         let engine = Arc::new(open_engine(path, on_damage).map_err(|e| unreadable(path, e))?);
-        let fact = |key| Some(u64::from_le_bytes(engine.get(DISK_GROUP, key)?.try_into().ok()?));
-        if let Some(found) = fact(FORMAT_KEY).filter(|found| *found != FORMAT) {
+        let format = engine.get(DISK_GROUP, FORMAT_KEY).and_then(|bytes| bytes.try_into().ok());
+        if let Some(found) = format.map(u64::from_le_bytes).filter(|found| *found != FORMAT) {
             return Err(DiskError::Format { path: path.into(), found });
         }
-        let (syncs, tallied) = (fact(SYNCS_KEY).unwrap_or(0), tally.get());
-        if syncs < tallied {
-            let cause = format!("it holds {syncs} of the {tallied} writes that were fsynced");
+        let last_numbers =
+            engine.raft_groups().into_iter().filter_map(|group| engine.last_index(group));
+        let (records, tallied) = (last_numbers.sum(), tally.get());
+        if records < tallied {
+            let cause = format!("{} records that were fsynced are missing", tallied - records);
             return Err(DiskError::Damaged { path: path.into(), cause });
         }
         // The engine caches reads by thread, and would mix up two engines read from the same one.
         let read = thread::scope(|scope| scope.spawn(|| read_all(&engine)).join());
         let stored = read.expect("reading doesn't panic").map_err(|e| unreadable(path, e))?;
         let upkeep = Upkeep::start(engine.clone(), tally.clone()).map_err(|e| failed(path, e))?;
-        let mut disk = Self { path: path.into(), engine, syncs, tally, upkeep: Some(upkeep) };
+        let mut disk = Self { path: path.into(), engine, records, tally, upkeep: Some(upkeep) };
         // A process that was killed may have left a write in the page cache, and we rely on it now.
         disk.write(&[])?;
         Ok((disk, stored))
@@ -190,10 +191,10 @@ impl Upkeep {
     }
 }
 
-/// Counts the log's fsyncs, in a file beside it.
+/// Counts the records that were fsynced, in a file beside the log.
 ///
-/// The engine takes any damage in its last file for a torn write, and silently drops all that
-/// follows. The tally never runs ahead of the log, so a log that falls short of it is damaged.
+/// The engine silently drops all that follows damage in its last file, and all that precedes a
+/// missing file. The tally never runs ahead of the log, so one that falls short is damaged.
 struct Tally(File);
 
 impl Tally {
@@ -265,13 +266,16 @@ fn read_all(engine: &Engine) -> raft_engine::Result<Stored> {
     let corrupt = |cause: String| raft_engine::Error::Corruption(cause);
     let mut stored = Stored::default();
     for group in engine.raft_groups() {
+        // A crash in mid-purge can leave garbage with gaps, before the last record that has a base.
+        let mut outcome = Ok(());
         let numbers = engine.first_index(group).zip(engine.last_index(group));
         for number in numbers.into_iter().flat_map(|(first, last)| first..=last) {
             let entry = engine.get_entry::<Numbered>(group, number)?.unwrap_or_default();
             let record: Record =
                 postcard::from_bytes(&entry.data).map_err(|e| corrupt(e.to_string()))?;
-            stored.replay(record).map_err(|gap| corrupt(gap.to_string()))?;
+            outcome = stored.replay(record);
         }
+        outcome.map_err(|gap| corrupt(gap.to_string()))?;
     }
     Ok(stored)
 }

@@ -87,10 +87,12 @@ impl Stored {
         self.regions.is_empty()
     }
 
+    /// After a gap the region is forgotten, until a record that needs no earlier one.
     pub(crate) fn replay(&mut self, record: Record) -> Result<(), Gap> {
         let Record { region, header, base, entries } = record;
+        let earlier = self.regions.remove(&region);
         let mut log = match base {
-            Base::Earlier => self.regions.remove(&region).ok_or(Gap(region))?.1,
+            Base::Earlier => earlier.ok_or(Gap(region))?.1,
             Base::Snapshot(snapshot) => Log::starting_at(Some(snapshot)),
             Base::Nothing => Log::default(),
         };

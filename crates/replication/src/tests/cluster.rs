@@ -125,6 +125,12 @@ impl Cluster {
         self.start(server);
     }
 
+    pub fn restart_with(&mut self, server: usize, disk: MemoryDisk) {
+        self.kill(server);
+        self.servers[server].disk = disk;
+        self.start(server);
+    }
+
     /// Changes whenever a replica takes a step in an election, a recovery or a change of voters.
     pub fn rare_steps(&self) -> u64 {
         let counters = self.processes().map(|process| process.replicas.counters());
@@ -167,7 +173,7 @@ impl Cluster {
     pub fn is_settled(&self) -> bool {
         self.placement.iter().enumerate().all(|(region, servers)| {
             let status = |server: &ServerId| self.status(server.0 as usize, region);
-            status(&servers[0]).is_some_and(|status| status.is_settled)
+            status(&servers[0]).is_some_and(|s| s.is_settled && s.voters.len() == servers.len())
                 && servers.iter().all(|id| status(id).is_some_and(|s| s.role != Role::Learner))
         })
     }

@@ -1,7 +1,10 @@
 //! Seeded random faults. No committed entry may be lost or forked, and healing must end in
 //! convergence. `SEEDS=5000..9000 cargo test -p meridian-replication random_faults` runs others.
 
-use std::{collections::BTreeMap, ops::Range, panic};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    panic,
+};
 
 use rand::{
     RngExt, SeedableRng,
@@ -15,7 +18,8 @@ use crate::{Bug, MemoryDisk, Role};
 
 const FAULTS_A_RUN: usize = 60;
 /// Seeds outside the usual range that have failed before.
-const REGRESSIONS: &[u64] = &[1106, 1332, 1339, 1417, 1688, 1841, 2190, 2493, 2690, 2974];
+const REGRESSIONS: &[u64] =
+    &[1106, 1332, 1339, 1417, 1688, 1841, 2190, 2493, 2690, 2974, 13_595, 21_717];
 
 struct Trial {
     cluster: Cluster,
@@ -25,6 +29,9 @@ struct Trial {
     is_redundant: bool,
     /// The server whose disk lied, until it has caught up. Only one may at a time.
     liar: Option<usize>,
+    /// Servers, and regions, whose disk lied and that haven't voted there since. One that the
+    /// region has left never catches up, but an old disk may still name it as a member.
+    forgetful: BTreeSet<(usize, usize)>,
 }
 
 impl Trial {
@@ -45,7 +52,14 @@ impl Trial {
             }
         }
         cluster.run(5);
-        Self { cluster, copies, backups: vec![vec![]; servers], is_redundant: false, liar: None }
+        Self {
+            cluster,
+            copies,
+            backups: vec![vec![]; servers],
+            is_redundant: false,
+            liar: None,
+            forgetful: BTreeSet::new(),
+        }
     }
 
     fn run(mut self) -> BTreeMap<&'static str, u64> {
@@ -77,6 +91,9 @@ impl Trial {
         let cluster = &self.cluster;
         let is_settled = cluster.is_settled();
         self.is_redundant |= self.copies > 1 && is_settled;
+        self.forgetful.retain(|(server, region)| {
+            cluster.status(*server, *region).is_none_or(|s| s.role == Role::Learner)
+        });
         self.liar.take_if(|liar| {
             (0..cluster.placement.len()).all(|region| match cluster.status(*liar, region) {
                 Some(status) => status.role != Role::Learner,
@@ -118,20 +135,33 @@ impl Trial {
         if !self.is_redundant || self.liar.is_some_and(|liar| liar != server) {
             return;
         }
+        let rng = &mut self.cluster.rng;
+        let backup = self.backups[server].choose(rng).filter(|_| rng.random_bool(0.7));
+        let disk = backup.cloned().unwrap_or_default();
+        if self.names_another_liar(&disk, server) {
+            return;
+        }
         let cluster = &mut self.cluster;
         // An acknowledgement in flight may now vouch for what its disk has forgotten.
         cluster.checks_disks = false;
         self.liar = Some(server);
-        cluster.kill(server);
-        let backup =
-            self.backups[server].choose(&mut cluster.rng).filter(|_| cluster.rng.random_bool(0.7));
-        cluster.servers[server].disk = backup.cloned().unwrap_or_default();
-        cluster.start(server);
+        self.forgetful.extend((0..cluster.placement.len()).map(|region| (server, region)));
+        cluster.restart_with(server, disk);
         for other in 0..cluster.servers.len() {
             if cluster.rng.random_bool(0.3) {
                 cluster.restart(other);
             }
         }
+    }
+
+    /// Whether `disk` would have `server` take another lying disk for one of a region's members.
+    fn names_another_liar(&self, disk: &MemoryDisk, server: usize) -> bool {
+        disk.0.regions.iter().any(|(region, (header, log))| {
+            let named = log.voters_at(header.commit).iter().map(|voter| voter.server().0 as usize);
+            named
+                .filter(|other| *other != server)
+                .any(|other| self.forgetful.contains(&(other, region.index())))
+        })
     }
 
     /// Changes a placement, and tells only some of the servers.
@@ -172,15 +202,17 @@ fn some_of(servers: usize, count: usize, rng: &mut SmallRng) -> Vec<usize> {
     all[..count].to_vec()
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(seeds) = std::env::var("SEEDS") else { return 0..1_000 };
+fn seeds() -> Vec<u64> {
+    let Ok(seeds) = std::env::var("SEEDS") else {
+        return (0..1_000).chain(REGRESSIONS.iter().copied()).collect();
+    };
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 #[test]
 fn random_faults_lose_nothing_and_heal() {
-    let seeds = seeds().into_par_iter().chain(REGRESSIONS.par_iter().copied());
+    let seeds = seeds().into_par_iter();
     let runs: Vec<_> = seeds
         .map(|seed| panic::catch_unwind(|| Trial::new(seed, None).run()).or(Err(seed)))
         .collect();

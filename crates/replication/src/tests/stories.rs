@@ -31,12 +31,6 @@ impl Cluster {
         (0..self.servers.len()).for_each(|server| self.tell_placement(server));
     }
 
-    fn restart_with(&mut self, server: usize, disk: MemoryDisk) {
-        self.kill(server);
-        self.servers[server].disk = disk;
-        self.start(server);
-    }
-
     #[track_caller]
     fn assert_stopped(&mut self) {
         self.run(100);
@@ -223,6 +217,20 @@ fn an_old_disk_does_not_revive_a_region_where_it_used_to_be() {
     cluster.assert_stopped();
     (3..6).for_each(|server| cluster.start(server));
     cluster.converge(3_000);
+}
+
+#[test]
+fn an_old_disk_whose_partner_has_left_and_been_wiped_asks_the_placement() {
+    let mut cluster = running(&[0, 1]);
+    let backup = cluster.servers[0].disk.clone();
+    cluster.place(&[0, 2]);
+    cluster.converge(2_000);
+    cluster.restart_with(1, MemoryDisk::default());
+    cluster.kill(2);
+    cluster.restart_with(0, backup);
+    cluster.assert_stopped();
+    cluster.start(2);
+    cluster.converge(2_000);
 }
 
 #[test]
