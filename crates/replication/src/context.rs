@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use meridian_world::{Moment, RegionId};
+use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{Config, Counters, Event, Message, Write, WriteId, record::Record};
@@ -11,6 +11,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The time for which this process has been attentive, which leaves out its stalls.
     pub now: Moment,
+    /// Every server in the cluster.
+    pub servers: Vec<ServerId>,
     pub rng: SmallRng,
     pub counters: Counters,
     pub messages: VecDeque<Message>,
@@ -22,6 +24,7 @@ impl Context {
     pub fn new(config: Config) -> Self {
         Self {
             now: Moment(0),
+            servers: Vec::new(),
             rng: SmallRng::seed_from_u64(config.seed),
             counters: Counters::default(),
             messages: VecDeque::new(),

@@ -41,9 +41,10 @@ pub(crate) struct Header {
     pub lineage: u64,
     pub term: u64,
     pub commit: u64,
-    /// How far the log had got when this server last deleted its copy. Without this, a former
-    /// member would look like one that never saw the group move on.
-    pub tombstone: Position,
+    /// A position known to be committed, which the log here may fall short of: this server has
+    /// deleted its copy, or been sent an old snapshot and not yet what follows. Without it, such a
+    /// disk would look like one that never saw the group move on.
+    pub horizon: Position,
 }
 
 /// One change to one region.

@@ -75,7 +75,7 @@ pub struct Replicas {
 impl Replicas {
     /// Takes up what the disk held, with no vote in anything. The first events replay it.
     ///
-    /// Give every region's placement before the first [`Self::handle_timeout`].
+    /// Give it the servers and every region's placement before the first [`Self::handle_timeout`].
     pub fn new(config: Config, stored: Stored, now: Moment) -> Self {
         let mut context = Context::new(config);
         let restart =
@@ -104,6 +104,12 @@ impl Replicas {
         } else {
             self.placements.insert(region, servers.into());
         }
+    }
+
+    /// Names every server in the cluster. A region restarts from a single disk only after hearing
+    /// from them all, since nothing else can show whether that disk is an old one.
+    pub fn set_servers(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.context.servers = servers.into_iter().collect();
     }
 
     /// Appends `entry` to the region's log. [`Event::Committed`] follows, unless deposed first.

@@ -46,6 +46,12 @@ pub enum Obstacle {
     /// Another server would do it better.
     #[error("server {0} has a copy at least as good; see its status")]
     BetterCopy(ServerId),
+    /// Some server remembers that the log went further.
+    #[error(
+        "every copy that answers is out of date; start the servers that held the region last, \
+         or force recovery and lose all that came later"
+    )]
+    Outdated,
     /// Their disks may hold committed entries that no other does.
     #[error(
         "waiting for servers {}; start them, or force recovery and lose what only they hold",

@@ -3,13 +3,15 @@
 //! A committed entry is on two of the members' disks, and at most one disk lies. So a log that is
 //! as good as *every* member's holds all that was ever committed.
 
+use std::collections::BTreeSet;
+
 use meridian_world::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Obstacle,
     entry::Position,
-    voters::{ReplicaId, is_majority},
+    voters::{ReplicaId, Voters, is_majority},
 };
 
 /// What one replica says of itself.
@@ -17,9 +19,9 @@ use crate::{
 pub(crate) struct Report {
     pub replica: ReplicaId,
     pub term: u64,
-    /// How far its log goes, or went before it was deleted.
+    /// How far its log goes, or its horizon if that is further.
     pub position: Position,
-    /// Whether it still holds the log up to there.
+    /// Whether it holds the log up to there.
     pub has_copy: bool,
     /// Whether the placement wants it to lead, which breaks ties.
     pub is_preferred: bool,
@@ -41,24 +43,43 @@ impl Report {
     }
 
     fn rank(&self) -> impl Ord + use<> {
-        (self.position, self.has_copy, self.is_preferred, self.replica.server())
+        (self.position, self.is_preferred, self.replica.server())
     }
 }
 
 /// All that a replica with no leader has heard lately.
-pub(crate) struct Survey {
+pub(crate) struct Survey<'a> {
     pub own: Report,
     pub others: Vec<Report>,
-    /// The servers of every set of voters that may be in force, by this replica's log.
-    pub members: Vec<ServerId>,
-    /// The placement's other servers. They needn't promise, but must be heard: this disk may be so
-    /// old that its members have left and been wiped since, or that it was the only one.
-    pub witnesses: Vec<ServerId>,
+    /// Each set of voters that may be in force, by this replica's log.
+    pub voter_sets: Vec<Voters>,
+    pub placement: &'a [ServerId],
+    /// Every server in the cluster.
+    pub servers: &'a [ServerId],
     /// Nothing was ever proposed, so an empty disk is just a founder that died before it wrote.
     pub is_unused: bool,
 }
 
-impl Survey {
+impl Survey<'_> {
+    /// The servers whose disks may hold committed entries, all of which must promise.
+    pub fn members(&self) -> BTreeSet<ServerId> {
+        self.voter_sets.iter().flatten().map(|voter| voter.server()).collect()
+    }
+
+    /// The servers that must answer. The members aren't enough, because this disk may be so old
+    /// that the others it names have left since and been wiped, or that it names no others.
+    pub fn must_hear(&self) -> BTreeSet<ServerId> {
+        let mut servers = self.members();
+        let is_no_check = |server: &ServerId| {
+            *server == self.own.replica.server()
+                || self.report_of(*server).is_some_and(|report| !report.has_copy)
+        };
+        let stands_alone = self.own.has_copy && servers.iter().all(is_no_check);
+        servers.extend(self.placement);
+        servers.extend(self.servers.iter().filter(|_| stands_alone));
+        servers
+    }
+
     pub fn report_of(&self, server: ServerId) -> Option<&Report> {
         self.reports().find(|report| report.replica.server() == server)
     }
@@ -69,8 +90,9 @@ impl Survey {
 
     /// Whether enough voters live for an ordinary election.
     pub fn can_elect(&self) -> bool {
-        let reports = self.members.iter().filter_map(|server| self.report_of(*server));
-        is_majority(reports.filter(|report| report.is_voter).count(), self.members.len())
+        let members = self.members();
+        let reports = members.iter().filter_map(|server| self.report_of(*server));
+        is_majority(reports.filter(|report| report.is_voter).count(), members.len())
     }
 
     pub fn highest_term(&self) -> u64 {
@@ -79,22 +101,32 @@ impl Survey {
 
     /// What forbids a restart from this replica's log, if anything does.
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let best = self.reports().max_by_key(|report| report.rank()).unwrap_or(&self.own);
-        if best.replica != self.own.replica && best.position != Position::NONE {
+        let copies = self.reports().filter(|report| report.has_copy);
+        if let Some(best) = copies.max_by_key(|report| report.rank())
+            && best.replica != self.own.replica
+        {
             return Some(Obstacle::BetterCopy(best.replica.server()));
         }
-        if !self.own.has_copy {
+        if self.own.position == Position::NONE {
             return Some(Obstacle::NoCopy);
         }
-        let needed = self.members.iter().chain(&self.witnesses).copied();
+        if !self.own.has_copy || self.others.iter().any(|other| other.position > self.own.position)
+        {
+            return Some(Obstacle::Outdated);
+        }
+        let needed = self.must_hear().into_iter();
         let unheard: Vec<_> = needed.filter(|server| self.report_of(*server).is_none()).collect();
         if !unheard.is_empty() {
             return Some(Obstacle::Unheard(unheard));
         }
         let is_empty =
             |server: &_| self.report_of(*server).is_some_and(|r| r.position == Position::NONE);
-        let emptied: Vec<_> = self.members.iter().copied().filter(is_empty).collect();
-        (emptied.len() > 1 && !self.is_unused).then_some(Obstacle::Emptied(emptied))
+        self.voter_sets.iter().find_map(|voters| {
+            let emptied: Vec<_> =
+                voters.iter().map(|voter| voter.server()).filter(is_empty).collect();
+            (is_majority(emptied.len(), voters.len()) && !self.is_unused)
+                .then_some(Obstacle::Emptied(emptied))
+        })
     }
 
     fn reports(&self) -> impl Iterator<Item = &Report> {

@@ -108,6 +108,7 @@ impl Host {
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
         self.now = now;
         self.mesh.set_members(&map.members.keys().copied().collect());
+        self.replicas.set_servers(map.members.keys().copied());
         for region in map.world.land.regions() {
             self.replicas.set_placement(region, map.servers_of(region));
         }

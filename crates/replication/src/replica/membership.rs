@@ -129,7 +129,7 @@ impl Replica {
     }
 
     pub(super) fn transfer_when_due(&mut self, cx: &mut Context) {
-        let (successor, is_changing) = (self.successor(cx.config.me), self.is_changing_voters());
+        let (successor, is_changing) = (self.successor(cx), self.is_changing_voters());
         let Some(office) = self.office.as_mut().filter(|office| office.is_established) else {
             return;
         };
@@ -149,10 +149,11 @@ impl Replica {
         }
     }
 
-    /// The placement's first choice, or any of its choices if this server isn't one of them.
-    fn successor(&self, me: ServerId) -> Option<ReplicaId> {
+    /// The placement's first choice, or any of its choices if this server shouldn't or can't go on.
+    fn successor(&self, cx: &Context) -> Option<ReplicaId> {
         let peers = &self.office.as_ref()?.peers;
-        let choices = if self.placement.contains(&me) { 1 } else { self.placement.len() };
+        let can_stay = self.placement.contains(&cx.config.me) && !cx.is_disk_behind();
+        let choices = if can_stay { 1 } else { self.placement.len() };
         let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
         self.placement[..choices].iter().find_map(|server| {
             peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)

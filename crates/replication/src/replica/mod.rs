@@ -169,6 +169,10 @@ impl Replica {
             // The library would panic on being told to commit what it doesn't hold.
             message.commit = message.commit.min(self.log().last().index);
         }
+        if kind == MessageType::MsgSnapshot {
+            let committed = Position { term: message.commit_term, index: message.commit };
+            self.header.horizon = self.header.horizon.max(committed);
+        }
         if self.office.is_some() && term == self.raft.term {
             self.hear_follower(cx, message);
         } else {
@@ -184,7 +188,7 @@ impl Replica {
         if !is_wanted && !self.log().is_blank() && position >= self.report(cx).position {
             cx.counters.copies_deleted += 1;
             let term = self.raft.term.max(position.term);
-            self.delete_copy(cx, Header { term, commit: 0, tombstone: position, ..self.header });
+            self.delete_copy(cx, Header { term, commit: 0, horizon: position, ..self.header });
         }
     }
 

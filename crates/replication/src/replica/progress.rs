@@ -179,8 +179,11 @@ impl Replica {
 
     fn send_raft_messages(&mut self, cx: &mut Context) {
         let mut messages = mem::take(&mut self.raft.msgs);
-        for message in messages.drain(..) {
+        for mut message in messages.drain(..) {
             let (to, kind) = (ReplicaId(message.to), message.msg_type);
+            if kind == MessageType::MsgSnapshot {
+                (message.commit, message.commit_term) = self.raft.raft_log.commit_info();
+            }
             let body = Body::Raft(message.into());
             match kind {
                 MessageType::MsgAppendResponse if cx.config.has_bug(Bug::AckBeforeFsync) => {

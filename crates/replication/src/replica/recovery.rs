@@ -9,9 +9,7 @@
 //!
 //! A fault at any step leaves only replicas that have no vote, and the survey starts again.
 
-use std::time::Duration;
-
-use meridian_world::{Moment, ServerId};
+use meridian_world::Moment;
 use raft::eraftpb;
 use rand::RngExt;
 
@@ -19,7 +17,7 @@ use super::{Replica, set_voters};
 use crate::{
     ForceError, Obstacle,
     context::Context,
-    entry::Payload,
+    entry::{Payload, Position},
     message::Body,
     survey::{Fence, Report, Survey},
     voters::{ReplicaId, Voters},
@@ -87,8 +85,8 @@ impl Replica {
         Report {
             replica: self.id(),
             term: self.raft.term,
-            position: last.max(self.header.tombstone),
-            has_copy: !self.log().is_blank() && last >= self.header.tombstone,
+            position: last.max(self.header.horizon),
+            has_copy: !self.log().is_blank() && last >= self.header.horizon,
             is_preferred: self.placement.first() == Some(&cx.config.me),
             is_voter: self.is_voter(),
             has_leader: self.leader(cx).is_some(),
@@ -101,8 +99,8 @@ impl Replica {
         }
         self.search.began.get_or_insert(cx.now);
         self.search.next_ask = cx.now + cx.config.heartbeat + cx.up_to(cx.config.heartbeat);
-        let (me, Survey { members, witnesses, .. }) = (cx.config.me, self.survey(cx));
-        for server in members.into_iter().chain(witnesses).filter(|server| *server != me) {
+        let me = cx.config.me;
+        for server in self.survey(cx).must_hear().into_iter().filter(|server| *server != me) {
             self.send(cx, ReplicaId::any_on(server), Body::Ask(self.report(cx)));
         }
         self.send_fences(cx);
@@ -208,27 +206,34 @@ impl Replica {
 
     pub fn force_recovery(&mut self, cx: &mut Context) -> Result<(), ForceError> {
         match self.obstacle(cx).ok_or(ForceError::NotStopped)? {
-            Obstacle::Unheard(_) | Obstacle::Emptied(_) => {}
+            Obstacle::Outdated if self.log().is_blank() => {
+                return Err(ForceError::WrongServer(Obstacle::NoCopy));
+            }
+            Obstacle::Outdated | Obstacle::Unheard(_) | Obstacle::Emptied(_) => {}
             other => return Err(ForceError::WrongServer(other)),
         }
         cx.counters.recoveries_forced += 1;
         // At random, so that survivors forced apart from each other don't pass for one lineage.
         self.header.lineage += cx.rng.random_range(1..1 << 32);
+        self.header.horizon = Position::NONE;
         self.bid(cx, self.raft.term, Voters::new());
         Ok(())
     }
 
     fn bid_when_best(&mut self, cx: &mut Context) {
         let survey = self.survey(cx);
+        let since = self.search.unobstructed_since.unwrap_or(cx.now);
         if self.search.bid.is_some() || survey.has_leader() || survey.obstacle().is_some() {
             self.search.unobstructed_since = None;
-            return;
-        }
-        let waited = cx.now - *self.search.unobstructed_since.get_or_insert(cx.now);
-        if !survey.can_elect() || waited > stalemate(cx) {
-            let others = survey.members.iter().filter(|server| **server != cx.config.me);
-            let surveyed = others.filter_map(|server| survey.report_of(*server));
-            self.bid(cx, survey.highest_term(), surveyed.map(|report| report.replica).collect());
+        } else if survey.can_elect()
+            && cx.now - since < cx.config.election_timeout * STALEMATE_TIMEOUTS
+        {
+            self.search.unobstructed_since = Some(since);
+        } else {
+            let others = survey.members().into_iter().filter(|server| *server != cx.config.me);
+            let surveyed = others.filter_map(|server| survey.report_of(server));
+            let awaited = surveyed.map(|report| report.replica).collect();
+            self.bid(cx, survey.highest_term(), awaited);
         }
     }
 
@@ -246,33 +251,17 @@ impl Replica {
         }
     }
 
-    fn survey(&self, cx: &Context) -> Survey {
+    fn survey<'a>(&'a self, cx: &'a Context) -> Survey<'a> {
         let fresh = self.search.reports.iter().filter(|(_, at)| cx.now - *at < cx.config.lease());
-        let members = self.members();
+        // Voters that aren't known to be committed may be so all the same.
+        let later = self.log().voters_after(self.applied()).cloned();
         Survey {
             own: self.report(cx),
             others: fresh.map(|(report, _)| *report).collect(),
-            witnesses: self
-                .placement
-                .iter()
-                .copied()
-                .filter(|server| !members.contains(server))
-                .collect(),
+            voter_sets: later.chain([self.voters().into()]).collect(),
+            placement: &self.placement,
+            servers: &cx.servers,
             is_unused: self.log().is_unused(),
-            members,
         }
     }
-
-    /// The servers of the committed voters, and of any later ones: those may be committed too.
-    fn members(&self) -> Vec<ServerId> {
-        let later = self.log().voters_after(self.applied()).flatten();
-        let mut servers: Vec<_> = self.voters().iter().chain(later).map(|id| id.server()).collect();
-        servers.sort_unstable();
-        servers.dedup();
-        servers
-    }
-}
-
-fn stalemate(cx: &Context) -> Duration {
-    cx.config.election_timeout * STALEMATE_TIMEOUTS
 }

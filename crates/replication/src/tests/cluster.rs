@@ -11,11 +11,17 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::ledger::{Chain, Ledger};
 use crate::{
-    Bug, Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Status, Write,
-    entry::Payload,
+    Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Status, Write, entry::Payload,
 };
 
 const TICK_MS: u64 = 20;
+
+/// Adjusts each process's config.
+pub type Tune = fn(Config) -> Config;
+
+pub const USUAL: Tune = |config| config;
+/// Makes a slow disk reach its bound within a second.
+pub const CRAMPED: Tune = |config| Config { max_unsaved_bytes: 4_000, ..config };
 
 pub struct Cluster {
     pub now_ms: u64,
@@ -33,7 +39,7 @@ pub struct Cluster {
     /// The counters of all processes so far, by name.
     totals: BTreeMap<&'static str, u64>,
     committed_at_ms: Vec<u64>,
-    bug: Option<Bug>,
+    tune: Tune,
     proposals: u64,
 }
 
@@ -70,7 +76,7 @@ pub fn ids(servers: &[usize]) -> Vec<ServerId> {
 
 impl Cluster {
     /// Starts `servers` founders. Nothing has been sent or saved yet.
-    pub fn found(seed: u64, servers: usize, placement: &[&[usize]], bug: Option<Bug>) -> Self {
+    pub fn found(seed: u64, servers: usize, placement: &[&[usize]], tune: Tune) -> Self {
         let mut cluster = Self {
             now_ms: 0,
             rng: SmallRng::seed_from_u64(seed),
@@ -83,7 +89,7 @@ impl Cluster {
             longest_pause_ms: 0,
             totals: BTreeMap::new(),
             committed_at_ms: vec![0; placement.len()],
-            bug,
+            tune,
             proposals: 0,
         };
         for server in 0..servers {
@@ -100,7 +106,7 @@ impl Cluster {
             return;
         }
         let defaults = Config::new(ServerId(server as u32), self.rng.random());
-        let config = Config { min_log_bytes: 2_000, bug: self.bug, ..defaults };
+        let config = (self.tune)(Config { min_log_bytes: 2_000, ..defaults });
         let replicas = Replicas::new(config, self.servers[server].disk.stored(), self.now());
         let (states, leading) = Default::default();
         self.servers[server].process = Some(Process { replicas, states, leading, writing: None });
@@ -141,7 +147,9 @@ impl Cluster {
     }
 
     pub fn tell_placement(&mut self, server: usize) {
+        let everyone = (0..self.servers.len() as u32).map(ServerId);
         let Some(process) = &mut self.servers[server].process else { return };
+        process.replicas.set_servers(everyone);
         for (region, servers) in (0..).map(RegionId).zip(&self.placement) {
             process.replicas.set_placement(region, servers);
         }

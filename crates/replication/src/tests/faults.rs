@@ -1,10 +1,7 @@
 //! Seeded random faults. No committed entry may be lost or forked, and healing must end in
-//! convergence. `SEEDS=5000..9000 cargo test -p meridian-replication random_faults` runs others.
+//! convergence. `SEEDS=5000..9000 cargo test -p meridian-replication lose_nothing` runs others.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    panic,
-};
+use std::{collections::BTreeMap, panic};
 
 use rand::{
     RngExt, SeedableRng,
@@ -13,13 +10,15 @@ use rand::{
 };
 use rayon::prelude::*;
 
-use super::cluster::{Cluster, ids};
-use crate::{Bug, MemoryDisk, Role};
+use super::cluster::{CRAMPED, Cluster, Tune, USUAL, ids};
+use crate::{Bug, Config, MemoryDisk, Role};
 
 const FAULTS_A_RUN: usize = 60;
 /// Seeds outside the usual range that have failed before.
-const REGRESSIONS: &[u64] =
-    &[1106, 1332, 1339, 1417, 1688, 1841, 2190, 2493, 2690, 2974, 13_595, 21_717];
+const REGRESSIONS: &[u64] = &[
+    1106, 1332, 1339, 1417, 1688, 1841, 2190, 2493, 2690, 2974, 13_595, 21_717, 40_197, 99_107,
+    99_489,
+];
 
 struct Trial {
     cluster: Cluster,
@@ -29,20 +28,17 @@ struct Trial {
     is_redundant: bool,
     /// The server whose disk lied, until it has caught up. Only one may at a time.
     liar: Option<usize>,
-    /// Servers, and regions, whose disk lied and that haven't voted there since. One that the
-    /// region has left never catches up, but an old disk may still name it as a member.
-    forgetful: BTreeSet<(usize, usize)>,
 }
 
 impl Trial {
-    fn new(seed: u64, bug: Option<Bug>) -> Self {
+    fn new(seed: u64, tune: Tune) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let servers = rng.random_range(3..=6);
         let copies = *[1, 2, 3, 3, 3, 3].choose(&mut rng).unwrap();
         let placement: Vec<_> =
             (0..rng.random_range(1..=2)).map(|_| some_of(servers, copies, &mut rng)).collect();
         let placement: Vec<_> = placement.iter().map(Vec::as_slice).collect();
-        let mut cluster = Cluster::found(rng.random(), servers, &placement, bug);
+        let mut cluster = Cluster::found(rng.random(), servers, &placement, tune);
         cluster.load = *[0.02, 0.3, 1.0].choose(&mut rng).unwrap();
         // Any founder may die before it writes, but for one of each region's.
         let survivors: Vec<_> = placement.iter().map(|s| *s.choose(&mut rng).unwrap()).collect();
@@ -52,14 +48,7 @@ impl Trial {
             }
         }
         cluster.run(5);
-        Self {
-            cluster,
-            copies,
-            backups: vec![vec![]; servers],
-            is_redundant: false,
-            liar: None,
-            forgetful: BTreeSet::new(),
-        }
+        Self { cluster, copies, backups: vec![vec![]; servers], is_redundant: false, liar: None }
     }
 
     fn run(mut self) -> BTreeMap<&'static str, u64> {
@@ -91,9 +80,6 @@ impl Trial {
         let cluster = &self.cluster;
         let is_settled = cluster.is_settled();
         self.is_redundant |= self.copies > 1 && is_settled;
-        self.forgetful.retain(|(server, region)| {
-            cluster.status(*server, *region).is_none_or(|s| s.role == Role::Learner)
-        });
         self.liar.take_if(|liar| {
             (0..cluster.placement.len()).all(|region| match cluster.status(*liar, region) {
                 Some(status) => status.role != Role::Learner,
@@ -138,30 +124,16 @@ impl Trial {
         let rng = &mut self.cluster.rng;
         let backup = self.backups[server].choose(rng).filter(|_| rng.random_bool(0.7));
         let disk = backup.cloned().unwrap_or_default();
-        if self.names_another_liar(&disk, server) {
-            return;
-        }
         let cluster = &mut self.cluster;
         // An acknowledgement in flight may now vouch for what its disk has forgotten.
         cluster.checks_disks = false;
         self.liar = Some(server);
-        self.forgetful.extend((0..cluster.placement.len()).map(|region| (server, region)));
         cluster.restart_with(server, disk);
         for other in 0..cluster.servers.len() {
             if cluster.rng.random_bool(0.3) {
                 cluster.restart(other);
             }
         }
-    }
-
-    /// Whether `disk` would have `server` take another lying disk for one of a region's members.
-    fn names_another_liar(&self, disk: &MemoryDisk, server: usize) -> bool {
-        disk.0.regions.iter().any(|(region, (header, log))| {
-            let named = log.voters_at(header.commit).iter().map(|voter| voter.server().0 as usize);
-            named
-                .filter(|other| *other != server)
-                .any(|other| self.forgetful.contains(&(other, region.index())))
-        })
     }
 
     /// Changes a placement, and tells only some of the servers.
@@ -210,11 +182,10 @@ fn seeds() -> Vec<u64> {
     (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
-#[test]
-fn random_faults_lose_nothing_and_heal() {
+fn check(tune: Tune) {
     let seeds = seeds().into_par_iter();
     let runs: Vec<_> = seeds
-        .map(|seed| panic::catch_unwind(|| Trial::new(seed, None).run()).or(Err(seed)))
+        .map(|seed| panic::catch_unwind(|| Trial::new(seed, tune).run()).or(Err(seed)))
         .collect();
     let failed: Vec<_> = runs.iter().filter_map(|run| run.as_ref().err()).collect();
     let mut reached = BTreeMap::<_, u64>::new();
@@ -226,21 +197,36 @@ fn random_faults_lose_nothing_and_heal() {
 }
 
 #[test]
+fn random_faults_lose_nothing_and_heal() {
+    check(USUAL);
+}
+
+#[test]
+fn nor_do_they_when_disks_fall_far_behind() {
+    check(CRAMPED);
+}
+
+#[test]
 fn a_seed_replays() {
-    assert_eq!(Trial::new(7, None).run(), Trial::new(7, None).run());
+    assert_eq!(Trial::new(7, USUAL).run(), Trial::new(7, USUAL).run());
 }
 
 #[test]
 fn random_faults_catch_each_planted_bug() {
-    for bug in [Bug::AckBeforeFsync, Bug::VoteFromOldDisk, Bug::PublishBeforeCommit] {
+    let bugs: [Tune; 3] = [
+        |config| Config { bug: Some(Bug::AckBeforeFsync), ..config },
+        |config| Config { bug: Some(Bug::VoteFromOldDisk), ..config },
+        |config| Config { bug: Some(Bug::PublishBeforeCommit), ..config },
+    ];
+    for (number, tune) in bugs.into_iter().enumerate() {
         let shows_harm = |seed| {
-            let failure = panic::catch_unwind(|| Trial::new(seed, Some(bug)).run()).err();
+            let failure = panic::catch_unwind(|| Trial::new(seed, tune).run()).err();
             failure.is_some_and(|failure| {
                 let formatted = failure.downcast_ref::<String>().map(String::as_str);
                 let text = formatted.or(failure.downcast_ref::<&str>().copied()).unwrap_or("");
                 text.contains("lost or forked") || text.contains("on two disks")
             })
         };
-        assert!((0..1_000).any(shows_harm), "{bug:?} went unnoticed");
+        assert!((0..1_000).any(shows_harm), "bug {number} went unnoticed");
     }
 }

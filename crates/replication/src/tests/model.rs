@@ -158,8 +158,11 @@ impl Rejoining {
         let survey = Survey {
             own: state.servers[bidder].report(bidder),
             others: others().map(|server| state.servers[server].report(server)).collect(),
-            members: members.iter().map(|server| ServerId(*server as u32)).collect(),
-            witnesses: Vec::new(),
+            voter_sets: vec![
+                members.iter().map(|server| ReplicaId::any_on(ServerId(*server as u32))).collect(),
+            ],
+            placement: &[],
+            servers: &[],
             is_unused: false,
         };
         require(survey.obstacle().is_none())?;

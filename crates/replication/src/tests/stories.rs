@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use meridian_world::{RegionId, ServerId};
 
-use super::cluster::{Cluster, ids};
+use super::cluster::{CRAMPED, Cluster, USUAL, ids};
 use crate::{ForceError, MemoryDisk, Obstacle, ProposeError, Role};
 
 const REGION: RegionId = RegionId(0);
 
 /// One busy region on `placement`, with spare servers up to five.
 fn running(placement: &[usize]) -> Cluster {
-    let mut cluster = Cluster::found(1, 5, &[placement], None);
+    let mut cluster = Cluster::found(1, 5, &[placement], USUAL);
     cluster.converge(200);
     cluster.run(1_000);
     cluster.longest_pause_ms = 0;
@@ -72,6 +72,16 @@ fn slow_disks_cause_no_election_and_one_slow_disk_no_delay() {
     cluster.servers.iter_mut().for_each(|server| server.fsync_ms = 3_000);
     cluster.run(20_000);
     assert_eq!(cluster.totals()["leaderships"], 1);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over_once_its_queue_is_full() {
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], CRAMPED);
+    cluster.converge(200);
+    cluster.servers[0].fsync_ms = 1_000_000;
+    cluster.run(10_000);
+    assert_eq!(cluster.status(1, 0).unwrap().role, Role::Leader);
+    assert!(cluster.longest_pause_ms < 200, "{}", cluster.longest_pause_ms);
 }
 
 #[test]
@@ -194,7 +204,7 @@ fn a_crash_just_after_forcing_leaves_every_copy_alone() {
 
 #[test]
 fn a_region_moves_to_three_other_servers_without_a_pause() {
-    let mut cluster = Cluster::found(1, 6, &[&[0, 1, 2]], None);
+    let mut cluster = Cluster::found(1, 6, &[&[0, 1, 2]], USUAL);
     cluster.converge(200);
     cluster.longest_pause_ms = 0;
     cluster.place(&[3, 4, 5]);
@@ -205,7 +215,7 @@ fn a_region_moves_to_three_other_servers_without_a_pause() {
 
 #[test]
 fn an_old_disk_does_not_revive_a_region_where_it_used_to_be() {
-    let mut cluster = Cluster::found(1, 6, &[&[0, 1, 2]], None);
+    let mut cluster = Cluster::found(1, 6, &[&[0, 1, 2]], USUAL);
     cluster.converge(200);
     cluster.isolate(1);
     let backup = cluster.servers[0].disk.clone();
@@ -215,18 +225,20 @@ fn an_old_disk_does_not_revive_a_region_where_it_used_to_be() {
     cluster.network.cuts.clear();
     cluster.restart_with(0, backup);
     cluster.assert_stopped();
+    assert!((0..2).any(|server| cluster.obstacle(server) == Some(Obstacle::Outdated)));
     (3..6).for_each(|server| cluster.start(server));
     cluster.converge(3_000);
 }
 
 #[test]
-fn an_old_disk_whose_partner_has_left_and_been_wiped_asks_the_placement() {
+fn an_old_disk_whose_partner_has_left_and_been_wiped_asks_every_server() {
     let mut cluster = running(&[0, 1]);
     let backup = cluster.servers[0].disk.clone();
     cluster.place(&[0, 2]);
     cluster.converge(2_000);
     cluster.restart_with(1, MemoryDisk::default());
     cluster.kill(2);
+    cluster.place(&[0, 1]);
     cluster.restart_with(0, backup);
     cluster.assert_stopped();
     cluster.start(2);
@@ -256,18 +268,18 @@ fn a_lone_copy_trusts_its_disk_and_can_grow_to_three() {
     cluster.isolate(0);
     cluster.restart_with(0, backup);
     cluster.run(3_000);
-    assert_eq!(cluster.obstacle(0), Some(Obstacle::Unheard(ids(&[1, 2]))));
+    assert_eq!(cluster.obstacle(0), Some(Obstacle::Unheard(ids(&[1, 2, 3, 4]))));
     cluster.network.cuts.clear();
     cluster.converge(2_000);
 }
 
 #[test]
 fn one_founder_that_wrote_is_enough_and_none_is_not() {
-    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], None);
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], USUAL);
     (0..2).for_each(|server| cluster.restart(server));
     cluster.converge(1_500);
 
-    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], None);
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], USUAL);
     (0..3).for_each(|server| cluster.restart(server));
     cluster.assert_stopped();
     assert_eq!(cluster.obstacle(0), Some(Obstacle::NoCopy));
