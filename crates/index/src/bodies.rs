@@ -2,7 +2,7 @@
 
 use meridian_world::{Place, Threshold};
 
-use crate::{Key, Round, grid::Reach};
+use crate::{Key, Round, columns::NO_SIGHT, grid::Reach};
 
 /// An object, in half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +21,7 @@ impl Body {
         place: Place::new(0, 0, 0),
         size_mm: 0,
         radius_mm: 0,
-        sight: -1.0,
+        sight: NO_SIGHT,
         reach: Reach::NOWHERE,
     };
 }
@@ -33,13 +33,13 @@ pub(crate) struct Bodies {
     bodies: Vec<Body>,
     /// The low bits of the round of each one's last change: all that is read of a still object.
     changed: Vec<u32>,
-    /// The round that changes now belong to.
+    /// The last round to begin. Changes now belong to the next.
     pub round: Round,
 }
 
 impl Bodies {
     pub fn new(threshold: Threshold) -> Self {
-        Self { threshold, bodies: Vec::new(), changed: Vec::new(), round: 1 }
+        Self { threshold, bodies: Vec::new(), changed: Vec::new(), round: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -59,7 +59,7 @@ impl Bodies {
             self.bodies.resize(at + 1, Body::ABSENT);
             self.changed.resize(at + 1, 0);
         }
-        self.changed[at] = self.round as u32;
+        self.changed[at] = (self.round + 1) as u32;
         &mut self.bodies[at]
     }
 

@@ -9,8 +9,8 @@ use meridian_world::Place;
 
 use crate::{
     Key, Mask, Round, Slot, Square,
-    bodies::{Bodies, Body},
-    columns::{Block, offset},
+    bodies::Bodies,
+    columns::{Columns, NO_SIGHT, offset},
     lanes::with_lanes,
     mask::{WORD, slots},
 };
@@ -20,11 +20,11 @@ pub(crate) const PATIENCE: Round = 32;
 
 #[derive(Debug)]
 pub(crate) struct Cell {
-    square: Square,
+    pub square: Square,
     pub origin: Place,
     /// By slot, in whole words. Eyes keep the list that they last saw, so it is copied on write.
     pub keys: Arc<Vec<Key>>,
-    pub blocks: Vec<Block>,
+    pub columns: Columns,
     /// The low byte of each key.
     pub tags: Vec<[u8; WORD]>,
     /// The slots in use.
@@ -52,7 +52,7 @@ impl Cell {
             square,
             origin,
             keys: Arc::default(),
-            blocks: Vec::with_capacity(keys.len().div_ceil(WORD)),
+            columns: Columns::default(),
             tags: Vec::new(),
             taken: Mask::default(),
             away: Mask::default(),
@@ -66,6 +66,7 @@ impl Cell {
         };
         // In order, so that a refresh reads the objects' tables from front to back.
         keys.sort_unstable();
+        cell.columns.open(keys.len());
         cell.admit(&keys, bodies);
         cell
     }
@@ -107,7 +108,7 @@ impl Cell {
     /// Frees the slots that no eye has seen anything in since the last tidying.
     fn tidy(&mut self, round: Round) {
         for slot in self.long_away.iter() {
-            self.blocks[slot / WORD].set(slot, [0.0; 3], Body::ABSENT.sight);
+            self.columns.set(slot, [0.0; 3], NO_SIGHT);
         }
         self.taken.subtract(&self.long_away);
         self.away.subtract(&self.long_away);
@@ -119,15 +120,15 @@ impl Cell {
     #[inline(always)]
     fn copy_changes(&mut self, bodies: &Bodies) -> Mask {
         let has_changed = bodies.changed_after(self.refreshed);
-        let mut words = Vec::with_capacity(self.blocks.len());
+        let mut words = Vec::with_capacity(self.tags.len());
         for (at, keys) in self.keys.as_chunks::<WORD>().0.iter().enumerate() {
             let changed =
                 keys.iter().rfold(0, |word, &key| word << 1 | u64::from(has_changed(key)));
             let changed = changed & self.taken.words[at];
-            let (block, mut away) = (&mut self.blocks[at], self.away.words[at] & !changed);
+            let mut away = self.away.words[at] & !changed;
             for bit in slots(0, changed) {
                 let body = bodies.get(keys[bit % WORD]);
-                block.set(bit, offset(body.place, self.origin), body.sight);
+                self.columns.set(at * WORD + bit, offset(body.place, self.origin), body.sight);
                 away |= u64::from(!body.reach.covers(self.square)) << bit;
             }
             self.away.words[at] = away;
@@ -155,8 +156,8 @@ impl Cell {
         let mut at = 0;
         for &key in arrivals {
             at += self.taken.words[at..].iter().take_while(|&&word| word == u64::MAX).count();
-            if at == self.blocks.len() {
-                self.blocks.push(Block::EMPTY);
+            if at == self.tags.len() {
+                self.columns.end_at((at + 1) * WORD);
                 self.tags.push([0; WORD]);
                 keys.extend([key; WORD]);
                 for mask in [&mut self.taken, &mut self.away, &mut self.long_away] {
@@ -165,7 +166,7 @@ impl Cell {
             }
             let slot: Slot = at * WORD + self.taken.words[at].trailing_ones() as usize;
             let body = bodies.get(key);
-            self.blocks[at].set(slot, offset(body.place, self.origin), body.sight);
+            self.columns.set(slot, offset(body.place, self.origin), body.sight);
             self.taken.insert(slot);
             (keys[slot], self.tags[at][slot % WORD]) = (key, key as u8);
         }

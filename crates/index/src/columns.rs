@@ -1,12 +1,11 @@
 //! Candidates' places and sights, laid out for SIMD.
 
-use std::array::from_fn;
-
+use bytemuck::{Pod, Zeroable, cast_slice_mut};
 use meridian_world::Place;
 
 use crate::{
-    Slot,
-    lanes::{LANES, Lanes, Row},
+    Mask, Slot,
+    lanes::{Floats, Lanes},
     mask::WORD,
 };
 
@@ -21,63 +20,138 @@ pub(crate) fn offset(place: Place, origin: Place) -> Offset {
 
 /// A bound, with room to spare, on the relative error of a squared distance and a sight together.
 ///
-/// An offset is rounded only beyond 2^24 mm, four cells away at least, so even after a viewer's
-/// offset is taken from it, it is out by under 2.4 × 2^-24. Squaring doubles that, and the four
-/// other roundings add 2^-24 each: under 10^-6 in all.
+/// An offset is rounded only beyond 2^24 mm, four cells away at least, so a distance along one
+/// axis is out by under 4 × 2^-24. Squaring doubles that, and the seven other roundings add 2^-24
+/// each at worst: under 10^-6 in all.
 pub(crate) const DOUBT: f32 = 2e-6;
 
-/// The candidates behind one word of a mask.
-#[derive(Clone, Copy, Debug)]
-#[repr(align(64))]
-pub(crate) struct Block(pub [Sixteen; WORD / LANES]);
+/// Nothing is near enough for this sight.
+pub(crate) const NO_SIGHT: f32 = -1.0;
+
+/// One column's numbers for one word of a mask.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Strip(pub [f32; WORD]);
+
+/// Columns of x, y, z and sight. They may be longer than what is in use.
+#[derive(Debug, Default)]
+pub(crate) struct Columns {
+    columns: [Vec<Strip>; 4],
+    words: usize,
+}
 
 /// One register's worth of candidates.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Sixteen {
-    pub place: [Row; 3],
-    pub sight: Row,
+#[derive(Clone, Copy)]
+pub(crate) struct Row<L: Lanes> {
+    pub place: [Floats<L>; 3],
+    pub sight: Floats<L>,
 }
 
-/// What floating point can say of a block.
-pub(crate) struct Verdict {
-    pub visible: u64,
-    pub doubtful: u64,
-}
+/// The candidates behind one word of a mask.
+#[derive(Clone, Copy)]
+pub(crate) struct Block<'a>([&'a Strip; 4]);
 
-impl Sixteen {
+impl Block<'_> {
     #[inline(always)]
-    pub fn distances_squared(&self, from: Offset) -> Row {
-        let [x, y, z] = &self.place;
-        from_fn(|i| (x[i] - from[0]).powi(2) + (y[i] - from[1]).powi(2) + (z[i] - from[2]).powi(2))
+    pub fn row<L: Lanes>(self, lanes: L, at: usize) -> Row<L> {
+        let [x, y, z, sight] = self.0;
+        let place = [lanes.load(&x.0, at), lanes.load(&y.0, at), lanes.load(&z.0, at)];
+        Row { place, sight: lanes.load(&sight.0, at) }
     }
 }
 
-impl Block {
-    /// No candidates: nothing is nearer than a negative sight.
-    pub const EMPTY: Self = Self([Sixteen { place: [[0.0; LANES]; 3], sight: [-1.0; LANES] }; _]);
-
+impl<L: Lanes> Row<L> {
     #[inline(always)]
-    pub fn set(&mut self, slot: Slot, [x, y, z]: Offset, sight: f32) {
-        let (row, i) = (&mut self.0[slot % WORD / LANES], slot % LANES);
-        (row.place[0][i], row.place[1][i], row.place[2][i], row.sight[i]) = (x, y, z, sight);
-    }
-
-    #[inline(always)]
-    pub fn test(&self, lanes: impl Lanes, from: Offset) -> Verdict {
-        let (mut surely, mut maybe) = (0, 0);
-        for (at, row) in self.0.iter().enumerate() {
-            let distances = row.distances_squared(from);
-            surely |= lanes.at_most(distances, scaled(row.sight, 1.0 - DOUBT)) << (at * LANES);
-            maybe |= lanes.at_most(distances, scaled(row.sight, 1.0 + DOUBT)) << (at * LANES);
-        }
-        Verdict { visible: surely, doubtful: maybe & !surely }
+    pub fn distances_squared(self, lanes: L, [x, y, z]: Offset) -> Floats<L> {
+        let [xs, ys, zs] = self.place;
+        length_squared([xs - lanes.splat(x), ys - lanes.splat(y), zs - lanes.splat(z)])
     }
 }
 
 #[inline(always)]
-pub(crate) fn scaled(mut row: Row, factor: f32) -> Row {
-    for number in &mut row {
-        *number *= factor;
+pub(crate) fn length_squared<L: Lanes>([x, y, z]: [Floats<L>; 3]) -> Floats<L> {
+    x.mul_add(x, y.mul_add(y, z * z))
+}
+
+impl Columns {
+    /// How many words of a mask they fill.
+    pub fn words(&self) -> usize {
+        self.words
     }
-    row
+
+    #[inline(always)]
+    pub fn blocks(&self) -> impl Iterator<Item = Block<'_>> {
+        let [x, y, z, sight] = &self.columns;
+        let strips = x[..self.words].iter().zip(y).zip(z).zip(sight);
+        strips.map(|(((x, y), z), sight)| Block([x, y, z, sight]))
+    }
+
+    /// Makes room for `slots`, and gives the columns to write to. Until [`Columns::end_at`],
+    /// what is new holds anything.
+    #[inline(always)]
+    pub fn open(&mut self, slots: usize) -> [&mut [f32]; 4] {
+        let words = slots.div_ceil(WORD);
+        self.columns.each_mut().map(|column| {
+            if column.len() < words {
+                column.reserve_exact(words + words / 16 - column.len());
+                column.resize(column.capacity(), Strip([NO_SIGHT; WORD]));
+            }
+            cast_slice_mut(&mut column[..words])
+        })
+    }
+
+    /// Says that the first `slots` are in use, and hides the rest of their last word.
+    pub fn end_at(&mut self, slots: usize) {
+        self.words = slots.div_ceil(WORD);
+        let [.., sights] = self.open(slots);
+        sights[slots..].fill(NO_SIGHT);
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, slot: Slot, [x, y, z]: Offset, sight: f32) {
+        for (column, number) in self.columns.iter_mut().zip([x, y, z, sight]) {
+            column[slot / WORD].0[slot % WORD] = number;
+        }
+    }
+
+    /// Finds what is visible `from` a place, asking `is_visible` where floating point can't tell.
+    #[inline(always)]
+    pub fn see<L: Lanes>(
+        &self,
+        lanes: L,
+        from: Offset,
+        is_visible: impl Fn(usize) -> bool,
+        seen: &mut Mask,
+    ) {
+        seen.words.resize(self.words, 0);
+        for (at, (block, word)) in self.blocks().zip(&mut seen.words).enumerate() {
+            let (mut visible, mut closest) = (0, lanes.splat(f32::MIN));
+            for lane in (0..WORD).step_by(L::F32_LANES) {
+                let row = block.row(lanes, lane);
+                let distances = row.distances_squared(lanes, from);
+                visible |= distances.at_most(row.sight) << lane;
+                closest =
+                    closest.max(row.sight * lanes.splat(DOUBT) - (distances - row.sight).abs());
+            }
+            *word = visible;
+            if lanes.splat(0.0).at_most(closest) != 0 {
+                *word = block.settle(from, visible, &|bit| is_visible(at * WORD + bit));
+            }
+        }
+    }
+}
+
+impl Block<'_> {
+    /// Corrects the bits of the candidates that are too close to call.
+    #[cold]
+    fn settle(self, from: Offset, mut visible: u64, is_visible: &dyn Fn(usize) -> bool) -> u64 {
+        for bit in 0..WORD {
+            let row = self.row(pulp::Scalar, bit);
+            let gap = (row.distances_squared(pulp::Scalar, from) - row.sight).abs();
+            if gap.at_most(row.sight * pulp::Scalar.splat(2.0 * DOUBT)) != 0 {
+                visible = visible & !(1 << bit) | u64::from(is_visible(bit)) << bit;
+            }
+        }
+        visible
+    }
 }

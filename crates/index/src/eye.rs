@@ -8,10 +8,11 @@ use crate::{
     Key, Mask, Round, Slot, Square,
     bodies::Bodies,
     cell::Cell,
-    columns::offset,
-    lanes::{Lanes, with_lanes},
+    columns::{Strip, offset},
+    lanes::with_lanes,
     mask::{WORD, slots},
-    rank::{self, Order, Scores},
+    party::Party,
+    rank::{self, Order},
 };
 
 /// What one viewer saw when it last looked. It owns all of that, so it may skip any number of
@@ -20,6 +21,9 @@ use crate::{
 pub struct Eye {
     /// Where it is aimed from.
     pub(crate) place: Place,
+    /// Its party in the last preparation, and where it came in that preparation's order.
+    pub(crate) party: Option<usize>,
+    pub(crate) order: usize,
     /// The cell, the list and the round of the last look.
     square: Square,
     keys: Arc<Vec<Key>>,
@@ -27,6 +31,8 @@ pub struct Eye {
     seen: Mask,
     /// For each [`Order`], the score that last parted the best from the rest.
     cutoffs: [f32; 2],
+    /// Whether its nearest were asked for after its last look, and so are likely to be again.
+    wants_nearest: bool,
 }
 
 /// What changed between an eye's last two looks. One serves any number of eyes in turn.
@@ -34,16 +40,30 @@ pub struct Eye {
 pub struct Look {
     entered: Vec<(Slot, Key)>,
     left: Vec<Key>,
-    changed: Mask,
+    /// The round of the look before.
+    since: Round,
     /// If the eye has a new list: the old and the new slot of each object that stayed.
     moves: Option<Vec<(Slot, Slot)>>,
     seen: Mask,
+    /// What was seen and what was picked, by position among a party's tested candidates.
+    passed: Mask,
+    picked: Mask,
     /// By key, one more than its old slot. All zero between looks.
     old_slots: Vec<u32>,
-    scores: Vec<Scores>,
+    scores: Vec<Strip>,
 }
 
 impl Eye {
+    /// Says where it will next look from. It must then be prepared again.
+    pub fn aim(&mut self, place: Place) {
+        self.place = place;
+    }
+
+    /// Its turn in the last preparation. Eyes that look in this order find their data in cache.
+    pub fn order(&self) -> usize {
+        self.order
+    }
+
     /// The objects in view.
     pub fn seen(&self) -> &Mask {
         &self.seen
@@ -86,49 +106,96 @@ impl Eye {
         self.seen.remove(slot);
     }
 
-    pub(crate) fn look(&mut self, square: Square, cell: &Cell, bodies: &Bodies, look: &mut Look) {
-        with_lanes!(lanes => see(lanes, cell, bodies, self.place, &mut look.seen));
+    /// A squared distance that is likely to take in all the nearest that it will ask for.
+    pub(crate) fn near(&self) -> f32 {
+        if self.wants_nearest { self.cutoffs[Order::Nearest as usize] * 1.5 } else { -1.0 }
+    }
+
+    pub(crate) fn look(
+        &mut self,
+        cell: &Cell,
+        party: Option<&Party>,
+        bodies: &Bodies,
+        look: &mut Look,
+    ) {
+        let from = offset(self.place, cell.origin);
+        let is_visible = |slot: Slot| bodies.is_visible(cell.keys[slot], self.place);
+        if let Some(party) = party {
+            let is_visible = |position| is_visible(party.slot(position));
+            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, &mut look.passed));
+            party.spread_with_covering(&look.passed, &mut look.seen);
+        } else {
+            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, &mut look.seen));
+        }
         look.entered.clear();
         look.left.clear();
-        look.changed.clear();
-        if square == self.square && self.looked >= cell.fits_since {
-            self.compare_by_slot(cell, look);
+        if cell.square == self.square && self.looked >= cell.fits_since {
+            with_lanes!(_lanes => self.compare_by_slot(cell, look));
         } else {
             self.compare_by_key(cell, bodies, look);
+            self.seen.copy(&look.seen);
         }
-        std::mem::swap(&mut self.seen, &mut look.seen);
-        (self.square, self.looked) = (square, bodies.round - 1);
+        look.since = std::mem::replace(&mut self.looked, bodies.round);
+        (self.square, self.wants_nearest) = (cell.square, false);
         if !Arc::ptr_eq(&self.keys, &cell.keys) {
             self.keys = Arc::clone(&cell.keys);
         }
     }
 
+    pub(crate) fn changed(&self, cell: &Cell, bodies: &Bodies, look: &Look, changed: &mut Mask) {
+        changed.clear();
+        if let Some(moves) = &look.moves {
+            let has_changed = bodies.changed_after(look.since);
+            let slots = moves.iter().map(|&(_, slot)| slot);
+            slots.filter(|&slot| has_changed(self.key(slot))).for_each(|slot| changed.insert(slot));
+        } else {
+            cell.add_news(look.since, changed);
+            changed.intersect(&self.seen);
+            look.entered.iter().for_each(|&(slot, _)| changed.remove(slot));
+        }
+    }
+
     pub(crate) fn best(
         &mut self,
-        cell: &Cell,
+        (cell, party): (&Cell, Option<&Party>),
         order: Order,
         wanted: RangeInclusive<usize>,
         look: &mut Look,
         best: &mut Mask,
     ) {
         let (from, cutoff) = (offset(self.place, cell.origin), &mut self.cutoffs[order as usize]);
-        with_lanes!(lanes => {
-            rank::score(order, &cell.blocks, from, &mut look.scores);
-            rank::pick(lanes, (&look.scores, &self.seen), wanted, cutoff, best);
-        });
-    }
-
-    fn compare_by_slot(&mut self, cell: &Cell, look: &mut Look) {
-        self.seen.grow(look.seen.words.len());
-        for (at, (&old, &new)) in self.seen.words.iter().zip(&look.seen.words).enumerate() {
-            if old != new {
-                look.entered.extend(slots(at, new & !old).map(|slot| (slot, cell.keys[slot])));
-                look.left.extend(slots(at, old & !new).map(|slot| cell.keys[slot]));
+        let Look { scores, passed, picked, .. } = look;
+        let mut pick = |columns, among, cutoff: &mut f32, picked: &mut Mask| {
+            with_lanes!(lanes => {
+                rank::score(lanes, order, columns, from, scores);
+                rank::pick(lanes, (scores, among), wanted.clone(), cutoff, picked);
+            })
+        };
+        self.wants_nearest |= order == Order::Nearest;
+        if let Some(party) = party.filter(|party| order == Order::Nearest && *cutoff <= party.near)
+        {
+            pick(&party.columns, passed, cutoff, picked);
+            if *cutoff <= party.near && passed.len() >= *wanted.start() {
+                party.spread(picked, best);
+                return best.intersect(&self.seen);
             }
         }
-        cell.add_news(self.looked, &mut look.changed);
-        look.changed.intersect(&self.seen);
-        look.changed.intersect(&look.seen);
+        pick(&cell.columns, &self.seen, cutoff, best);
+    }
+
+    #[inline(always)]
+    fn compare_by_slot(&mut self, cell: &Cell, look: &mut Look) {
+        self.seen.grow(look.seen.words.len());
+        for (at, (old, &new)) in self.seen.words.iter_mut().zip(&look.seen.words).enumerate() {
+            for slot in slots(at, *old ^ new) {
+                if new >> (slot % WORD) & 1 == 1 {
+                    look.entered.push((slot, cell.keys[slot]));
+                } else {
+                    look.left.push(cell.keys[slot]);
+                }
+                *old = new;
+            }
+        }
         look.moves = None;
     }
 
@@ -138,7 +205,7 @@ impl Eye {
         for slot in self.seen.iter() {
             look.old_slots[self.key(slot) as usize] = slot as u32 + 1;
         }
-        let (has_changed, mut moves) = (bodies.changed_after(self.looked), Vec::new());
+        let mut moves = Vec::with_capacity(self.seen.len());
         for slot in look.seen.iter() {
             let key = cell.keys[slot];
             let Some(old) = std::mem::take(&mut look.old_slots[key as usize]).checked_sub(1) else {
@@ -146,27 +213,11 @@ impl Eye {
                 continue;
             };
             moves.push((old as Slot, slot));
-            if has_changed(key) {
-                look.changed.insert(slot);
-            }
         }
         let old_keys = self.seen.iter().map(|slot| self.key(slot));
         look.left
             .extend(old_keys.filter(|&key| std::mem::take(&mut look.old_slots[key as usize]) > 0));
         look.moves = Some(moves);
-    }
-}
-
-#[inline(always)]
-fn see(lanes: impl Lanes, cell: &Cell, bodies: &Bodies, place: Place, seen: &mut Mask) {
-    let from = offset(place, cell.origin);
-    seen.words.resize(cell.blocks.len(), 0);
-    for (at, (block, word)) in cell.blocks.iter().zip(&mut seen.words).enumerate() {
-        let verdict = block.test(lanes, from);
-        *word = verdict.visible;
-        for slot in slots(at, verdict.doubtful) {
-            *word |= u64::from(bodies.is_visible(cell.keys[slot], place)) << (slot % 64);
-        }
     }
 }
 
@@ -184,11 +235,6 @@ impl Look {
     /// The objects that went out of view.
     pub fn left(&self) -> impl ExactSizeIterator<Item = Key> {
         self.left.iter().copied()
-    }
-
-    /// The objects that stayed in view, and were set in between.
-    pub fn changed(&self) -> &Mask {
-        &self.changed
     }
 
     /// Makes a part of the eye's old set into the same part of its new one, less what has left.

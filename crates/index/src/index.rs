@@ -11,6 +11,7 @@ use crate::{
     edges::{Edges, Side},
     grid::{Grid, Reach},
     lanes::{Lanes, with_lanes},
+    party::{Parties, Party},
 };
 
 /// How many lots [`Index::lots`] deals objects into.
@@ -23,8 +24,7 @@ pub struct Index {
     bodies: Bodies,
     edges: Edges,
     cells: HashMap<Square, Cell>,
-    /// The cells that eyes have been aimed from in this round.
-    aimed: Vec<Square>,
+    parties: Parties,
     /// Scratch space for [`Cell::refresh`].
     listed: Vec<bool>,
 }
@@ -42,7 +42,7 @@ impl Index {
             bodies: Bodies::new(world.threshold),
             edges: Edges::default(),
             cells: HashMap::default(),
-            aimed: Vec::new(),
+            parties: Parties::default(),
             listed: Vec::new(),
         }
     }
@@ -70,41 +70,41 @@ impl Index {
         self.grid.square_at(place)
     }
 
-    /// Says that `eye` will look from `place` after the next [`Index::prepare`].
-    pub fn aim(&mut self, eye: &mut Eye, place: Place) {
-        eye.place = place;
-        self.aimed.push(self.grid.square_at(place));
-    }
-
-    /// Ends a round of changes, and brings the aimed eyes' cells up to date.
-    pub fn prepare(&mut self) {
+    /// Begins a round, in which looks see all changes so far. Make none until its last look.
+    pub fn advance(&mut self) {
+        self.bodies.round += 1;
         let round = self.bodies.round;
-        self.listed.resize(self.bodies.len(), false);
-        let mut aimed = std::mem::take(&mut self.aimed);
-        aimed.sort_unstable();
-        aimed.dedup();
-        for square in aimed {
-            if let Some(cell) = self.cells.get_mut(&square) {
-                cell.watched = round;
-                cell.refresh(&self.bodies, &mut self.listed);
-            } else {
-                let keys = self.candidates(square);
-                let cell = Cell::new(square, self.grid.origin_of(square), keys, &self.bodies);
-                self.cells.insert(square, cell);
-            }
-        }
         if round.is_multiple_of(PATIENCE / 4) {
             self.cells.retain(|_, cell| round - cell.watched < PATIENCE);
         }
-        self.bodies.round += 1;
+        self.listed.resize(self.bodies.len(), false);
     }
 
-    /// Brings `eye`'s set up to date, and says in `look` how it has changed.
+    /// Does the work that these eyes can share, and sorts them by [`Eye::order`].
     ///
-    /// The eye must have been aimed before the last [`Index::prepare`], and nothing set since.
+    /// A round may have several preparations. Each ends the turn of the eyes of the one before.
+    pub fn prepare(&mut self, eyes: &mut [&mut Eye]) {
+        let grid = self.grid;
+        let square_of = |eye: &&mut Eye| grid.square_at(eye.place);
+        eyes.sort_by_cached_key(square_of);
+        self.parties.clear();
+        for eyes in eyes.chunk_by_mut(|a, b| square_of(a) == square_of(b)) {
+            let square = square_of(&eyes[0]);
+            self.watch(square);
+            self.parties.form(&self.cells[&square], eyes);
+        }
+        eyes.iter_mut().enumerate().for_each(|(order, eye)| eye.order = order);
+    }
+
+    /// Brings the set of an eye of the last preparation up to date, and says how it has changed.
     pub fn look(&self, eye: &mut Eye, look: &mut Look) {
-        let square = self.grid.square_at(eye.place);
-        eye.look(square, self.prepared(square), &self.bodies, look);
+        let (cell, party) = self.prepared(eye);
+        eye.look(cell, party, &self.bodies, look);
+    }
+
+    /// After a look: puts in `changed` the objects that stayed in view, and were set meanwhile.
+    pub fn changed(&self, eye: &Eye, look: &Look, changed: &mut Mask) {
+        eye.changed(self.prepared(eye).0, &self.bodies, look, changed);
     }
 
     /// After a look: puts in `best` a `wanted` number of the objects in view, the first in `order`.
@@ -119,13 +119,13 @@ impl Index {
         look: &mut Look,
         best: &mut Mask,
     ) {
-        eye.best(self.prepared(self.grid.square_at(eye.place)), order, wanted, look, best);
+        eye.best(self.prepared(eye), order, wanted, look, best);
     }
 
     /// After a look: puts in `lots` the slots whose key's remainder by [`LOTS`] is one of `count`
     /// numbers from `first`, going round. An object's lot is the same in every cell.
     pub fn lots(&self, eye: &Eye, first: u8, count: u8, lots: &mut Mask) {
-        let tags = &self.prepared(self.grid.square_at(eye.place)).tags;
+        let tags = &self.prepared(eye).0.tags;
         lots.words.resize(tags.len(), 0);
         with_lanes!(lanes => for (word, &(mut tags)) in lots.words.iter_mut().zip(tags) {
             for tag in &mut tags {
@@ -135,9 +135,21 @@ impl Index {
         });
     }
 
-    fn prepared(&self, square: Square) -> &Cell {
-        let cell = self.cells.get(&square).filter(|cell| cell.watched + 1 == self.bodies.round);
-        cell.expect("an eye is aimed, and the index prepared, before each look")
+    fn prepared(&self, eye: &Eye) -> (&Cell, Option<&Party>) {
+        let cell = self.cells.get(&self.grid.square_at(eye.place));
+        let cell = cell.filter(|cell| cell.watched == self.bodies.round);
+        (cell.expect("an eye is prepared before each look"), eye.party.map(|n| self.parties.get(n)))
+    }
+
+    fn watch(&mut self, square: Square) {
+        if let Some(cell) = self.cells.get_mut(&square) {
+            cell.watched = self.bodies.round;
+            cell.refresh(&self.bodies, &mut self.listed);
+        } else {
+            let keys = self.candidates(square);
+            let cell = Cell::new(square, self.grid.origin_of(square), keys, &self.bodies);
+            self.cells.insert(square, cell);
+        }
     }
 
     /// A viewer that walks into a new cell reads one edge. One that arrives from nowhere sweeps.

@@ -8,6 +8,7 @@
 //!   enough that this takes a few entries even for a giant.
 //! - A cell in which a viewer stands has a list of candidates, which it gets from its neighbour's
 //!   list and the edge between them, or else from a sweep.
+//! - Viewers that stand close together sift that list once, and each tests only what is left.
 //! - A viewer's set is a bit mask over that list, so its enters and leaves are an exclusive or.
 //!
 //! ```
@@ -18,15 +19,17 @@
 //! let mut index = Index::new(&World::from_toml(config)?);
 //! let (mut eye, mut look) = (Eye::default(), Look::default());
 //!
-//! // Each round: make changes, aim some eyes, prepare, and then look (on any threads).
+//! // Each round: make changes, advance, prepare some eyes, and then look (on any threads).
 //! index.set(7, Place::new(100_000, 0, 0), 1_800);
-//! index.aim(&mut eye, Place::new(10_001, 0, 0));
-//! index.prepare();
+//! index.advance();
+//! eye.aim(Place::new(10_001, 0, 0));
+//! index.prepare(&mut [&mut eye]);
 //! index.look(&mut eye, &mut look);
 //! assert!(look.entered().eq([7]));
 //!
-//! index.aim(&mut eye, Place::new(10_000, 0, 0));
-//! index.prepare();
+//! index.advance();
+//! eye.aim(Place::new(10_000, 0, 0));
+//! index.prepare(&mut [&mut eye]);
 //! index.look(&mut eye, &mut look);
 //! assert!(look.left().eq([7]));
 //! # Ok::<(), meridian_world::ConfigError>(())
@@ -41,6 +44,7 @@ mod grid;
 mod index;
 mod lanes;
 mod mask;
+mod party;
 mod rank;
 
 pub use eye::{Eye, Look};
@@ -52,5 +56,5 @@ pub use rank::Order;
 /// The caller's name for an object. Tables are indexed by it, so keep the numbers dense.
 pub type Key = u32;
 
-/// Counts calls of [`Index::prepare`].
+/// Counts calls of [`Index::advance`]. A change belongs to the round that comes after it.
 type Round = u64;

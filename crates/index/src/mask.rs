@@ -83,6 +83,17 @@ impl Mask {
         self.words.iter().enumerate().flat_map(|(at, &word)| slots(at, word))
     }
 
+    /// The slot with `position` others before it.
+    pub(crate) fn nth(&self, mut position: usize) -> Option<Slot> {
+        self.words.iter().enumerate().find_map(|(at, &word)| {
+            let Some(rest) = position.checked_sub(word.count_ones() as usize) else {
+                return slots(at, word).nth(position);
+            };
+            position = rest;
+            None
+        })
+    }
+
     #[inline]
     pub(crate) fn grow(&mut self, words: usize) {
         if self.words.len() < words {

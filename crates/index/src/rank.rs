@@ -3,12 +3,14 @@
 //! A viewer's neighbourhood changes slowly, so last time's cut-off is nearly always right again,
 //! and checking it takes one SIMD pass.
 
-use std::{array::from_fn, ops::RangeInclusive};
+use std::ops::RangeInclusive;
+
+use bytemuck::Zeroable;
 
 use crate::{
     Mask,
-    columns::{Block, Offset},
-    lanes::{LANES, Lanes, Row},
+    columns::{Columns, Offset, Strip},
+    lanes::Lanes,
     mask::WORD,
 };
 
@@ -21,19 +23,25 @@ pub enum Order {
     Largest,
 }
 
-/// One number for each candidate of a block. Lower is better, and none in view is negative.
-pub(crate) type Scores = [Row; WORD / LANES];
-
+/// Gives each candidate a score. Lower is better, and none in view is negative.
 #[inline(always)]
-pub(crate) fn score(order: Order, blocks: &[Block], from: Offset, scores: &mut Vec<Scores>) {
-    scores.resize(blocks.len(), Scores::default());
-    for (block, scores) in blocks.iter().zip(scores) {
-        for (row, scores) in block.0.iter().zip(scores) {
-            let distances = row.distances_squared(from);
-            *scores = match order {
+pub(crate) fn score<L: Lanes>(
+    lanes: L,
+    order: Order,
+    columns: &Columns,
+    from: Offset,
+    scores: &mut Vec<Strip>,
+) {
+    scores.resize(columns.words().max(scores.len()), Strip::zeroed());
+    for (block, scores) in columns.blocks().zip(scores) {
+        for lane in (0..WORD).step_by(L::F32_LANES) {
+            let row = block.row(lanes, lane);
+            let distances = row.distances_squared(lanes, from);
+            let row_scores = match order {
                 Order::Nearest => distances,
-                Order::Largest => from_fn(|i| distances[i] / (row.sight[i] + 1.0)),
+                Order::Largest => distances / (row.sight + lanes.splat(1.0)),
             };
+            row_scores.store(&mut scores.0, lane);
         }
     }
 }
@@ -44,7 +52,7 @@ pub(crate) fn score(order: Order, blocks: &[Block], from: Offset, scores: &mut V
 #[inline(always)]
 pub(crate) fn pick(
     lanes: impl Lanes,
-    (scores, among): (&[Scores], &Mask),
+    (scores, among): (&[Strip], &Mask),
     wanted: RangeInclusive<usize>,
     cutoff: &mut f32,
     picked: &mut Mask,
@@ -75,21 +83,21 @@ pub(crate) fn pick(
 }
 
 #[inline(always)]
-fn pass(
-    lanes: impl Lanes,
-    scores: &[Scores],
+fn pass<L: Lanes>(
+    lanes: L,
+    scores: &[Strip],
     among: &Mask,
     cutoff: f32,
     picked: &mut Mask,
 ) -> usize {
-    picked.copy(among);
+    picked.words.resize(among.words.len(), 0);
     let mut count = 0;
-    for (scores, word) in scores.iter().zip(&mut picked.words) {
+    for ((scores, among), word) in scores.iter().zip(&among.words).zip(&mut picked.words) {
         let mut within = 0;
-        for (at, &row) in scores.iter().enumerate() {
-            within |= lanes.at_most(row, [cutoff; LANES]) << (at * LANES);
+        for lane in (0..WORD).step_by(L::F32_LANES) {
+            within |= lanes.load(&scores.0, lane).at_most(lanes.splat(cutoff)) << lane;
         }
-        *word &= within;
+        *word = within & among;
         count += word.count_ones() as usize;
     }
     count

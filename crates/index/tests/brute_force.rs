@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_index::{Eye, Index, Key, Look, Tuning};
+use meridian_index::{Eye, Index, Key, Look, Mask, Order, Tuning};
 use meridian_world::{Land, MAX_HEIGHT_MM, MAX_SIZE_MM, Place, Pose, World};
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -49,9 +49,10 @@ impl Scene {
     fn check(&mut self, is_due: impl Fn(usize) -> bool) {
         let due = self.viewers.iter_mut().enumerate().filter(|(number, _)| is_due(*number));
         let mut due: Vec<_> = due.map(|(_, viewer)| viewer).collect();
-        due.iter_mut().for_each(|viewer| self.index.aim(&mut viewer.eye, viewer.place));
-        self.index.prepare();
-        let mut look = Look::default();
+        due.iter_mut().for_each(|viewer| viewer.eye.aim(viewer.place));
+        self.index.advance();
+        self.index.prepare(&mut Vec::from_iter(due.iter_mut().map(|viewer| &mut viewer.eye)));
+        let (mut look, mut mask) = (Look::default(), Mask::default());
         for Viewer { eye, place, held, changed } in due {
             let mut carried = eye.seen().clone();
             self.index.look(eye, &mut look);
@@ -65,7 +66,12 @@ impl Scene {
             assert_same(look.entered(), &(&visible - held));
             assert_same(look.left(), &(&*held - &visible));
             assert_same(carried.iter().map(|slot| eye.key(slot)), &kept);
-            assert_same(look.changed().iter().map(|slot| eye.key(slot)), &(&kept & changed));
+            self.index.changed(eye, &look, &mut mask);
+            assert_same(mask.iter().map(|slot| eye.key(slot)), &(&kept & changed));
+
+            self.index.best(eye, Order::Nearest, 5..=7, &mut look, &mut mask);
+            let distance = |key: &Key| self.objects[key].place.distance_squared(*place);
+            assert_nearest(mask.iter().map(|slot| eye.key(slot)).collect(), &visible, distance);
             (*held, *changed) = (visible, BTreeSet::new());
         }
     }
@@ -88,6 +94,16 @@ fn assert_same(told: impl Iterator<Item = Key>, truth: &BTreeSet<Key>) {
     let mut told: Vec<Key> = told.collect();
     told.sort_unstable();
     assert_eq!(told, Vec::from_iter(truth.iter().copied()));
+}
+
+/// At most seven are picked, among them all that are clearly nearer than the fifth nearest.
+#[track_caller]
+fn assert_nearest(picked: BTreeSet<Key>, visible: &BTreeSet<Key>, distance: impl Fn(&Key) -> u64) {
+    assert!(picked.len() <= 7 && picked.is_subset(visible));
+    let mut distances: Vec<u64> = visible.iter().map(&distance).collect();
+    distances.sort_unstable();
+    let limit = distances.get(4).map_or(u64::MAX, |fifth| fifth - fifth / 500_000);
+    assert!(visible.iter().all(|key| distance(key) >= limit || picked.contains(key)));
 }
 
 #[test]
@@ -163,6 +179,11 @@ enum Act {
         viewer: usize,
         by: [i64; 3],
     },
+    /// Scatters the crowd, who are all the other viewers, within a box around a viewer.
+    Gather {
+        viewer: usize,
+        within: [i64; 3],
+    },
     Rounds {
         count: u32,
         due: u8,
@@ -170,6 +191,8 @@ enum Act {
 }
 
 const VIEWERS: usize = 4;
+/// Enough for parties within parties.
+const CROWD: usize = 60;
 
 /// A stride of any length from a millimetre to the whole land, most often along the ground.
 fn stride() -> impl Strategy<Value = [i64; 3]> {
@@ -188,6 +211,7 @@ fn act() -> impl Strategy<Value = Act> {
         4 => (key.clone(), stride()).prop_map(|(key, by)| Act::Move { key, by }),
         1 => (key.clone(), size).prop_map(|(key, size_mm)| Act::Resize { key, size_mm }),
         1 => key.prop_map(|key| Act::Remove { key }),
+        1 => (viewer.clone(), stride()).prop_map(|(viewer, within)| Act::Gather { viewer, within }),
         2 => (viewer, stride()).prop_map(|(viewer, by)| Act::Walk { viewer, by }),
         3 => (select(vec![1, 1, 1, 2, 20, 40]), any::<u8>()).prop_map(|(count, due)| Act::Rounds { count, due }),
     ]
@@ -213,8 +237,14 @@ fn play(scene: &mut Scene, act: Act) {
         Act::Walk { viewer, by } => {
             scene.viewers[viewer].place = scene.moved(scene.viewers[viewer].place, by)
         }
+        Act::Gather { viewer, within } => {
+            for n in VIEWERS..scene.viewers.len() {
+                let by = [0, 1, 2].map(|axis| within[axis] * (n >> (2 * axis) & 3) as i64 / 3);
+                scene.viewers[n].place = scene.moved(scene.viewers[viewer].place, by);
+            }
+        }
         Act::Rounds { count, due } => {
-            (0..count).for_each(|_| scene.check(|viewer| due >> viewer & 1 == 1))
+            (0..count).for_each(|_| scene.check(|viewer| due >> viewer.min(VIEWERS) & 1 == 1))
         }
     }
 }
@@ -225,12 +255,13 @@ proptest! {
         threshold in select(vec!["0.000000000001", "0.00003", "0.001", "0.02", "0.333", "7", "1000000"]),
         side_mm in select(vec![1_000, 256_000, 1_234_567, 40_000_000, 1_000_000_000]),
         tuning in proptest::option::of((8..24u32, 0..20u32, 2..12u16)),
+        crowd in select(vec![0, 0, 0, CROWD]),
         acts in vec(act(), 400),
     ) {
         let tuning = tuning.map(|(cell, padding, max_span)| {
             Tuning { cell_mm: 1 << cell, padding_mm: (1 << padding) - 1, max_span }
         });
-        let mut scene = Scene::new(world(threshold, side_mm), tuning, VIEWERS);
+        let mut scene = Scene::new(world(threshold, side_mm), tuning, VIEWERS + crowd);
         acts.into_iter().for_each(|act| play(&mut scene, act));
     }
 }

@@ -102,10 +102,11 @@ impl View {
         scratch.look.carry(&viewer.eye, &mut viewer.owed);
         scratch.look.carry(&viewer.eye, &mut viewer.largest);
         scratch.aged.copy(&viewer.owed);
-        scratch.fresh.copy(scratch.look.changed());
+        self.index.changed(&viewer.eye, &scratch.look, &mut scratch.fresh);
+        let changed = scratch.fresh.len();
         scratch.fresh.subtract(&scratch.aged);
         viewer.owed.unite(&scratch.fresh);
-        match viewer.ration.plan(self.now, scratch.look.changed().len(), viewer.owed.len()) {
+        match viewer.ration.plan(self.now, changed, viewer.owed.len()) {
             None => viewer.owed.clear(),
             Some(share) => {
                 self.choose_share(viewer, avatar, share, scratch);

@@ -101,13 +101,13 @@ impl View {
 
     /// Takes in the changes so far, and gets ready to write these viewers' frames.
     ///
-    /// A viewer that is due may be left out for any time, and then gets the newest state. `due` is
-    /// sorted so that neighbours, who read the same memory, come together.
+    /// A viewer that is due may be left out for any time, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
         due.iter_mut().for_each(|viewer| self.aim(viewer));
-        due.sort_by_key(|viewer| viewer.seat.map(|seat| seat.square));
-        self.index.prepare();
+        let aimed = due.iter_mut().filter(|viewer| viewer.aimed == self.now);
+        self.index.advance();
+        self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
         self.objects.free_old_keys(self.now);
         self.records.begin(self.now + 1);
     }
@@ -116,7 +116,7 @@ impl View {
         viewer.avatar_key = self.objects.find(viewer.avatar, viewer.avatar_key);
         viewer.due = self.now + self.config.tick();
         let Some(place) = self.place_of(viewer) else { return };
-        self.index.aim(&mut viewer.eye, place);
+        viewer.eye.aim(place);
         viewer.aimed = self.now;
         let square = self.index.square_at(place);
         if let Some(old) = viewer.seat.take_if(|seat| seat.square != square) {

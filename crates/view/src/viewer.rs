@@ -35,9 +35,9 @@ impl Viewer {
         self.avatar
     }
 
-    /// Viewers that are equal in this read the same memory, so they are best served together.
-    pub fn neighbourhood(&self) -> Option<meridian_index::Square> {
-        self.seat.map(|seat| seat.square)
+    /// Viewers of one step that are close in this read the same memory, so serve them in its order.
+    pub fn neighbourhood(&self) -> usize {
+        self.eye.order()
     }
 
     /// Lowers the budget. 0, or anything above the default, means the default.

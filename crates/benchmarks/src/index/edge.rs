@@ -31,21 +31,27 @@ impl Contender for Edge {
                 None => self.index.remove(key),
             }
         }
+        self.index.advance();
+        let mut eyes: Vec<_> = self.eyes.iter_mut().map(Some).collect();
         let mut by_cell = Vec::with_capacity(tick.viewers.len());
         for (at, viewer) in tick.viewers.iter().enumerate() {
-            let eye = &mut self.eyes[viewer.number];
+            let eye = eyes[viewer.number].take().expect("a viewer looks once a tick");
             if viewer.before.is_none() {
                 *eye = Eye::default();
             }
-            self.index.aim(eye, viewer.after);
-            by_cell.push((self.index.square_at(viewer.after), at));
+            eye.aim(viewer.after);
+            by_cell.push((self.index.square_at(viewer.after), at, eye));
         }
-        self.index.prepare();
-        by_cell.sort_unstable_by_key(|&(square, _)| square);
-        for (_, at) in by_cell {
-            self.index.look(&mut self.eyes[tick.viewers[at].number], &mut self.look);
-            self.look.entered().for_each(|key| answers[at].note(key, false, true));
-            self.look.left().for_each(|key| answers[at].note(key, true, false));
+        by_cell.sort_unstable_by_key(|&(square, ..)| square);
+        // A server prepares a dozen cells at a step, so they are still in cache when it looks.
+        for cell in by_cell.chunk_by_mut(|a, b| a.0 == b.0) {
+            self.index.prepare(&mut Vec::from_iter(cell.iter_mut().map(|(.., eye)| &mut **eye)));
+            cell.sort_unstable_by_key(|(.., eye)| eye.order());
+            for (_, at, eye) in cell {
+                self.index.look(eye, &mut self.look);
+                self.look.entered().for_each(|key| answers[*at].note(key, false, true));
+                self.look.left().for_each(|key| answers[*at].note(key, true, false));
+            }
         }
     }
 }

@@ -112,6 +112,7 @@ impl Server {
         let mut due: Vec<_> =
             self.viewers.iter_mut().filter(|viewer| self.view.is_due(viewer)).collect();
         self.view.step(&mut due);
+        due.sort_by_cached_key(|viewer| viewer.neighbourhood());
         tally.stepping += start.elapsed();
 
         let (start, mut frame, mut witnessed) = (ThreadTime::now(), Vec::new(), Vec::new());

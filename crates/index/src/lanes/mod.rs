@@ -1,0 +1,136 @@
+//! SIMD, chosen when the program runs.
+//!
+//! Left to vectorise plain loops, the compiler spent most of its time shuffling lanes.
+
+use std::ops::{Add, Div, Mul, Sub};
+
+use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
+use pulp::Simd;
+
+/// Compiles `body` once for each instruction set, and runs the best that this processor has.
+///
+/// Whatever `body` calls must be `#[inline(always)]` to gain from it, so it uses few closures.
+macro_rules! with_lanes {
+    ($lanes:ident => $body:expr) => {
+        'done: {
+            #[cfg(target_arch = "x86_64")]
+            if let Some($lanes) = pulp::x86::V4::try_new() {
+                break 'done $lanes.vectorize(
+                    #[inline(always)]
+                    || $body,
+                );
+            } else if let Some($lanes) = pulp::x86::V3::try_new() {
+                break 'done $lanes.vectorize(
+                    #[inline(always)]
+                    || $body,
+                );
+            }
+            let $lanes = pulp::Scalar;
+            $body
+        }
+    };
+}
+pub(crate) use with_lanes;
+
+/// An instruction set, with the few operations that `pulp` lacks, here as plain loops.
+pub(crate) trait Lanes: Simd {
+    /// One bit for each lane in which `left <= right`.
+    #[inline(always)]
+    fn at_most(self, left: Self::f32s, right: Self::f32s) -> u64 {
+        let (left, right) = ([left], [right]);
+        let pairs = cast_slice::<_, f32>(&left).iter().zip(cast_slice::<_, f32>(&right));
+        pairs.rfold(0, |bits, (left, right)| bits << 1 | u64::from(left <= right))
+    }
+
+    /// Moves the lanes that have a bit in `keep` to the front. The rest is then of no use.
+    #[inline(always)]
+    fn compress(self, floats: Self::f32s, keep: u64) -> Self::f32s {
+        let mut floats = [floats];
+        let lanes: &mut [f32] = cast_slice_mut(&mut floats);
+        for (to, from) in crate::mask::slots(0, keep).enumerate() {
+            lanes[to] = lanes[from];
+        }
+        floats[0]
+    }
+
+    /// Spreads the low bits of `bits` over the places that are set in `places`.
+    #[inline(always)]
+    fn deposit(self, bits: u64, places: u64) -> u64 {
+        let places = crate::mask::slots(0, places).enumerate();
+        places.fold(0, |word, (from, to)| word | (bits >> from & 1) << to)
+    }
+
+    /// One bit for each byte that has its top bit set.
+    #[inline(always)]
+    fn top_bits(self, bytes: [u8; 64]) -> u64 {
+        bytes.iter().rfold(0, |bits, byte| bits << 1 | u64::from(byte >> 7))
+    }
+
+    #[inline(always)]
+    fn splat(self, number: f32) -> Floats<Self> {
+        Floats(self, self.splat_f32s(number))
+    }
+
+    /// A register's worth of `numbers`, from `at` on.
+    #[inline(always)]
+    fn load(self, numbers: &[f32], at: usize) -> Floats<Self> {
+        Floats(self, pod_read_unaligned(cast_slice(&numbers[at..at + Self::F32_LANES])))
+    }
+}
+
+impl Lanes for pulp::Scalar {}
+
+/// A register of numbers.
+#[derive(Clone, Copy)]
+pub(crate) struct Floats<L: Lanes>(L, L::f32s);
+
+impl<L: Lanes> Floats<L> {
+    #[inline(always)]
+    pub fn store(self, numbers: &mut [f32], at: usize) {
+        cast_slice_mut(&mut numbers[at..at + L::F32_LANES]).copy_from_slice(bytes_of(&self.1));
+    }
+
+    /// `self * factor + term`.
+    #[inline(always)]
+    pub fn mul_add(self, factor: Self, term: Self) -> Self {
+        Self(self.0, self.0.mul_add_e_f32s(self.1, factor.1, term.1))
+    }
+
+    #[inline(always)]
+    pub fn abs(self) -> Self {
+        Self(self.0, self.0.abs_f32s(self.1))
+    }
+
+    #[inline(always)]
+    pub fn max(self, other: Self) -> Self {
+        Self(self.0, self.0.max_f32s(self.1, other.1))
+    }
+
+    #[inline(always)]
+    pub fn at_most(self, other: Self) -> u64 {
+        self.0.at_most(self.1, other.1)
+    }
+
+    #[inline(always)]
+    pub fn compress(self, keep: u64) -> Self {
+        Self(self.0, self.0.compress(self.1, keep))
+    }
+}
+
+macro_rules! operators {
+    ($($name:ident::$method:ident => $simd:ident),*) => {$(
+        impl<L: Lanes> $name for Floats<L> {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                Self(self.0, self.0.$simd(self.1, other.1))
+            }
+        }
+    )*};
+}
+
+operators!(Add::add => add_f32s, Sub::sub => sub_f32s, Mul::mul => mul_f32s, Div::div => div_f32s);
+
+#[cfg(target_arch = "x86_64")]
+mod x86;

@@ -1,0 +1,206 @@
+//! Eyes that stand close together, and the few candidates that they can disagree about.
+//!
+//! Cells are large, because their upkeep is dear. In a busy one, the eyes are cut into parties. An
+//! object that is seen from all of a party's box, or from none of it, needs no test by its eyes.
+//! Boxes follow the eyes in three dimensions, so a crowd may be as dense or as tall as it likes.
+
+use meridian_world::Place;
+
+use crate::{
+    Eye, Mask, Slot,
+    cell::Cell,
+    columns::{Columns, DOUBT, Offset, length_squared, offset},
+    lanes::{Floats, Lanes, with_lanes},
+    mask::WORD,
+};
+
+/// Narrowing a list costs about as much as three looks at it, and seldom halves it.
+const LEAST_EYES: usize = 12;
+/// How many times smaller a party must be than the one that it is cut from.
+const SHRINK: usize = 3;
+
+#[derive(Debug, Default)]
+pub(crate) struct Party {
+    /// The cell's slots that all its eyes see, and those that each must test.
+    covering: Mask,
+    tested: Mask,
+    /// The tested candidates, in order, with no gaps.
+    pub columns: Columns,
+    /// Whatever any eye sees within this squared distance is among the tested.
+    pub near: f32,
+}
+
+/// The parties of the last preparation, and after them spare ones whose memory is used again.
+#[derive(Debug, Default)]
+pub(crate) struct Parties {
+    parties: Vec<Party>,
+    count: usize,
+    /// Scratch space: [`Party::covering`] and [`Party::tested`] by position in the parent.
+    verdicts: [Mask; 2],
+}
+
+/// The box around some eyes.
+#[derive(Clone, Copy)]
+struct Bounds {
+    centre: Offset,
+    half: Offset,
+}
+
+impl Parties {
+    pub fn get(&self, number: usize) -> &Party {
+        &self.parties[number]
+    }
+
+    pub fn clear(&mut self) {
+        // What a crowd needed goes bit by bit once it has left.
+        if self.parties.len() > 2 * self.count + 64 {
+            self.parties.pop();
+        }
+        self.count = 0;
+    }
+
+    /// Gives each of a cell's `eyes` its party, if it is worth one, and puts them in that order.
+    pub fn form(&mut self, cell: &Cell, eyes: &mut [&mut Eye]) {
+        self.divide(cell, eyes, None, usize::MAX);
+    }
+
+    fn divide(
+        &mut self,
+        cell: &Cell,
+        eyes: &mut [&mut Eye],
+        mut party: Option<usize>,
+        mut size: usize,
+    ) {
+        if eyes.len() >= LEAST_EYES {
+            let bounds = Bounds::around(eyes, cell.origin);
+            if eyes.len() * SHRINK <= size {
+                let near = eyes.iter().map(|eye| eye.near()).fold(-1.0, f32::max);
+                (party, size) = (Some(self.narrow(cell, party, bounds, near)), eyes.len());
+            }
+            let axis =
+                (0..3).max_by(|&a, &b| bounds.half[a].total_cmp(&bounds.half[b])).unwrap_or(0);
+            if size >= LEAST_EYES * SHRINK && bounds.half[axis] > 0.0 {
+                let is_high =
+                    |eye: &&mut Eye| offset(eye.place, cell.origin)[axis] > bounds.centre[axis];
+                eyes.sort_unstable_by_key(is_high);
+                let (low, high) = eyes.split_at_mut(eyes.partition_point(|eye| !is_high(eye)));
+                self.divide(cell, low, party, size);
+                return self.divide(cell, high, party, size);
+            }
+        }
+        eyes.iter_mut().for_each(|eye| eye.party = party);
+    }
+
+    /// Makes a party from a larger one, or else from the whole cell.
+    fn narrow(&mut self, cell: &Cell, parent: Option<usize>, bounds: Bounds, near: f32) -> usize {
+        if self.count == self.parties.len() {
+            self.parties.push(Party::default());
+        }
+        let (older, newer) = self.parties.split_at_mut(self.count);
+        let (party, parent) = (&mut newer[0], parent.map(|number| &older[number]));
+        party.near = near;
+        let from = parent.map_or(&cell.columns, |parent| &parent.columns);
+        with_lanes!(lanes => party.sift(lanes, from, bounds, &mut self.verdicts));
+        let [covering, tested] = &mut self.verdicts;
+        if let Some(parent) = parent {
+            parent.spread_with_covering(covering, &mut party.covering);
+            parent.spread(tested, &mut party.tested);
+        } else {
+            std::mem::swap(covering, &mut party.covering);
+            std::mem::swap(tested, &mut party.tested);
+        }
+        self.count += 1;
+        self.count - 1
+    }
+}
+
+impl Party {
+    /// The cell's slot of the `position`-th tested candidate.
+    pub fn slot(&self, position: usize) -> Slot {
+        self.tested.nth(position).expect("only a tested candidate has a sight")
+    }
+
+    /// Turns a mask over the tested candidates into one over the cell's slots.
+    pub fn spread(&self, positions: &Mask, slots: &mut Mask) {
+        slots.words.resize(self.tested.words.len(), 0);
+        let Some(last) = positions.words.len().checked_sub(1) else { return slots.words.fill(0) };
+        with_lanes!(lanes => {
+            let (positions, mut at) = (&positions.words[..=last], 0);
+            for (word, &places) in slots.words.iter_mut().zip(&self.tested.words) {
+                // Bits past the end are never deposited, so any will do.
+                let [low, high] = [0, 1].map(|next| positions[(at / WORD + next).min(last)]);
+                let bits = (u128::from(high) << WORD | u128::from(low)) >> (at % WORD);
+                *word = lanes.deposit(bits as u64, places);
+                at += places.count_ones() as usize;
+            }
+        });
+    }
+
+    pub fn spread_with_covering(&self, positions: &Mask, slots: &mut Mask) {
+        self.spread(positions, slots);
+        slots.unite(&self.covering);
+    }
+
+    /// Copies from `from` the candidates that must be tested.
+    #[inline(always)]
+    fn sift<L: Lanes>(
+        &mut self,
+        lanes: L,
+        from: &Columns,
+        bounds: Bounds,
+        verdicts: &mut [Mask; 2],
+    ) {
+        verdicts.iter_mut().for_each(|mask| mask.words.resize(from.words(), 0));
+        let [covering, tested] = verdicts;
+        let near = lanes.splat(self.near * (1.0 + DOUBT));
+        let ([xs, ys, zs, sights], mut count) = (self.columns.open(from.words() * WORD), 0);
+        for (block, verdict) in from.blocks().zip(covering.words.iter_mut().zip(&mut tested.words))
+        {
+            let (mut covering, mut tested) = (0, 0);
+            for lane in (0..WORD).step_by(L::F32_LANES) {
+                let row = block.row(lanes, lane);
+                let [least, most] = bounds.distances_squared(lanes, row.place);
+                let by_some = least.at_most(row.sight * lanes.splat(1.0 + DOUBT));
+                let by_all =
+                    most.at_most(row.sight * lanes.splat(1.0 - DOUBT)) & !least.at_most(near);
+                let keep = by_some & !by_all;
+                row.place[0].compress(keep).store(xs, count);
+                row.place[1].compress(keep).store(ys, count);
+                row.place[2].compress(keep).store(zs, count);
+                row.sight.compress(keep).store(sights, count);
+                count += keep.count_ones() as usize;
+                (covering, tested) = (covering | by_all << lane, tested | keep << lane);
+            }
+            (*verdict.0, *verdict.1) = (covering, tested);
+        }
+        self.columns.end_at(count);
+    }
+}
+
+impl Bounds {
+    /// Offsets in a cell are under 2^23, so their halves are exact too.
+    fn around(eyes: &[&mut Eye], origin: Place) -> Self {
+        let (mut low, mut high) = ([f32::MAX; 3], [f32::MIN; 3]);
+        for eye in eyes {
+            for (axis, along) in offset(eye.place, origin).into_iter().enumerate() {
+                (low[axis], high[axis]) = (low[axis].min(along), high[axis].max(along));
+            }
+        }
+        let half = [0, 1, 2].map(|axis| (high[axis] - low[axis]) / 2.0);
+        Self { centre: [0, 1, 2].map(|axis| low[axis] + half[axis]), half }
+    }
+
+    /// To the nearest point of the box, and to the farthest.
+    #[inline(always)]
+    fn distances_squared<L: Lanes>(self, lanes: L, place: [Floats<L>; 3]) -> [Floats<L>; 2] {
+        let (mut least, mut most) = (place, place);
+        for axis in 0..3 {
+            let (along, half) = (
+                (place[axis] - lanes.splat(self.centre[axis])).abs(),
+                lanes.splat(self.half[axis]),
+            );
+            (least[axis], most[axis]) = ((along - half).max(lanes.splat(0.0)), along + half);
+        }
+        [length_squared(least), length_squared(most)]
+    }
+}
