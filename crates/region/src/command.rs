@@ -131,6 +131,8 @@ pub enum Answer {
     Changed(Outcome, RegionId),
     /// Where the avatar is, or why it is no longer this writer's.
     Touched(Result<Place, Refusal>),
+    /// The answer to a touch by a writer that has made no change to the id. Its login may yet come.
+    Unmet,
     /// The object, if there is one.
     Read(Option<Box<Object>>),
     /// All that the region holds.

@@ -49,9 +49,13 @@ impl Receipts {
         }
     }
 
+    pub fn knows(&self, writer: WriterId) -> bool {
+        self.kept.iter().any(|receipt| receipt.writer == writer)
+    }
+
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
     pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
-        if !self.kept.iter().any(|kept| kept.writer == receipt.writer) {
+        if !self.knows(receipt.writer) {
             self.make_room_for_a_writer(receipt.stamp);
         }
         self.kept.retain(|kept| kept.writer != receipt.writer || kept.sequence >= oldest_retry);

@@ -1,6 +1,6 @@
 //! The region itself: applying entries, and what its owner reads from it.
 
-use meridian_world::{HashMap, Land, ObjectId, Pose, Refusal, RegionId, Stamp};
+use meridian_world::{HashMap, Land, ObjectId, Pose, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -118,7 +118,10 @@ impl Region {
         let Errand::Change { change, sequence, retry_depth, age_ms, as_avatar } = errand else {
             return match errand {
                 Errand::Touch(_) => {
-                    Answer::Touched(record.map_or(Err(Refusal::UnknownId), |r| r.touch(writer)))
+                    record.map_or(Answer::Unmet, |record| match record.touch(writer) {
+                        Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
+                        result => Answer::Touched(result),
+                    })
                 }
                 _ => Answer::Read(record.and_then(|record| record.object(id)).map(Box::new)),
             };

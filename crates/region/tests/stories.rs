@@ -96,6 +96,7 @@ fn a_second_login_takes_the_avatar_over() {
     assert_eq!(outcome(world, 1, change(1, login())), Ok(Version(1)));
     assert_eq!(outcome(world, 2, change(1, login())), Ok(Version(2)));
     assert_eq!(serve(world, 1, Errand::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
+    assert_eq!(serve(world, 3, Errand::Touch(CUP)), Answer::Unmet);
     assert_eq!(outcome(world, 1, change(1, login())), Ok(Version(1)), "a late retry of the first");
     assert_eq!(serve(world, 2, Errand::Touch(CUP)), Answer::Touched(Ok(pose_in(A).place)));
 }

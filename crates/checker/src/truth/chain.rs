@@ -157,8 +157,10 @@ impl Chain<'_> {
         }
         self.guesses.iter_mut().for_each(|guess| guess.apply(change));
         self.push(true);
-        if change.verb == Verb::Delete {
-            self.track.deletions.insert(version + 1, change.answered);
+        match change.verb {
+            Verb::Login => self.track.logins.push(change.scheduled),
+            Verb::Delete => _ = self.track.deletions.insert(version + 1, change.answered),
+            Verb::Create | Verb::Update => {}
         }
     }
 

@@ -81,6 +81,8 @@ pub(crate) struct Track {
     pub alternatives: BTreeMap<u64, Vec<State>>,
     /// When each deletion was acknowledged, by its version.
     pub deletions: BTreeMap<u64, Time>,
+    /// When each accepted login was scheduled, in the order of their versions.
+    pub logins: Vec<Time>,
     /// Nothing is known from this version on.
     pub untraced_from: u64,
     pub end: End,
@@ -95,6 +97,7 @@ impl Track {
             states: vec![State::bare(-NEVER, Presence::Absent)],
             alternatives: BTreeMap::new(),
             deletions: BTreeMap::new(),
+            logins: Vec::new(),
             untraced_from: u64::MAX,
             end: End::Unknown,
             whole: Bounds::EMPTY,
@@ -134,6 +137,12 @@ impl Track {
             (None, Some(state)) if state.is_present() => std::slice::from_ref(state),
             (None, _) => &[],
         }
+    }
+
+    /// When the login that was scheduled for `login_at` was taken over, if it ever was.
+    pub fn takeover_of(&self, login_at: Time) -> Option<Time> {
+        let own = self.logins.iter().position(|&login| login == login_at)?;
+        self.logins.get(own + 1).copied()
     }
 
     /// When within `span` the object first needs any of `regions`: by being there, or by being

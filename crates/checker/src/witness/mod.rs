@@ -31,7 +31,9 @@ pub(crate) fn check(log: &Log, truth: &Truth, terms: &Terms) -> Result<Findings,
     let Some(viewer) = truth.track(sights.avatar) else { return Ok(findings) };
     let end = time(terms.run.end);
     let start = sights.login_at.max(time(terms.run.timed_from) - MEMORY);
-    let span = start..sights.stopped_at.unwrap_or(end).clamp(start, end.max(start));
+    // Once another login has its avatar, a session is no viewer. All it is owed is to be closed.
+    let ends = [sights.stopped_at, viewer.takeover_of(sights.login_at)].into_iter().flatten();
+    let span = start..ends.fold(end, Time::min).max(start);
     let witness = Witness { viewer, sights: &sights, span, terms };
     if sights.stopped_at.is_none() {
         witness.check_convergence(truth, &mut findings);

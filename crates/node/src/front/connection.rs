@@ -80,8 +80,8 @@ pub(super) struct Avatar {
     pub place: Option<(Place, Moment)>,
     /// When its region was last sent word that the client is there.
     pub touched_at: Moment,
-    /// Whether a region has said, on this connection, that the avatar is this session's.
-    pub is_logged_in: bool,
+    /// Whether a region has said, on this connection, that the avatar is or was this session's.
+    pub has_logged_in: bool,
     /// Why it no longer is, and since when.
     pub lost: Option<(Refusal, Moment)>,
     /// The floor that the feeds around it must pass before the viewer has arrived.
@@ -109,7 +109,6 @@ impl<O> Connection<O> {
                 };
                 if let Some(avatar) = avatar.filter(|_| as_avatar) {
                     let is_logout = change.edit == Edit::Delete && outcome.is_ok();
-                    avatar.is_logged_in |= is_logout;
                     avatar.learn(
                         now,
                         if is_logout { Some(Refusal::UnknownId) } else { outcome.err() },
@@ -125,6 +124,11 @@ impl<O> Connection<O> {
                         avatar.place = result.ok().map(|place| (place, now)).or(avatar.place);
                     }
                 }
+            }
+            (Errand::Touch(_), Some(Answer::Unmet)) => {
+                avatar
+                    .into_iter()
+                    .for_each(|it| _ = it.lost.get_or_insert((Refusal::UnknownId, now)));
             }
             (Errand::Touch(_), _) => {}
             (Errand::Read(_), Some(Answer::Read(object))) => {
@@ -166,9 +170,10 @@ impl Avatar {
     /// A region has done something for this session as the avatar's own, or has refused to.
     fn learn(&mut self, now: Moment, refusal: Option<Refusal>) {
         match refusal {
-            None => (self.is_logged_in, self.lost) = (true, None),
+            None => (self.has_logged_in, self.lost) = (true, None),
             Some(why @ (Refusal::UnknownId | Refusal::Superseded)) => {
-                self.lost.get_or_insert((why, now));
+                self.has_logged_in = true;
+                self.lost = Some((why, self.lost.map_or(now, |(_, since)| since)));
             }
             Some(_) => {}
         }

@@ -259,7 +259,7 @@ impl Session {
             id,
             place: near.map(|place| (place, now)),
             touched_at: now,
-            is_logged_in: false,
+            has_logged_in: false,
             lost: None,
             arriving: None,
         });

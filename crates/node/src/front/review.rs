@@ -62,7 +62,7 @@ impl<O: Outlet> Front<O> {
             // A region can also refuse just because the login is still on its way.
             let has_had_time = session.watching_since.is_some_and(|then| now - then > HANDSHAKE);
             let is_done = self.gateway.waiting_for(id) == 0 || now - since > LAST_ANSWERS;
-            if is_done && (avatar.is_logged_in || has_had_time) {
+            if is_done && (avatar.has_logged_in || has_had_time) {
                 return Err(match why {
                     Refusal::Superseded => Farewell(Reason::Superseded, why.to_string()),
                     _ => Farewell(Reason::AvatarGone, "the avatar is not logged in".to_owned()),
