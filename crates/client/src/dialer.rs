@@ -8,6 +8,9 @@ use crate::{Action, ConnectionId, Error, roster::Roster};
 
 /// An attempt that has taken this long gets a rival. It may still win: the network may be slow.
 const HEAD_START: Duration = Duration::from_millis(300);
+/// Less, for a server that was only a guess and has not even opened the socket. It may have been
+/// dead for long, and a new session's first changes are due in 250 ms like any others.
+const FIRST_SIGN: Duration = Duration::from_millis(50);
 /// An attempt that has taken this long has failed.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 /// How soon to look again when no server is worth trying.
@@ -90,6 +93,14 @@ impl Dialer {
         self.detours
     }
 
+    /// An attempt's socket is open, so its server is alive and gets the whole head start.
+    pub fn handle_opened(&mut self, id: ConnectionId) {
+        let attempt = self.attempts.iter().find(|attempt| attempt.id == id);
+        if let (Some(attempt), Some(search)) = (attempt, &mut self.search) {
+            search.next_attempt = search.next_attempt.max(attempt.began + HEAD_START);
+        }
+    }
+
     pub fn has(&self, id: ConnectionId) -> bool {
         self.attempts.iter().any(|attempt| attempt.id == id)
     }
@@ -168,7 +179,7 @@ impl Dialer {
         self.actions.push_back(Action::Open(id, url.clone()));
         self.attempts.push(Attempt { id, url, hops, began: now });
         if let Some(search) = &mut self.search {
-            search.next_attempt = now + HEAD_START;
+            search.next_attempt = now + if hops == 0 { FIRST_SIGN } else { HEAD_START };
         }
     }
 

@@ -169,6 +169,7 @@ impl<S: Holder> Session<S> {
 
     /// A connection's WebSocket handshake is done.
     pub fn handle_opened(&mut self, id: ConnectionId) {
+        self.dialer.handle_opened(id);
         if !self.dialer.has(id) {
             return;
         }

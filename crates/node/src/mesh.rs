@@ -35,7 +35,7 @@ enum Packet {
 #[derive(Serialize, Deserialize)]
 struct Letter {
     incarnation: u64,
-    /// Rises, so that no message is delivered twice or out of order, whichever path it took.
+    /// Rises, so that no feed's message comes twice or out of order, whichever path it took.
     number: u64,
     clock: Stamp,
     beat: Option<Beat>,
@@ -158,7 +158,8 @@ impl Mesh {
         }
         let (incarnation, number) = peer.newest_letter;
         if letter.incarnation == incarnation && letter.number <= number {
-            letter.messages.clear();
+            // Letters overtake each other when a path changes. Dropping all would cost a timeout.
+            letter.messages.retain(|message| !message.needs_order());
         } else if !letter.messages.is_empty() {
             peer.newest_letter = (letter.incarnation, letter.number);
         }
@@ -208,7 +209,7 @@ impl Mesh {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::RegionId;
+    use meridian_feed::ToPublisher;
 
     use super::*;
     use crate::message::ForHost;
@@ -223,7 +224,7 @@ mod tests {
         for round in 0..30 {
             meshes.iter_mut().for_each(|mesh| mesh.beat(Presence::default()));
             if round == 25 {
-                let message = ForHost::Propose(RegionId(0), Bytes::new());
+                let message = ForHost::Feed(ToPublisher::Ask(Vec::new()));
                 meshes[0].send(ServerId(1), Message::Host(message));
             }
             for from in [0, 1, 2, 0, 1] {

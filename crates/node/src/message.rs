@@ -13,6 +13,13 @@ pub(crate) enum Message {
     Front(ForFront),
 }
 
+impl Message {
+    /// Whether it is better lost than late. An old subscription would displace a newer one.
+    pub fn needs_order(&self) -> bool {
+        matches!(self, Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_)))
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ForHost {
     Replication(meridian_replication::Message),

@@ -85,6 +85,15 @@ impl<O: Outlet> Front<O> {
         let near = near.filter(|&place| self.map.world.land.contains(place));
         let insists = hello.detours >= MAX_DETOURS;
         let lot = ticket.writer.0.wrapping_add(hello.detours.into());
+        // Someone else may have moved the avatar. Going by `near` would send such a client back
+        // to the server that has just sent it here.
+        let is_here = |place: &Place| self.seating.better_server(Some(*place), lot).is_none();
+        let mirrored =
+            ticket.avatar.and_then(|avatar| self.view.get(avatar)).filter(|_| hello.detours > 0);
+        let near = near
+            .filter(is_here)
+            .or(mirrored.map(|avatar| avatar.pose.place).filter(is_here))
+            .or(near);
         if let Some(server) = self.seating.better_server(near, lot).filter(|_| !insists) {
             self.redirect(now, id, server);
             self.end(now, id, None);
@@ -258,7 +267,8 @@ impl Session {
         let avatar = ticket.avatar.map(|id| Avatar {
             id,
             place: near.map(|place| (place, now)),
-            touched_at: now,
+            // Or a client that kept changing server would never be heard of by its region.
+            touched_at: Moment(0),
             has_logged_in: false,
             lost: None,
             arriving: None,

@@ -93,7 +93,8 @@ impl<O: Outlet> Front<O> {
         let Some(session) = &mut self.connections[id].session else { return };
         let place = session.avatar.as_ref().and_then(|avatar| avatar.place).map(|(place, _)| place);
         let lot = session.ticket.writer.0.wrapping_add(now.0 >> 20);
-        let better = self.seating.better_server(place, lot).filter(|_| now >= session.stays_until);
+        let may_move = now >= session.stays_until || self.seating.is_cut_off();
+        let better = self.seating.better_server(place, lot).filter(|_| may_move);
         if better.is_none() {
             session.redirect = None;
         }

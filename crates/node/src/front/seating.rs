@@ -3,7 +3,11 @@
 //! Every server works this out for itself from the map and from heartbeats. They may briefly
 //! disagree, which costs a redirect or two: any server can serve any viewer, by mirroring more.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use meridian_feed::Interest;
 use meridian_placement::{Map, Standing};
@@ -28,6 +32,7 @@ pub(super) struct Seating {
     /// Peers that have served their probation.
     trusted: Vec<ServerId>,
     is_open: bool,
+    is_cut_off: bool,
     /// For each region, the server for its viewers.
     seats: Vec<ServerId>,
     covered: BTreeMap<RegionId, Cover>,
@@ -45,7 +50,7 @@ impl Seating {
     pub fn new(me: ServerId, map: Arc<Map>) -> Self {
         let (peers, trusted, is_open, covered, is_cover_new) = Default::default();
         let seats = vec![me; map.world.land.region_count()];
-        Self { me, map, peers, trusted, is_open, seats, covered, is_cover_new }
+        Self { me, map, peers, trusted, is_open, is_cut_off: false, seats, covered, is_cover_new }
     }
 
     pub fn set_map(&mut self, map: Arc<Map>) {
@@ -56,6 +61,7 @@ impl Seating {
         let since = |id| self.peers.get(id).copied().flatten().unwrap_or(now);
         self.peers =
             peers.iter().map(|(id, said)| (*id, said.is_open.then(|| since(id)))).collect();
+        self.count_domains();
     }
 
     /// Works the seats out again. `is_fed` says whether the mirror has all that it asked for.
@@ -152,8 +158,18 @@ impl Seating {
     }
 
     /// Whether most of the cluster is out of reach, so that viewers here would go stale.
-    fn is_cut_off(&self) -> bool {
-        2 * (self.peers.len() + 1) < self.map.members.len()
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
+    /// Majorities are made of failure domains, however many servers each has.
+    fn count_domains(&mut self) {
+        let domains = |is_meant: &dyn Fn(&ServerId) -> bool| {
+            let members = self.map.members.iter().filter(|(id, _)| is_meant(id));
+            members.map(|(_, member)| &member.domain).collect::<BTreeSet<_>>().len()
+        };
+        let reached = domains(&|id| *id == self.me || self.peers.contains_key(id));
+        self.is_cut_off = 2 * reached < domains(&|_| true);
     }
 
     fn is_serving(&self, server: ServerId) -> bool {

@@ -27,6 +27,9 @@ use crate::{
 /// How often timeouts are looked at.
 const TICK: Duration = Duration::from_millis(20);
 
+/// A front that has announced nothing for this long is stuck, and must be sent no clients.
+const FRONT_SILENCE: Duration = Duration::from_millis(1500);
+
 /// One server's replicas of regions, and its dealings with other servers.
 pub struct Host {
     settings: Settings,
@@ -42,6 +45,7 @@ pub struct Host {
     owners: Vec<Option<ServerId>>,
     publisher: Publisher,
     presence: Presence,
+    announced_at: Moment,
     reachable: Vec<ServerId>,
     to_front: VecDeque<ToFront>,
     has_waiting: bool,
@@ -85,6 +89,7 @@ impl Host {
             owners: vec![None; map.world.land.region_count()],
             publisher: Publisher::new(&map.world, settings.incarnation),
             presence: Presence::default(),
+            announced_at: now,
             reachable: Vec::new(),
             to_front: VecDeque::new(),
             has_waiting: false,
@@ -137,7 +142,7 @@ impl Host {
         self.clock = self.clock.max(clock);
         match errand {
             HostErrand::Send(to, message) => self.send(to, Message::Host(message)),
-            HostErrand::Announce(presence) => self.presence = presence,
+            HostErrand::Announce(presence) => (self.presence, self.announced_at) = (presence, now),
             HostErrand::Owners(owners) => {
                 for (region, owner) in owners {
                     if self.owners[region.index()].replace(owner) != Some(owner) {
@@ -228,6 +233,9 @@ impl Host {
     }
 
     fn beat(&mut self) {
+        if self.now - self.announced_at > FRONT_SILENCE {
+            self.presence = Presence::default();
+        }
         self.mesh.beat(self.presence.clone());
         let peers: Vec<_> = self.mesh.reachable().map(|(id, said)| (id, said.clone())).collect();
         let reachable: Vec<_> = peers.iter().map(|(server, _)| *server).collect();
