@@ -1,7 +1,7 @@
 //! The task that does what the session asks, and wakes those who wait for it.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
 
@@ -11,6 +11,7 @@ use tokio::{
     task::JoinHandle,
     time::{Instant, timeout_at},
 };
+use tokio_tungstenite::Connector;
 
 use super::{News, news::Audience, socket};
 use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
@@ -21,6 +22,8 @@ pub(super) struct Shared {
     changed: Notify,
     epoch: Instant,
     pub trusted_pem: Option<String>,
+    /// Made once: reading the system's certificates would slow every change of server.
+    pub tls: OnceLock<Result<Connector, rustls::Error>>,
 }
 
 pub(super) struct State {
@@ -46,7 +49,8 @@ impl Shared {
             scans: Waiting::default(),
             welcome: Some(welcome),
         };
-        Self { state: state.into(), changed: Notify::new(), epoch: Instant::now(), trusted_pem }
+        let (changed, tls) = Default::default();
+        Self { state: state.into(), changed, epoch: Instant::now(), trusted_pem, tls }
     }
 
     pub fn now(&self) -> Moment {

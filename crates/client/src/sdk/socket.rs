@@ -44,7 +44,8 @@ async fn carry(
 ) -> Result<(), Problem> {
     let limit = Some(MAX_MESSAGE_BYTES);
     let limits = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
-    let tls = shared.trusted_pem.as_deref().map(trusting).transpose()?;
+    let connector = || shared.tls.get_or_init(|| trusting(shared.trusted_pem.as_deref())).clone();
+    let tls = url.starts_with("wss:").then(connector).transpose()?;
     let (socket, _) = connect_async_tls_with_config(url, Some(limits), true, tls).await?;
     shared.act(|state| state.session.handle_opened(id));
 
@@ -68,10 +69,15 @@ async fn carry(
 }
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-fn trusting(pem: &str) -> Result<Connector, Problem> {
+fn trusting(pem: Option<&str>) -> Result<Connector, rustls::Error> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
-        roots.add(certificate?)?;
+    roots.add_parsable_certificates(match pem {
+        Some(pem) => CertificateDer::pem_slice_iter(pem.as_bytes()).flatten().collect(),
+        None => rustls_native_certs::load_native_certs().certs,
+    });
+    if roots.is_empty() {
+        let problem = "there is no certificate to trust; check `Config::trusted_pem`";
+        return Err(rustls::Error::General(problem.to_owned()));
     }
     let config = ClientConfig::builder_with_provider(ring::default_provider().into())
         .with_safe_default_protocol_versions()?

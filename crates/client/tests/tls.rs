@@ -1,0 +1,40 @@
+//! The SDK over `wss://`.
+
+use std::{error::Error as AnyError, net::TcpListener, thread, time::Duration};
+
+use meridian_client::{Client, CloseReason, Config, Error};
+use meridian_protocol::{join_notice, wire};
+use meridian_socket::Authority;
+use tokio_tungstenite::tungstenite;
+
+/// Starts a server that answers every Hello with an expired token, and returns its address.
+fn doorman(authority: &Authority) -> String {
+    let tls = authority.server("localhost").unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("wss://localhost:{}", listener.local_addr().unwrap().port());
+    let serve = move |tcp| -> Result<(), Box<dyn AnyError>> {
+        let mut socket = tungstenite::accept(rustls::StreamOwned::new(tls.accept()?, tcp))?;
+        socket.read()?;
+        let close = wire::Close { reason: CloseReason::TokenExpired.into(), ..Default::default() };
+        let mut message = Vec::new();
+        join_notice(&wire::Notice { close: Some(close), ..Default::default() }, &mut message);
+        Ok(socket.send(message.into())?)
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|tcp| _ = serve(tcp)));
+    url
+}
+
+async fn knock(url: &str, trusted: &Authority) -> Error {
+    let (trusted_pem, patience) = (Some(trusted.to_pem()), Duration::from_secs(1));
+    Client::connect(Config { trusted_pem, patience, ..Config::new([url]) }).await.err().unwrap()
+}
+
+#[tokio::test]
+async fn only_a_trusted_server_is_spoken_to() {
+    let [ours, theirs] = [1, 2].map(|byte| Authority::derive(&[byte; 32], "clients").unwrap());
+    let url = doorman(&ours);
+    let answer = knock(&url, &ours).await;
+    assert!(matches!(answer, Error::Closed { reason: CloseReason::TokenExpired, .. }), "{answer}");
+    let answer = knock(&url, &theirs).await;
+    assert!(matches!(answer, Error::Unreachable { .. }), "{answer}");
+}
