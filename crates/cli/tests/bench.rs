@@ -1,0 +1,199 @@
+//! `meridian bench` from end to end: real servers, bots, sockets and disks, on a small scale.
+//!
+//! These hold the cluster to the promises that are never broken. The others are about time, and a
+//! machine that is busy with other tests can't be asked to keep them.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Output, Stdio},
+};
+
+use meridian_launcher::{ClusterPlan, LocalCluster, Port};
+use meridian_workloads::{Recipe, Workload};
+use serde_json::Value;
+use tempfile::tempdir;
+
+const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
+const NEVER_BROKEN: [&str; 7] =
+    ["lost", "two_owners", "replayed", "order", "stream", "wrong_state", "diverged"];
+const WORLD: &str = "name = 'yard'\nregions = [3, 1]\nregion_side_m = 100\nthreshold = 0.02\n\
+                     warmup_ms = 500\nduration_ms = 4000\n";
+/// An avatar walks over a border and teleports. A tower shrinks, a cup goes, and a guest drops in.
+const MOVES: &str = "id,kind,step,t_ms,x,y,z,size,hz
+1,avatar,spawn,0,95000,50000,1000,1800,0
+1,avatar,glide,2000,105000,50000,1000,1800,10
+1,avatar,jump,2500,290000,50000,1000,1800,0
+2,object,spawn,0,96000,50000,800,100,0
+2,object,leave,1500,96000,50000,800,100,0
+3,object,spawn,0,10000,10000,0,50000,0
+3,object,glide,3500,10000,10000,0,1000,5
+4,avatar,spawn,1000,280000,50000,1000,1800,0
+4,avatar,leave,3500,280000,50000,1000,1800,0
+";
+
+fn meridian(folder: &Path, words: &str) -> Command {
+    let mut command = Command::new(MERIDIAN);
+    command.current_dir(folder).args(words.split_whitespace());
+    command
+}
+
+fn all_said(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned()
+}
+
+/// Runs a bench in `folder` with every avatar a witness, and returns its figures if they are safe.
+fn check_in(folder: &Path, words: &str) -> Value {
+    let words = format!("bench {words} --witnesses all --json figures.json");
+    let said = all_said(&meridian(folder, &words).output().unwrap());
+    let json = fs::read(folder.join("figures.json")).expect(&said);
+    let figures: Value = serde_json::from_slice(&json).unwrap();
+    assert!(NEVER_BROKEN.iter().all(|key| figures["violations"][key] == 0), "{said}");
+    assert_eq!(figures["broken_sessions"], serde_json::json!({}), "{said}");
+    for key in ["changes_per_s", "updates_per_s", "sightings_checked", "server_rss_mb"] {
+        assert!(figures[key].as_f64().unwrap() > 0.0, "no {key}: {said}");
+    }
+    figures
+}
+
+fn check_workload(name: &str) {
+    let words = format!("{name} --side 3 --scale 0.01 --seconds 4 --servers 3");
+    check_in(tempdir().unwrap().path(), &words);
+}
+
+fn check_faults(folder: &Path, plan: &str, seconds: u32, faults: u64) {
+    let words =
+        format!("churn --side 3 --scale 0.01 --seconds {seconds} --servers 4 --faults {plan}");
+    assert_eq!(check_in(folder, &words)["faults_injected"], faults);
+}
+
+fn check_plan(name: &str, seconds: u32, faults: u64) {
+    check_faults(tempdir().unwrap().path(), name, seconds, faults);
+}
+
+fn write_script(folder: &Path, moves: &str) {
+    fs::write(folder.join("world.toml"), WORLD).unwrap();
+    fs::write(folder.join("moves.csv"), moves).unwrap();
+}
+
+#[test]
+fn the_city_is_safe() {
+    check_workload("city");
+}
+
+#[test]
+fn the_storm_is_safe() {
+    check_workload("storm");
+}
+
+#[test]
+fn the_border_is_safe() {
+    check_workload("border");
+}
+
+#[test]
+fn the_concert_is_safe() {
+    check_workload("concert");
+}
+
+#[test]
+fn churn_is_safe() {
+    check_workload("churn");
+}
+
+#[test]
+fn kills_are_survived() {
+    check_plan("kill", 15, 2);
+}
+
+#[test]
+fn pauses_are_survived() {
+    check_plan("pause", 16, 2);
+}
+
+#[test]
+fn partitions_are_survived() {
+    check_plan("partition", 16, 2);
+}
+
+#[test]
+fn an_emptied_disk_is_survived() {
+    check_plan("wipe", 8, 1);
+}
+
+#[test]
+fn a_disk_that_was_copied_while_it_ran_is_survived() {
+    check_plan("rollback", 8, 1);
+}
+
+#[test]
+fn a_blackout_is_survived() {
+    check_plan("blackout", 10, 1);
+}
+
+#[test]
+fn mixed_faults_are_survived() {
+    check_plan("mixed", 15, 2);
+}
+
+#[test]
+fn one_server_may_suffer_everything_in_turn_and_then_stay_dead() {
+    let plan = "steps = [
+        { at_s = 0, do = 'deafen', to = 'busiest-owner', for_s = 2 },
+        { at_s = 3, do = 'mute', to = 'same', for_s = 2 },
+        { at_s = 6, do = 'cut', to = 'same', for_s = 2, peers = 1 },
+        { at_s = 8.5, do = 'cut', to = 'same', for_s = 0.4 },
+        { at_s = 9.5, do = 'kill', to = 'same', for_s = 1 },
+        { at_s = 10, do = 'copy', to = 'same' },
+        { at_s = 13, do = 'rollback', to = 'same', for_s = 0.1 },
+        { at_s = 16, do = 'kill', to = 'same' },
+    ]";
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join("plan.toml"), plan).unwrap();
+    check_faults(folder.path(), "plan.toml", 18, 7);
+}
+
+#[test]
+fn a_script_is_played_on_one_server_and_its_record_can_be_checked_again() {
+    let folder = tempdir().unwrap();
+    write_script(folder.path(), MOVES);
+    let figures = check_in(folder.path(), "--script . --servers 1 --record history");
+    assert_eq!((&figures["witnesses"], &figures["changes_checked"]), (&2.into(), &44.into()));
+
+    let again = all_said(&meridian(folder.path(), "check history").output().unwrap());
+    assert!(again.contains("Checked 44 changes"), "{again}");
+}
+
+#[test]
+fn workers_from_elsewhere_play_against_a_running_cluster_and_send_their_logs() {
+    let folder = tempdir().unwrap();
+    let recipe = Recipe { side: Some(2), scale: 0.02, ..Recipe::new(Workload::City) };
+    let plan = ClusterPlan::new(MERIDIAN, folder.path(), recipe.generate().unwrap().world, 3);
+    let (cluster, port) = (LocalCluster::start(plan).unwrap(), Port::reserve().unwrap());
+    let (urls, address) = (cluster.urls().join(","), port.address());
+    let workers = ["--workers 3", "--meter"].map(|flag| {
+        meridian(folder.path(), &format!("bots {address} {flag}")).stdin(Stdio::null()).spawn()
+    });
+
+    let elsewhere = format!("--join {urls} --listen {address} --workers 3 --meters 1");
+    check_in(folder.path(), &format!("city --side 2 --scale 0.02 --seconds 3 {elsewhere}"));
+    assert!(workers.into_iter().all(|worker| worker.unwrap().wait().unwrap().success()));
+}
+
+#[test]
+fn a_mistake_is_named_before_anything_starts() {
+    let folder = tempdir().unwrap();
+    write_script(folder.path(), &MOVES.replace("290000", "390000"));
+    for (words, expected) in [
+        ("--script . --servers 3", "line 4"),
+        ("--script nowhere --servers 3", "nowhere"),
+        ("city --side 1 --servers 3", "--side runs from 2"),
+        ("city --scale 0.01 --servers 3 --faults flood", "neither a file nor one of kill"),
+        ("city --scale 0.01 --servers 3 --record .", "is not empty"),
+        ("city --scale 0.01 --join ws://127.0.0.1:1 --faults kill", "cannot be used with"),
+    ] {
+        let output = meridian(folder.path(), &format!("bench {words}")).output().unwrap();
+        let said = all_said(&output);
+        assert!(!output.status.success() && said.contains(expected), "{words}: {said}");
+    }
+}
