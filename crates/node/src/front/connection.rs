@@ -80,6 +80,8 @@ pub(super) struct Avatar {
     pub place: Option<(Place, Moment)>,
     /// When its region was last sent word that the client is there.
     pub touched_at: Moment,
+    /// Whether the mirror has had it since then.
+    pub was_mirrored: bool,
     /// Whether a region has said, on this connection, that the avatar is or was this session's.
     pub has_logged_in: bool,
     /// Why it no longer is, and since when.

@@ -96,9 +96,10 @@ impl Gateway {
         self.writers.get(&connection).map_or(0, |writer| writer.waiting)
     }
 
-    pub fn is_busy_with(&self, connection: ConnectionId, id: ObjectId) -> bool {
+    /// How many of those are about one object.
+    pub fn waiting_on(&self, connection: ConnectionId, id: ObjectId) -> usize {
         let track = self.writers.get(&connection).and_then(|w| w.tracks.get(&Subject::Object(id)));
-        track.is_some_and(|track| !track.queue.is_empty())
+        track.map_or(0, |track| track.queue.len())
     }
 
     /// `seen_in` says where the mirror last saw an object.

@@ -297,6 +297,11 @@ impl<O: Outlet> Front<O> {
                 self.end(now, id, Some(farewell));
             }
         }
+        for id in self.adrift() {
+            if let Err(farewell) = self.mind_avatar(now, id) {
+                self.end(now, id, Some(farewell));
+            }
+        }
     }
 
     fn tend_feeds(&mut self, now: Moment) {

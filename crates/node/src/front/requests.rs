@@ -270,6 +270,7 @@ impl Session {
             // Or a client that kept changing server would never be heard of by its region.
             touched_at: Moment(0),
             has_logged_in: false,
+            was_mirrored: false,
             lost: None,
             arriving: None,
         });

@@ -51,8 +51,19 @@ impl<O: Outlet> Front<O> {
         Ok(())
     }
 
+    /// Viewers whose avatars are lost or out of the mirror's sight. Their sets are growing old, so
+    /// they can't wait for their turn to be reviewed.
+    pub(super) fn adrift(&mut self) -> Vec<ConnectionId> {
+        let adrift = self.connections.iter_mut().filter_map(|connection| {
+            let avatar = connection.session.as_ref()?.avatar.as_ref()?;
+            let is_mirrored = self.view.place_of(connection.viewer.as_ref()?).is_some();
+            (avatar.lost.is_some() || !is_mirrored).then_some(connection.id)
+        });
+        adrift.collect()
+    }
+
     /// Keeps the avatar alive and its place known, and ends a session that has lost it.
-    fn mind_avatar(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
+    pub(super) fn mind_avatar(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
         let connection = &mut self.connections[id];
         let (Some(session), Some(viewer)) = (&mut connection.session, &connection.viewer) else {
             return Ok(());
@@ -61,7 +72,10 @@ impl<O: Outlet> Front<O> {
         if let Some((why, since)) = avatar.lost {
             // A region can also refuse just because the login is still on its way.
             let has_had_time = session.watching_since.is_some_and(|then| now - then > HANDSHAKE);
-            let is_done = self.gateway.waiting_for(id) == 0 || now - since > LAST_ANSWERS;
+            // A client that is still moving the avatar always has another such change under way.
+            let futile =
+                if why == Refusal::Superseded { self.gateway.waiting_on(id, avatar.id) } else { 0 };
+            let is_done = self.gateway.waiting_for(id) == futile || now - since > LAST_ANSWERS;
             if is_done && (avatar.has_logged_in || has_had_time) {
                 return Err(match why {
                     Refusal::Superseded => Farewell(Reason::Superseded, why.to_string()),
@@ -73,15 +87,17 @@ impl<O: Outlet> Front<O> {
         let grace = Duration::from_millis(self.map.world.avatar_grace_ms.into());
         let interval = mirrored.map_or(SEARCH_INTERVAL, |_| MAX_TOUCH_INTERVAL.min(grace / 4));
         let is_place_old = avatar.place.is_none_or(|(_, said_at)| now - said_at > PLACE_LIFE);
-        let is_touch_due = now - avatar.touched_at >= interval;
-        if !(is_place_old || is_touch_due) || self.gateway.is_busy_with(id, avatar.id) {
+        avatar.was_mirrored |= mirrored.is_some();
+        let has_vanished = avatar.was_mirrored && mirrored.is_none();
+        let is_touch_due = has_vanished || now - avatar.touched_at >= interval;
+        if !(is_place_old || is_touch_due) || self.gateway.waiting_on(id, avatar.id) > 0 {
             return Ok(());
         }
         if let Some(place) = mirrored.filter(|_| is_place_old) {
             avatar.place = Some((place, avatar.place.map_or(Moment(0), |(_, said_at)| said_at)));
         }
         if is_touch_due {
-            avatar.touched_at = now;
+            (avatar.touched_at, avatar.was_mirrored) = (now, mirrored.is_some());
             let avatar = avatar.id;
             self.ask(now, (id, Subject::Object(avatar)), 0, Errand::Touch(avatar));
         }
