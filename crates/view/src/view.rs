@@ -15,6 +15,9 @@ use crate::{
 
 /// An arrival that takes longer is waiting for a stalled feed, and haste won't help it.
 const HURRY_MS: u32 = 1_000;
+/// An avatar that moves this far between two frames is riding, and counts as such for a while.
+const RIDING_MM: u64 = 600;
+const RIDING_MS: u32 = 300;
 
 /// All that one server's viewers share.
 #[derive(Debug)]
@@ -83,6 +86,8 @@ impl View {
             seat: None,
             due: 0,
             hurried_until: self.now + self.config.steps_in(HURRY_MS),
+            stood: None,
+            riding_until: 0,
             aimed: 0,
             looked: 0,
         }
@@ -124,6 +129,20 @@ impl View {
         }
         let seat = *viewer.seat.get_or_insert_with(|| self.stagger.take_seat(square));
         viewer.due = self.stagger.next_turn(seat, self.now);
+        if self.is_riding(viewer, place) {
+            viewer.due = self.now + self.config.tick() - 1;
+        }
+    }
+
+    /// A rider and what rides with it change at the same moments, but those changes arrive a step
+    /// or two apart. Frames that kept the changes' own beat could fall between them for seconds on
+    /// end, and a cup would be a whole stride from its holder in each. So riders' ticks are shorter.
+    fn is_riding(&self, viewer: &mut Viewer, place: Place) -> bool {
+        let stride_squared = viewer.stood.replace(place).map(|old| old.distance_squared(place));
+        if stride_squared >= Some(RIDING_MM.pow(2)) {
+            viewer.riding_until = self.now + self.config.steps_in(RIDING_MS);
+        }
+        self.now < viewer.riding_until
     }
 }
 

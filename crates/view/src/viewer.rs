@@ -1,7 +1,7 @@
 //! What is kept for one client's connection.
 
 use meridian_index::{Eye, Mask, Slot};
-use meridian_world::ObjectId;
+use meridian_world::{ObjectId, Place};
 
 use crate::{Key, Step, admission::Admission, ration::Ration, stagger::Seat};
 
@@ -24,6 +24,9 @@ pub struct Viewer {
     pub(crate) due: Step,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
+    /// Where its last frame was seen from, and until which step it counts as riding.
+    pub(crate) stood: Option<Place>,
+    pub(crate) riding_until: Step,
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,

@@ -139,6 +139,27 @@ fn a_walk_costs_seven_bytes_a_step_and_data_is_sent_only_when_it_changes() {
 }
 
 #[test]
+fn a_rider_whose_cargo_always_arrives_late_is_never_without_it_for_long() {
+    for phase in 0..5 {
+        let mut stage = Stage::new();
+        stage.edit(2, |cup| cup.pose.size_mm = 20);
+        [1, 2].into_iter().for_each(|id| stage.put(id, east(0)));
+        let mut client = stage.connect(1, 0, Set::default());
+        let mut steps_without = 0;
+        for step in 0..100 {
+            match (step + phase) % 5 {
+                0 => stage.put(1, east((step + phase) / 5 * 3)),
+                2 => stage.put(2, east((step + phase) / 5 * 3)),
+                _ => {}
+            }
+            stage.step(stage.view.is_due(&client.viewer).then_some(&mut client));
+            steps_without = if client.ids() == [1, 2] { 0 } else { steps_without + 1 };
+            assert!(steps_without < 15, "phase {phase}, step {step}");
+        }
+    }
+}
+
+#[test]
 fn a_viewer_is_due_at_least_once_a_tick_and_a_crowd_is_spread_over_the_tick() {
     let mut stage = Stage::new();
     (1..=1_000).for_each(|id| stage.edit(id, |object| object.pose.size_mm = 1));
