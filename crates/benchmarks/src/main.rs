@@ -4,14 +4,13 @@ mod floor;
 mod index;
 mod view;
 
-use std::alloc::System;
-
 use cap::Cap;
 use clap::Parser;
+use mimalloc::MiMalloc;
 
-/// Counts the bytes in use.
+/// The servers' allocator, counting the bytes in use.
 #[global_allocator]
-static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
+static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 
 /// Yardsticks for Meridian. To measure a whole cluster, use `meridian bench`.
 #[derive(Parser)]

@@ -2,7 +2,7 @@
 
 use meridian_world::{Place, Threshold};
 
-use crate::{Key, Round, columns::NO_SIGHT, grid::Reach};
+use crate::{Key, Round, columns::NO_SIGHT, grid::Reach, prefetch};
 
 /// An object, in half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +49,11 @@ impl Bodies {
     #[inline]
     pub fn get(&self, key: Key) -> &Body {
         &self.bodies[key as usize]
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        self.bodies.get(key as usize).into_iter().for_each(prefetch);
     }
 
     /// The body to change, which is from now on counted as changed.

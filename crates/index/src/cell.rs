@@ -11,7 +11,7 @@ use crate::{
     Key, Mask, Round, Slot, Square,
     bodies::Bodies,
     columns::{Columns, NO_SIGHT, offset},
-    lanes::with_lanes,
+    lanes::{prefetch, with_lanes},
     mask::{WORD, slots},
 };
 
@@ -120,11 +120,18 @@ impl Cell {
     #[inline(always)]
     fn copy_changes(&mut self, bodies: &Bodies) -> Mask {
         let has_changed = bodies.changed_after(self.refreshed);
-        let mut words = Vec::with_capacity(self.tags.len());
-        for (at, keys) in self.keys.as_chunks::<WORD>().0.iter().enumerate() {
+        let (keys, _) = self.keys.as_chunks::<WORD>();
+        let mut words = Vec::with_capacity(keys.len());
+        prefetch(keys);
+        // The first pass only finds the changes, and sends for the memory that the second needs.
+        for (at, (keys, taken)) in keys.iter().zip(&self.taken.words).enumerate() {
             let changed =
                 keys.iter().rfold(0, |word, &key| word << 1 | u64::from(has_changed(key)));
-            let changed = changed & self.taken.words[at];
+            words.push(changed & taken);
+            self.columns.prefetch(at);
+            slots(0, changed & taken).for_each(|bit| bodies.prefetch(keys[bit % WORD]));
+        }
+        for (at, (keys, &changed)) in keys.iter().zip(&words).enumerate() {
             let mut away = self.away.words[at] & !changed;
             for bit in slots(0, changed) {
                 let body = bodies.get(keys[bit % WORD]);
@@ -133,7 +140,6 @@ impl Cell {
             }
             self.away.words[at] = away;
             self.long_away.words[at] &= away;
-            words.push(changed);
         }
         Mask { words }
     }

@@ -5,7 +5,7 @@ use meridian_world::Place;
 
 use crate::{
     Mask, Slot,
-    lanes::{Floats, Lanes},
+    lanes::{Floats, Lanes, prefetch},
     mask::WORD,
 };
 
@@ -98,6 +98,11 @@ impl Columns {
             }
             cast_slice_mut(&mut column[..words])
         })
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, word: usize) {
+        self.columns.iter().for_each(|column| prefetch(&column[word]));
     }
 
     /// Says that the first `slots` are in use, and hides the rest of their last word.

@@ -9,7 +9,7 @@ use crate::{
     bodies::Bodies,
     cell::Cell,
     columns::{Strip, offset},
-    lanes::with_lanes,
+    lanes::{prefetch, with_lanes},
     mask::{WORD, slots},
     party::Party,
     rank::{self, Order},
@@ -118,6 +118,7 @@ impl Eye {
         bodies: &Bodies,
         look: &mut Look,
     ) {
+        prefetch(self.seen.words.as_slice());
         let from = offset(self.place, cell.origin);
         let is_visible = |slot: Slot| bodies.is_visible(cell.keys[slot], self.place);
         if let Some(party) = party {

@@ -59,6 +59,12 @@ impl Index {
         }
     }
 
+    /// A hint that `key` is about to be set.
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        self.bodies.prefetch(key);
+    }
+
     /// Removes an object. If its key is set again, eyes take that for the same object.
     pub fn remove(&mut self, key: Key) {
         let body = std::mem::replace(self.bodies.change(key), Body::ABSENT);

@@ -50,6 +50,7 @@ mod rank;
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
 pub use index::{Index, LOTS};
+pub use lanes::prefetch;
 pub use mask::{Mask, Slot};
 pub use rank::Order;
 

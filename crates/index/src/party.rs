@@ -153,10 +153,13 @@ impl Party {
         verdicts.iter_mut().for_each(|mask| mask.words.resize(from.words(), 0));
         let [covering, tested] = verdicts;
         let near = lanes.splat(self.near * (1.0 + DOUBT));
-        let ([xs, ys, zs, sights], mut count) = (self.columns.open(from.words() * WORD), 0);
+        let (mut count, mut room) = (0, self.columns.open(0));
         for (block, verdict) in from.blocks().zip(covering.words.iter_mut().zip(&mut tested.words))
         {
-            let (mut covering, mut tested) = (0, 0);
+            if room[0].len() < count + WORD {
+                room = self.columns.open(count + 16 * WORD);
+            }
+            let ([xs, ys, zs, sights], mut covering, mut tested) = (&mut room, 0, 0);
             for lane in (0..WORD).step_by(L::F32_LANES) {
                 let row = block.row(lanes, lane);
                 let [least, most] = bounds.distances_squared(lanes, row.place);

@@ -11,6 +11,9 @@ use meridian_world::{HashMap, ObjectId, RegionId, Stamp, Version};
 
 use crate::{Key, Source, objects::Objects};
 
+/// An arrival's thousands of objects would push each other out of the cache.
+const PREFETCHED: usize = 64;
+
 /// How far each region's feed is complete.
 #[derive(Debug)]
 pub(crate) struct Feeds(pub Vec<Stamp>);
@@ -111,6 +114,7 @@ impl Admission {
         moves: &mut Moves,
     ) {
         self.is_holding_back = false;
+        entered.iter().take(PREFETCHED).for_each(|&(_, key)| gate.objects.prefetch(key));
         for &(slot, key) in entered {
             let entry = gate.objects.entry(key);
             if !self.allows(key, gate) {

@@ -65,7 +65,7 @@ impl View {
         };
         let mut gate =
             Gate { objects: &self.objects, feeds: &self.feeds, awaited: &mut scratch.awaited };
-        let is_newcomer = self.objects.entry(avatar).born > viewer.looked;
+        let is_newcomer = self.objects.born(avatar) > viewer.looked;
         if is_newcomer && !viewer.admission.allows(avatar, &mut gate) {
             return Written::default();
         }
@@ -90,7 +90,7 @@ impl View {
         }
         for slot in viewer.eye.seen().clone().iter() {
             let key = viewer.eye.key(slot);
-            if self.objects.entry(key).born > viewer.looked {
+            if self.objects.born(key) > viewer.looked {
                 moves.leaves.push(key);
                 viewer.eye.forget(slot);
                 viewer.owed.remove(slot);

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use meridian_index::prefetch;
 use meridian_protocol::frame::Drift;
 use meridian_world::{Data, HashMap, Object, ObjectId, Pose, Version};
 
@@ -10,16 +11,22 @@ use crate::{Key, Source, Step, records::History};
 /// How long a removed object keeps its key, in case it comes back before a viewer has noticed.
 pub(crate) const LINGER: Step = 256;
 
+/// An object, in two cache lines.
 #[derive(Debug)]
+#[repr(align(128))]
 pub(crate) struct Entry {
     pub object: Object,
     pub source: Source,
     pub history: History,
     /// Its data has been as it is since this version, if not before.
     pub data_version: Version,
-    /// When its key was given to its id.
-    pub born: Step,
-    pub removed: Option<Step>,
+}
+
+/// When a key was given to its object, and when that was removed, if it has been.
+#[derive(Clone, Copy, Debug)]
+struct Life {
+    born: Step,
+    removed: Option<Step>,
 }
 
 impl Entry {
@@ -41,6 +48,7 @@ impl Entry {
 #[derive(Debug, Default)]
 pub(crate) struct Objects {
     entries: Vec<Entry>,
+    lives: Vec<Life>,
     /// Those that linger too.
     keys: HashMap<ObjectId, Key>,
     lingering: VecDeque<(Step, Key)>,
@@ -58,12 +66,21 @@ impl Objects {
         &mut self.entries[key as usize]
     }
 
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        prefetch(self.entry(key));
+    }
+
+    /// The step at which `key` was given to the object that has it now.
+    pub fn born(&self, key: Key) -> Step {
+        self.lives[key as usize].born
+    }
+
     /// The key of an object that is in the mirror. A `guess` that is right spares a search.
     #[inline]
     pub fn find(&self, id: ObjectId, guess: Option<Key>) -> Option<Key> {
         let is_right = |&key: &Key| {
-            let entry = self.entry(key);
-            entry.object.id == id && entry.removed.is_none()
+            self.entry(key).object.id == id && self.lives[key as usize].removed.is_none()
         };
         guess.filter(is_right).or_else(|| self.keys.get(&id).copied().filter(is_right))
     }
@@ -71,7 +88,7 @@ impl Objects {
     /// Takes back an object that still lingers, as it was.
     pub fn revive(&mut self, id: ObjectId) -> Option<Key> {
         let key = *self.keys.get(&id)?;
-        self.entry_mut(key).removed = None;
+        self.lives[key as usize].removed = None;
         Some(key)
     }
 
@@ -79,27 +96,31 @@ impl Objects {
         let key = self.free.pop().unwrap_or(self.entries.len() as Key);
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
-        let entry = Entry { object, source, history, data_version, born: now, removed: None };
-        match self.entries.get_mut(key as usize) {
-            Some(place) => *place = entry,
-            None => self.entries.push(entry),
+        let entry = Entry { object, source, history, data_version };
+        let life = Life { born: now, removed: None };
+        if (key as usize) < self.entries.len() {
+            (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
+        } else {
+            self.entries.push(entry);
+            self.lives.push(life);
         }
         key
     }
 
     pub fn remove(&mut self, key: Key, now: Step) {
-        if self.entry_mut(key).removed.replace(now).is_none() {
-            self.lingering.push_back((now, key));
-        }
+        self.lives[key as usize].removed = Some(now);
+        self.lingering.push_back((now, key));
     }
 
     pub fn free_old_keys(&mut self, now: Step) {
         while let Some((then, key)) = self.lingering.pop_front_if(|(then, _)| now - *then >= LINGER)
         {
-            let entry = &mut self.entries[key as usize];
+            let object = &mut self.entries[key as usize].object;
             // It may have been revived and removed again, even in the same step.
-            if entry.removed == Some(then) && self.keys.remove(&entry.object.id).is_some() {
-                entry.object.data = Data::default();
+            if self.lives[key as usize].removed == Some(then)
+                && self.keys.remove(&object.id).is_some()
+            {
+                object.data = Data::default();
                 self.free.push(key);
             }
         }

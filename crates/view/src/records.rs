@@ -3,6 +3,7 @@
 //! The longer a client may have held its state, the more an update must say. So there is a record
 //! for each of a few ages, and a viewer is sent those that cover the oldest state it may hold.
 
+use meridian_index::prefetch;
 use meridian_protocol::frame::{Drift, Record};
 
 use crate::{Config, Key, Step, objects::Entry};
@@ -74,6 +75,11 @@ impl Records {
     /// By key. An empty record stands for one that must be written for each viewer.
     pub fn table(&self, age: Age) -> &[Record] {
         &self.tables[age as usize]
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        self.tables.iter().for_each(|table| prefetch(&table[key as usize]));
     }
 
     /// Makes room for a new object's records, in place of any of its key's last owner.

@@ -59,10 +59,8 @@ impl View {
 
     /// Whether the object is in the viewer's set under a handle. This searches the set.
     pub fn is_held(&self, viewer: &Viewer, id: ObjectId) -> bool {
-        let key = self
-            .objects
-            .find(id, None)
-            .filter(|&key| self.objects.entry(key).born <= viewer.looked);
+        let key =
+            self.objects.find(id, None).filter(|&key| self.objects.born(key) <= viewer.looked);
         key.is_some_and(|key| viewer.eye.seen().iter().any(|slot| viewer.eye.key(slot) == key))
     }
 
@@ -164,6 +162,10 @@ impl Scene for View {
     }
 
     fn update(&mut self, key: Key, to: Version, pose: Pose, data: Option<Data>, source: Source) {
+        // Six lines of memory, all cold: let them come together.
+        self.objects.prefetch(key);
+        self.index.prefetch(key);
+        self.records.prefetch(key);
         let entry = self.objects.entry_mut(key);
         entry.source = source;
         if to > entry.object.version {

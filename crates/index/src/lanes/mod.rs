@@ -32,6 +32,15 @@ macro_rules! with_lanes {
 }
 pub(crate) use with_lanes;
 
+/// Starts to fetch `value` into the cache, so that the waits for several things can overlap.
+#[inline(always)]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    for at in (0..size_of_val(value)).step_by(64) {
+        x86::prefetch(std::ptr::from_ref(value).cast::<i8>().wrapping_add(at));
+    }
+}
+
 /// An instruction set, with the few operations that `pulp` lacks, here as plain loops.
 pub(crate) trait Lanes: Simd {
     /// One bit for each lane in which `left <= right`.

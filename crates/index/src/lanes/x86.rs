@@ -1,11 +1,21 @@
 //! The operations of [`Lanes`] in AVX2 and AVX-512.
 
-use std::arch::x86_64::{__m256i, _CMP_LE_OQ, _pdep_u64};
+use std::arch::x86_64::{__m256i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64};
 
 use bytemuck::cast;
-use pulp::x86::{V3, V4};
+use pulp::{
+    core_arch::x86::Sse,
+    x86::{V3, V4},
+};
 
 use super::Lanes;
+
+#[inline(always)]
+pub(super) fn prefetch(line: *const i8) {
+    if let Some(sse) = Sse::try_new() {
+        sse._mm_prefetch::<_MM_HINT_T1>(line);
+    }
+}
 
 impl Lanes for V4 {
     #[inline(always)]

@@ -70,10 +70,53 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// One record's numbers, packed on the stack so that the frame grows once a record.
-pub(super) struct Packer {
-    pub bytes: [u8; Self::CAPACITY],
+/// Somewhere to put one record's numbers.
+pub(super) trait Pack {
+    /// Adds the low `length` bytes of `value`, which are at most four.
+    fn fixed(&mut self, value: impl Into<u32>, length: usize);
+
+    #[inline(always)]
+    fn varint(&mut self, value: impl Into<u64>) {
+        let mut value = value.into();
+        while value >= 0x80 {
+            self.fixed(value as u8 | 0x80, 1);
+            value >>= 7;
+        }
+        self.fixed(value as u8, 1);
+    }
+}
+
+/// The first sixteen bytes of a record, and its whole length.
+///
+/// It lives in registers: reading back bytes just written to memory would wait for every earlier
+/// write, and those miss the cache.
+#[derive(Default)]
+pub(super) struct Short {
+    pub bytes: u128,
     pub length: usize,
+}
+
+impl Pack for Short {
+    #[inline(always)]
+    fn fixed(&mut self, value: impl Into<u32>, length: usize) {
+        let value = u64::from(value.into()) & ((1 << (8 * length)) - 1);
+        self.bytes |= u128::from(value).unbounded_shl(8 * self.length as u32);
+        self.length += length;
+    }
+}
+
+/// Any record, packed on the stack so that the frame grows once for it.
+pub(super) struct Packer {
+    bytes: [u8; Self::CAPACITY],
+    length: usize,
+}
+
+impl Pack for Packer {
+    #[inline(always)]
+    fn fixed(&mut self, value: impl Into<u32>, length: usize) {
+        self.bytes[self.length..][..4].copy_from_slice(&value.into().to_le_bytes());
+        self.length += length;
+    }
 }
 
 impl Packer {
@@ -83,25 +126,6 @@ impl Packer {
     #[inline]
     pub fn new() -> Self {
         Self { bytes: [0; Self::CAPACITY], length: 0 }
-    }
-
-    /// Adds the low `length` bytes of `value`, which are at most four.
-    #[inline]
-    pub fn fixed(&mut self, value: impl Into<u32>, length: usize) {
-        self.bytes[self.length..][..4].copy_from_slice(&value.into().to_le_bytes());
-        self.length += length;
-    }
-
-    #[inline]
-    pub fn varint(&mut self, value: impl Into<u64>) {
-        let mut value = value.into();
-        while value >= 0x80 {
-            self.bytes[self.length] = value as u8 | 0x80;
-            self.length += 1;
-            value >>= 7;
-        }
-        self.bytes[self.length] = value as u8;
-        self.length += 1;
     }
 
     #[inline]

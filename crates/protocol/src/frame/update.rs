@@ -7,7 +7,7 @@ use meridian_world::{Object, Pose, Version};
 
 use super::{
     Handle,
-    bytes::{Packer, Problem, Reader},
+    bytes::{Pack, Problem, Reader, Short},
 };
 
 // A record's first byte: its form, and the fields that it carries.
@@ -105,13 +105,10 @@ impl Record {
     /// The rare update that needs over 15 bytes gives an empty record.
     #[inline]
     pub fn new(handle: Handle, object: &Object, drift: Drift) -> Self {
-        let packer = pack(handle, object, drift, false);
-        let mut record = Self::default();
-        if packer.length < Self::BYTES {
-            record.0.copy_from_slice(&packer.bytes[..Self::BYTES]);
-            record.0[Self::BYTES - 1] = packer.length as u8;
-        }
-        record
+        let mut short = Short::default();
+        pack(&mut short, handle, object, drift, false);
+        let length = if short.length < Self::BYTES { short.length as u128 } else { 0 };
+        Self((short.bytes & u128::MAX >> 8 | length << 120).to_le_bytes())
     }
 
     /// How many bytes it takes in a frame.
@@ -129,12 +126,16 @@ impl Record {
 
 /// Packs all of an update but its data.
 #[inline]
-pub(super) fn pack(handle: Handle, object: &Object, drift: Drift, has_data: bool) -> Packer {
+pub(super) fn pack(
+    packer: &mut impl Pack,
+    handle: Handle,
+    object: &Object,
+    drift: Drift,
+    has_data: bool,
+) {
     let Pose { place, size_mm, rotation } = object.pose;
     let form = if has_data { WIDE } else { drift.form(handle) };
     let flags = form | drift.fields | if has_data { DATA } else { 0 };
-    let bytes_if = |flag: u8, length: usize| if flags & flag != 0 { length } else { 0 };
-    let mut packer = Packer::new();
     if form == WIDE {
         packer.fixed(flags, 1);
         packer.varint(handle);
@@ -149,13 +150,20 @@ pub(super) fn pack(handle: Handle, object: &Object, drift: Drift, has_data: bool
         packer.fixed(name << FLAG_BITS | u32::from(flags), 4);
         let bits = [0, STEP_BITS, STRIDE_BITS][usize::from(form)];
         packer.fixed(low(place.x, bits) | low(place.y, bits) << bits, bits as usize / 4);
-        packer.fixed(place.z, bytes_if(Z, 2));
+        if flags & Z != 0 {
+            packer.fixed(place.z, 2);
+        }
     }
-    packer.fixed(rotation.yaw, bytes_if(YAW, 2));
-    packer.fixed(rotation.pitch, bytes_if(TILT, 2));
-    packer.fixed(rotation.roll, bytes_if(TILT, 2));
-    packer.fixed(size_mm, bytes_if(SIZE, 3));
-    packer
+    if flags & YAW != 0 {
+        packer.fixed(rotation.yaw, 2);
+    }
+    if flags & TILT != 0 {
+        packer.fixed(rotation.pitch, 2);
+        packer.fixed(rotation.roll, 2);
+    }
+    if flags & SIZE != 0 {
+        packer.fixed(size_mm, 3);
+    }
 }
 
 /// Reads one update into the object that `find` gives for its handle.

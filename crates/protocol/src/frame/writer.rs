@@ -2,7 +2,11 @@
 
 use meridian_world::{Object, Version};
 
-use super::{Drift, Handle, Record, bytes::Packer, update};
+use super::{
+    Drift, Handle, Record,
+    bytes::{Pack, Packer},
+    update,
+};
 
 /// Gives a handle to an object that the client brought from an earlier connection.
 #[derive(Clone, Copy, Debug)]
@@ -111,7 +115,9 @@ impl<'a> Writer<'a> {
     /// Writes one update for this viewer alone, whose state `drift` must cover.
     pub fn update(&mut self, handle: Handle, object: &Object, drift: Drift, with_data: bool) {
         let data = with_data.then_some(&*object.data);
-        update::pack(handle, object, drift, with_data).finish(data, self.0);
+        let mut packer = Packer::new();
+        update::pack(&mut packer, handle, object, drift, with_data);
+        packer.finish(data, self.0);
     }
 
     #[inline]
