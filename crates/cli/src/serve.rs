@@ -15,6 +15,7 @@ use meridian_placement::{Map, Standing};
 use meridian_server::{Config, Server};
 use meridian_world::ServerId;
 use ring::digest;
+use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::{create, directory::Location, signals::StopRequest};
 
@@ -67,10 +68,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     if args.exit_with_stdin {
-        std::thread::spawn(|| {
-            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            std::process::exit(0);
-        });
+        exit_with_stdin()?;
     }
     let secret = read_secret(&args.secret_file)?;
     let _lock = lock_folder(&args.data)?;
@@ -89,6 +87,16 @@ pub fn run(args: Args) -> Result<()> {
     config.threads = args.threads;
     let server = Server::start(config, map.clone())?;
     Running { id, map, server, membership, admin, monitor: Monitor::new(id) }.serve()
+}
+
+fn exit_with_stdin() -> Result<()> {
+    // A paused process must be woken to see that its parent has gone.
+    set_parent_process_death_signal(Some(Signal::CONT))?;
+    std::thread::spawn(|| {
+        _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        std::process::exit(0);
+    });
+    Ok(())
 }
 
 fn wait_for_map(membership: &Membership) -> Result<(ServerId, Arc<Map>)> {

@@ -23,6 +23,7 @@ use crate::{
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The pace of the coordinator, of retries, and of reports while others are waiting for one.
 const ROUND: Duration = Duration::from_millis(400);
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 /// Keeps a server in the cluster until it is dropped.
 pub struct Membership {
@@ -40,6 +41,8 @@ struct Shared {
 
 struct State {
     report: Report,
+    /// When the server last gave its health.
+    examined_at: Option<Instant>,
     known: Option<Known>,
     /// Whether `known` has changed since the server last asked.
     is_news: bool,
@@ -74,6 +77,7 @@ impl Membership {
         let name = profile.name.clone();
         let state = Mutex::new(State {
             report: Report::new(profile, incarnation),
+            examined_at: None,
             is_news: known.is_some(),
             known,
             refusal: None,
@@ -106,9 +110,10 @@ impl Membership {
         Ok(news.map(|known| (known.id, Arc::new(known.ledger.map()))))
     }
 
-    /// Sets what the next report says.
+    /// Sets what the next report says. A server that stops calling this is taken to be hung.
     pub fn set_health(&self, health: Health) {
-        self.shared.state.lock().report.health = health;
+        let mut state = self.shared.state.lock();
+        (state.report.health, state.examined_at) = (health, Some(Instant::now()));
     }
 
     /// Those of the stopped regions in the last health that an operator has ordered recovered.
@@ -160,9 +165,11 @@ impl Shared {
     }
 
     fn report(&self) {
-        let mut written = None;
-        loop {
-            let report = self.state.lock().current_report(self.started.elapsed());
+        let (mut written, mut pause) = (None, Duration::from_millis(1));
+        while self.rest(pause) {
+            let Some(report) = self.state.lock().current_report(self.started.elapsed()) else {
+                continue;
+            };
             match self.write_report(&report, written) {
                 Err(taken @ Error::NameTaken { .. }) => return self.refuse(taken),
                 outcome => {
@@ -171,9 +178,7 @@ impl Shared {
                 }
             }
             let is_steady = report.health.is_ready && !report.is_leaving;
-            if !self.rest(if is_steady { REPORT_EVERY } else { ROUND }) {
-                return;
-            }
+            pause = if is_steady { REPORT_EVERY } else { ROUND };
         }
     }
 
@@ -267,12 +272,13 @@ impl Shared {
 }
 
 impl State {
-    fn current_report(&self, uptime: Duration) -> Report {
-        Report {
+    /// A hung server falls silent, so that it is replaced like a dead one.
+    fn current_report(&self, uptime: Duration) -> Option<Report> {
+        self.examined_at.is_none_or(|then| then.elapsed() < HUNG_AFTER).then(|| Report {
             belongs_to: self.known.as_ref().map(|known| (known.ledger.cluster, known.id)),
             uptime_ms: uptime.as_millis() as u64,
             ..self.report.clone()
-        }
+        })
     }
 
     fn note_reachability(&mut self, error: Option<&Error>) {

@@ -15,8 +15,8 @@ use rustix::{
 
 /// A child that is killed when this is dropped.
 ///
-/// It must end when its stdin does, which happens however this process ends. A paused child is
-/// woken for that by the kernel, since its process group is then orphaned.
+/// It must end when its stdin does, which happens however this process ends. It has a process
+/// group of its own, so that Ctrl-C reaches only this one.
 pub(crate) struct Process {
     child: Child,
 }

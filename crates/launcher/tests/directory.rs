@@ -28,7 +28,7 @@ fn on_both(story: fn(&mut Stage, Vec<Membership>)) {
         let mut stage = Stage { directory, folder };
         let servers = ["a", "b", "c"].map(|name| stage.join(name, name).unwrap());
         stage.directory.client().create(&town(), 3, PATIENCE).unwrap();
-        servers.iter().for_each(|server| drop(map_where(server, |_| true)));
+        servers.iter().for_each(|server| drop(first_map(server)));
         story(&mut stage, servers.into());
     }
 }
@@ -39,9 +39,7 @@ impl Stage {
         fs::create_dir_all(&data).unwrap();
         let [name, peer_address, client_url, admin_url, domain] = [name; 5].map(str::to_owned);
         let profile = Profile { name, peer_address, client_url, admin_url, domain };
-        let server = Membership::join(self.directory.client(), &data, profile, rand::random())?;
-        server.set_health(Health { is_ready: true, ..Health::default() });
-        Ok(server)
+        Membership::join(self.directory.client(), &data, profile, rand::random())
     }
 
     fn start_empty_directory(&mut self) {
@@ -57,9 +55,8 @@ fn town() -> World {
         .unwrap()
 }
 
-fn map_where(server: &Membership, is_wanted: impl Fn(&Map) -> bool) -> (ServerId, Arc<Map>) {
-    let maps = std::iter::repeat_with(|| server.next_map(PATIENCE).unwrap().expect("no map came"));
-    maps.into_iter().find(|(_, map)| is_wanted(map)).unwrap()
+fn first_map(server: &Membership) -> (ServerId, Arc<Map>) {
+    server.next_map(PATIENCE).unwrap().expect("no map came")
 }
 
 fn eventually(is_so: impl Fn() -> bool) {
@@ -83,7 +80,7 @@ fn a_server_with_an_empty_disk_gets_its_id_back_but_founds_nothing() {
     on_both(|stage, mut servers| {
         let founders = stage.directory.client().ledger().unwrap().map().founders;
         servers.remove(1);
-        let (id, map) = map_where(&stage.join("b", "empty").unwrap(), |_| true);
+        let (id, map) = first_map(&stage.join("b", "empty").unwrap());
         assert_eq!((id, &map.founders), (ServerId(1), &founders));
     });
 }
@@ -98,8 +95,12 @@ fn a_newcomer_gets_a_share_with_the_coordinator_and_a_member_gone() {
         if stage.directory.members() > 1 {
             stage.directory.kill(0);
         }
-        let _newcomer = stage.join("d", "d").unwrap();
-        map_where(&servers[0], |map| map.placement.iter().any(|on| on[0] == ServerId(3)));
+        let newcomer = stage.join("d", "d").unwrap();
+        eventually(|| {
+            newcomer.set_health(Health { is_ready: true, ..Health::default() });
+            let news = servers[0].next_map(Duration::ZERO).unwrap();
+            news.is_some_and(|(_, map)| map.placement.iter().any(|on| on[0] == ServerId(3)))
+        });
     });
 }
 
@@ -108,7 +109,7 @@ fn a_server_restarts_with_the_directory_down() {
     on_both(|stage, mut servers| {
         stage.directory.kill_all();
         servers.remove(2);
-        let (id, map) = map_where(&stage.join("c", "c").unwrap(), |_| true);
+        let (id, map) = first_map(&stage.join("c", "c").unwrap());
         assert_eq!((id, &map.world), (ServerId(2), &town()));
     });
 }
