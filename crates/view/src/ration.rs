@@ -15,9 +15,14 @@ use crate::{Config, Step};
 pub(crate) const NEAREST: RangeInclusive<usize> = 208..=272;
 pub(crate) const LARGEST: RangeInclusive<usize> = 192..=320;
 
-/// The promise allows rationing from 15,000, and for 5 s after. Our count is never above the truth.
-const CROWDED_CHANGES_PER_S: usize = 16_000;
+/// The promise allows rationing from this rate in any one second, and for 5 s after.
+const CROWDED_CHANGES_PER_MS: f32 = 15.0;
+/// Changes may come this late, and so in bunches. Over the longer window that matters less.
+const BUNCHING_MS: u32 = 250;
+const WINDOWS_MS: [u32; 2] = [1_000, 2_000];
 const CALM_MS: u32 = 2_000;
+/// A client stays told that it is throttled for this long, so that the news doesn't flap.
+const THROTTLED_MS: u32 = 1_000;
 
 /// The promise is 2 s, or 1 s for each 7,500 changing objects. The rest is for their way here.
 const LAP_MS: f32 = 1_600.0;
@@ -50,7 +55,7 @@ pub(crate) struct Ration {
     config: Config,
     budget_bytes_per_s: f32,
     credit_bytes: f32,
-    /// For each frame of the last second: the step after which it counts, and how many changed.
+    /// For each frame of the longer window: the step after which it counts, and how many changed.
     recent: VecDeque<(Step, usize)>,
     now: Step,
     crowded_until: Step,
@@ -118,17 +123,17 @@ impl Ration {
             self.paid = now;
             return None;
         }
-        self.throttled_until = now + self.config.steps_in(CALM_MS);
+        self.throttled_until = now + self.config.steps_in(THROTTLED_MS);
 
         // A turn that falls between two frames waits for the second, hence the tick less.
         let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
-        let crowded_lap_ms =
-            LAP_MS * (changed as f32 / CHANGING_PER_LAP).max(1.0) * stretch.max(1.0);
-        let lap_ms = if is_crowded { crowded_lap_ms } else { wait_ms };
+        let lap_ms = if is_crowded { self.crowded_lap_ms() * stretch.max(1.0) } else { wait_ms };
+        let overdue = now.saturating_sub(self.config.steps_in((lap_ms + tick_ms) as u32));
+        let overdue = (self.paid < overdue).then_some(overdue);
         let (config, has_credit) = (self.config, self.credit_bytes > 0.0);
         let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now)));
-        let (first_lot, lots) = rota.turn(elapsed_ms / lap_ms, now);
+        let (first_lot, lots) = rota.turn(elapsed_ms / lap_ms, overdue.unwrap_or(0), now);
         let every = |span_ms: u32, last: &mut Step| {
             let is_time = now - *last >= config.steps_in(span_ms);
             *last = if is_time { now } else { *last };
@@ -146,6 +151,12 @@ impl Ration {
         self.earn(-((frame_bytes + ENVELOPE_BYTES) as f32));
     }
 
+    fn crowded_lap_ms(&self) -> f32 {
+        // One frame may have come early, and counted few.
+        let changing = self.recent.iter().rev().take(2).map(|&(_, changed)| changed).max();
+        LAP_MS * (changing.unwrap_or(0) as f32 / CHANGING_PER_LAP).max(1.0)
+    }
+
     fn earn(&mut self, bytes: f32) {
         let [least, most] = [CREDIT_S.start(), CREDIT_S.end()].map(|s| s * self.budget_bytes_per_s);
         self.credit_bytes = (self.credit_bytes + bytes).clamp(least, most);
@@ -153,12 +164,16 @@ impl Ration {
 
     fn is_crowded(&mut self, since: Step, changed: usize, stretch: f32) -> bool {
         self.recent.push_back((since, changed));
-        let second_ago = self.now.saturating_sub(self.config.steps_in(1_000));
-        while self.recent.pop_front_if(|(since, _)| *since < second_ago).is_some() {}
-        let changes_per_s: usize = self.recent.iter().map(|(_, changed)| changed).sum();
-        // An operator who raises the budget puts rationing off in proportion.
-        if changes_per_s as f32 * stretch.min(1.0) > CROWDED_CHANGES_PER_S as f32 {
-            self.crowded_until = self.now + self.config.steps_in(CALM_MS);
+        let [short, long] = WINDOWS_MS.map(|ms| self.now.saturating_sub(self.config.steps_in(ms)));
+        while self.recent.pop_front_if(|(since, _)| *since < long).is_some() {}
+        for (start, window_ms) in [short, long].into_iter().zip(WINDOWS_MS) {
+            let frames = self.recent.iter().filter(|(since, _)| *since >= start);
+            let changes: usize = frames.map(|(_, changed)| changed).sum();
+            // An operator who raises the budget puts rationing off in proportion.
+            let most = CROWDED_CHANGES_PER_MS * (window_ms + BUNCHING_MS) as f32 / stretch.min(1.0);
+            if changes as f32 > most {
+                self.crowded_until = self.now + self.config.steps_in(CALM_MS);
+            }
         }
         self.now < self.crowded_until
     }
@@ -172,9 +187,13 @@ impl Rota {
     }
 
     /// Moves the hand on by some `laps`. Returns the first lot that it passes, and how many.
-    fn turn(&mut self, laps: f32, now: Step) -> (u8, u8) {
+    ///
+    /// When a crowd thins, the promise tightens at once. So the hand also passes every lot whose
+    /// last turn was before `overdue`.
+    fn turn(&mut self, laps: f32, overdue: Step, now: Step) -> (u8, u8) {
         let (first, end) = (self.hand as u8, self.hand + laps.min(1.0) * f32::from(LOTS));
-        let count = (end as u8 - first).min(LOTS);
+        let late = self.lots.iter().filter(|&&last| last < overdue).count();
+        let count = (end as u8 - first).max(late as u8).min(LOTS);
         (first..first + count).for_each(|lot| self.lots[usize::from(lot % LOTS)] = now);
         self.hand = f32::from((first + count) % LOTS) + end.fract().min(0.999);
         (first, count)

@@ -3,7 +3,9 @@
 use meridian_protocol::frame::Set;
 use meridian_world::{Object, Place};
 
-use crate::stage::{AVATAR, Client, STEPS_PER_S, Stage, east};
+use crate::stage::{AVATAR, Client, Stage, east};
+
+const TICKS_PER_S: usize = 10;
 
 /// A crowd in which everyone changes ten times a second, watched by one of them.
 struct Crowd {
@@ -34,13 +36,17 @@ impl Crowd {
     }
 
     fn play(&mut self, seconds: usize, movers: u64) -> Figures {
+        self.play_ticks(seconds * TICKS_PER_S, movers)
+    }
+
+    fn play_ticks(&mut self, ticks: usize, movers: u64) -> Figures {
         let mut figures = Figures::default();
-        for _ in 0..seconds * STEPS_PER_S / 5 {
+        for _ in 0..ticks {
             self.tick += 1;
             (1..=movers).for_each(|id| self.stage.put(id, (self.place)(id, self.tick)));
             (0..4).for_each(|_| self.stage.step([]));
             self.stage.step([&mut self.client]);
-            figures.bytes_per_s += self.client.written.bytes / seconds;
+            figures.bytes_per_s += self.client.written.bytes * TICKS_PER_S / ticks;
 
             let from = (self.place)(AVATAR, self.tick);
             let distance = |object: &Object| object.pose.place.distance_squared(from);
@@ -104,6 +110,24 @@ fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
         assert!(figures.nearest_age == 0 && figures.age <= promised_ticks - 3, "{figures:?}");
         assert!(figures.bytes_per_s < 170_000, "{figures:?}");
         assert!(crowd.client.viewer.is_throttled());
+    }
+}
+
+#[test]
+fn when_a_huge_crowd_thins_the_rest_are_at_once_no_older_than_two_seconds() {
+    let mut crowd = Crowd::new(40_000, 0, field);
+    assert!(crowd.play(2, crowd.size).age > 20);
+    (4_001..=40_000).for_each(|id| drop(crowd.stage.remove(id)));
+    crowd.play_ticks(2, 4_000);
+    assert!(crowd.play(2, 4_000).age <= 17);
+}
+
+#[test]
+fn changes_that_come_in_a_bunch_do_not_make_a_viewer_crowded() {
+    let mut crowd = Crowd::new(3_500, 0, field);
+    crowd.play(5, 1_400);
+    for _ in 0..3 {
+        assert_eq!(crowd.play_ticks(1, 3_500).age + crowd.play(2, 1_400).age, 0);
     }
 }
 

@@ -8,7 +8,6 @@ use meridian_view::{Config, Key, Scratch, Source, View, Viewer, Written};
 use meridian_world::{HashMap, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World};
 
 pub const AVATAR: u64 = 1;
-pub const STEPS_PER_S: usize = 50;
 
 pub struct Stage {
     pub view: View,
