@@ -46,13 +46,14 @@ mod lanes;
 mod mask;
 mod party;
 mod rank;
+mod trial;
 
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
 pub use index::{Index, LOTS};
 pub use lanes::prefetch;
 pub use mask::{Mask, Slot};
-pub use rank::Order;
+pub use rank::{Order, Priorities};
 
 /// The caller's name for an object. Tables are indexed by it, so keep the numbers dense.
 pub type Key = u32;
