@@ -184,31 +184,6 @@ impl Eye {
         pick(&cell.columns, &self.seen, cutoff, best);
     }
 
-    pub(crate) fn most_urgent(
-        &self,
-        cell: &Cell,
-        (owed, count): (&Mask, usize),
-        priorities: &mut crate::Priorities,
-        look: &mut Look,
-        picked: &mut Mask,
-    ) {
-        let crate::Priorities { by_slot, cutoff } = priorities;
-        if let Some(moves) = &look.moves {
-            let old = std::mem::replace(by_slot, vec![Strip([0.0; WORD]); cell.columns.words()]);
-            for &(from, to) in moves {
-                by_slot[to / WORD].0[to % WORD] =
-                    old.get(from / WORD).map_or(0.0, |strip| strip.0[from % WORD]);
-            }
-        }
-        by_slot.resize(cell.columns.words(), Strip([0.0; WORD]));
-        look.entered.iter().for_each(|&(slot, _)| by_slot[slot / WORD].0[slot % WORD] = 0.0);
-        with_lanes!(lanes => {
-            rank::accumulate(lanes, &cell.columns, offset(self.place, cell.origin), by_slot, &mut look.scores);
-            rank::pick(lanes, (&look.scores, owed), count * 9 / 10..=count * 11 / 10, cutoff, picked);
-        });
-        picked.iter().for_each(|slot| by_slot[slot / WORD].0[slot % WORD] = 0.0);
-    }
-
     #[inline(always)]
     fn compare_by_slot(&mut self, cell: &Cell, look: &mut Look) {
         self.seen.grow(look.seen.words.len());
@@ -261,11 +236,6 @@ impl Look {
     /// The objects that went out of view.
     pub fn left(&self) -> impl ExactSizeIterator<Item = Key> {
         self.left.iter().copied()
-    }
-
-    /// Whether the eye's slots have all changed.
-    pub fn has_new_list(&self) -> bool {
-        self.moves.is_some()
     }
 
     /// Makes a part of the eye's old set into the same part of its new one, less what has left.

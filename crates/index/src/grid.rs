@@ -21,11 +21,7 @@ impl Tuning {
     pub fn for_world(world: &World) -> Self {
         let land_mm = world.land.area().max.into_iter().max().unwrap_or(0);
         let cell_mm = world.threshold.sight(1_000).radius_mm().min(land_mm / 4);
-        Self {
-            cell_mm: crate::trial!("cell", cell_mm),
-            padding_mm: crate::trial!("padding", cell_mm / 32),
-            max_span: crate::trial!("span", 8) as u16,
-        }
+        Self { cell_mm, padding_mm: cell_mm / 32, max_span: 8 }
     }
 }
 

@@ -141,18 +141,6 @@ impl Index {
         });
     }
 
-    /// After a look: picks about so many of the owed objects, those with the highest priorities.
-    pub fn most_urgent(
-        &self,
-        eye: &Eye,
-        owed: (&Mask, usize),
-        priorities: &mut crate::Priorities,
-        look: &mut Look,
-        picked: &mut Mask,
-    ) {
-        eye.most_urgent(self.prepared(eye).0, owed, priorities, look, picked);
-    }
-
     fn prepared(&self, eye: &Eye) -> (&Cell, Option<&Party>) {
         let cell = self.cells.get(&self.grid.square_at(eye.place));
         let cell = cell.filter(|cell| cell.watched == self.bodies.round);

@@ -46,14 +46,13 @@ mod lanes;
 mod mask;
 mod party;
 mod rank;
-mod trial;
 
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
 pub use index::{Index, LOTS};
 pub use lanes::prefetch;
 pub use mask::{Mask, Slot};
-pub use rank::{Order, Priorities};
+pub use rank::Order;
 
 /// The caller's name for an object. Tables are indexed by it, so keep the numbers dense.
 pub type Key = u32;

@@ -71,7 +71,7 @@ impl Parties {
         mut party: Option<usize>,
         mut size: usize,
     ) {
-        if eyes.len() >= crate::trial!("party", LEAST_EYES as u32) as usize {
+        if eyes.len() >= LEAST_EYES {
             let bounds = Bounds::around(eyes, cell.origin);
             if eyes.len() * SHRINK <= size {
                 let near = eyes.iter().map(|eye| eye.near()).fold(-1.0, f32::max);
@@ -79,9 +79,7 @@ impl Parties {
             }
             let axis =
                 (0..3).max_by(|&a, &b| bounds.half[a].total_cmp(&bounds.half[b])).unwrap_or(0);
-            if size >= crate::trial!("party", LEAST_EYES as u32) as usize * SHRINK
-                && bounds.half[axis] > 0.0
-            {
+            if size >= LEAST_EYES * SHRINK && bounds.half[axis] > 0.0 {
                 let is_high =
                     |eye: &&mut Eye| offset(eye.place, cell.origin)[axis] > bounds.centre[axis];
                 eyes.sort_unstable_by_key(is_high);
@@ -125,7 +123,6 @@ impl Party {
     /// Turns a mask over the tested candidates into one over the cell's slots.
     pub fn spread(&self, positions: &Mask, slots: &mut Mask) {
         slots.words.resize(self.tested.words.len(), 0);
-        let is_loop = crate::trial!("pdep", 1) == 0;
         let Some(last) = positions.words.len().checked_sub(1) else { return slots.words.fill(0) };
         with_lanes!(lanes => {
             let (positions, mut at) = (&positions.words[..=last], 0);
@@ -133,7 +130,7 @@ impl Party {
                 // Bits past the end are never deposited, so any will do.
                 let [low, high] = [0, 1].map(|next| positions[(at / WORD + next).min(last)]);
                 let bits = (u128::from(high) << WORD | u128::from(low)) >> (at % WORD);
-                *word = if is_loop { pulp::Scalar.deposit(bits as u64, places) } else { lanes.deposit(bits as u64, places) };
+                *word = lanes.deposit(bits as u64, places);
                 at += places.count_ones() as usize;
             }
         });

@@ -102,32 +102,3 @@ fn pass<L: Lanes>(
     }
     count
 }
-
-/// The rival way to ration: a priority for each pair, which grows until its update is sent.
-#[derive(Debug, Default)]
-pub struct Priorities {
-    pub(crate) by_slot: Vec<Strip>,
-    pub(crate) cutoff: f32,
-}
-
-/// Adds each candidate's apparent size to its priority, and scores it by the inverse.
-#[inline(always)]
-pub(crate) fn accumulate<L: Lanes>(
-    lanes: L,
-    columns: &Columns,
-    from: Offset,
-    priorities: &mut [Strip],
-    scores: &mut Vec<Strip>,
-) {
-    scores.resize(columns.words().max(scores.len()), Strip::zeroed());
-    for ((block, priorities), scores) in columns.blocks().zip(priorities).zip(scores) {
-        for lane in (0..WORD).step_by(L::F32_LANES) {
-            let row = block.row(lanes, lane);
-            let apparent =
-                (row.sight.abs() / (row.distances_squared(lanes, from) + lanes.splat(1e6))).sqrt();
-            let priority = lanes.load(&priorities.0, lane) + apparent;
-            priority.store(&mut priorities.0, lane);
-            (lanes.splat(1.0) / priority).store(&mut scores.0, lane);
-        }
-    }
-}

@@ -1,7 +1,7 @@
 //! One viewer's frame: look, admit, ration, write.
 
-use meridian_index::{Key, Look, Mask, Order, trial};
-use meridian_protocol::frame::{Drift, Rebind, Writer};
+use meridian_index::{Key, Look, Mask, Order};
+use meridian_protocol::frame::{Rebind, Writer};
 use meridian_world::{Object, RegionId, Stamp};
 
 use crate::{
@@ -76,17 +76,7 @@ impl View {
         let entered = scratch.look.entered_slots();
         viewer.admission.admit(entered, &mut viewer.eye, &mut gate, &mut scratch.moves);
 
-        let is_bounded = trial!("priorities", 0) == 0;
-        let oldest = if is_bounded { viewer.ration.oldest() } else { 0 };
-        let since = [std::mem::replace(&mut viewer.looked, self.now), oldest];
-        if trial!("encoding", 0) == 3 {
-            if scratch.look.has_new_list() {
-                viewer.sent.clear();
-            }
-            for &(slot, _) in scratch.look.entered_slots() {
-                viewer.sent.get_mut(slot).into_iter().for_each(|sent| sent.0 = Key::MAX);
-            }
-        }
+        let since = [std::mem::replace(&mut viewer.looked, self.now), viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
         let written = self.write(viewer, &self.objects.entry(avatar).object, since, scratch, out);
         viewer.ration.spend(written.bytes);
@@ -128,17 +118,9 @@ impl View {
     }
 
     fn choose_share(&self, viewer: &mut Viewer, avatar: Key, share: Share, scratch: &mut Scratch) {
-        let Viewer { eye, largest, avatar_slot, owed, priorities, .. } = viewer;
+        let Viewer { eye, largest, avatar_slot, .. } = viewer;
         let Scratch { look, chosen, nearest, .. } = scratch;
-        let mut share = share;
-        // As a percentage of the number that the lots would send.
-        if let percent @ 1.. = trial!("priorities", 0) as usize {
-            let count = (owed.len().min(15_000) / 16 + 40) * percent / 100;
-            self.index.most_urgent(eye, (owed, count), priorities, look, chosen);
-            (share.largest, share.pick_largest) = (false, false);
-        } else {
-            self.index.lots(eye, share.first_lot, share.lots, chosen);
-        }
+        self.index.lots(eye, share.first_lot, share.lots, chosen);
         if share.nearest {
             self.index.best(eye, Order::Nearest, NEAREST, look, nearest);
             chosen.unite(nearest);
@@ -160,7 +142,7 @@ impl View {
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
     fn write(
         &self,
-        viewer: &mut Viewer,
+        viewer: &Viewer,
         avatar: &Object,
         since: [Step; 2],
         scratch: &mut Scratch,
@@ -192,30 +174,6 @@ impl View {
             .updates(updates);
         for (mask, since) in [fresh, aged].into_iter().zip(since) {
             let age = self.records.age(self.now - since);
-            let age = if trial!("encoding", 0) == 1 { crate::records::Age::Any } else { age };
-            if let encoding @ 2.. = trial!("encoding", 0) {
-                let mut old = avatar.clone();
-                for slot in mask.iter() {
-                    let key = viewer.eye.key(slot);
-                    let (new, history) = (object(key), &self.objects.entry(key).history);
-                    let mut drift = Drift::ANY;
-                    if encoding == 3 {
-                        let blank = (Key::MAX, old.version, old.pose);
-                        viewer.sent.resize(viewer.sent.len().max(slot + 1), blank);
-                        let sent =
-                            std::mem::replace(&mut viewer.sent[slot], (key, new.version, new.pose));
-                        (old.version, old.pose) = (sent.1, sent.2);
-                        let is_known = sent.0 == key;
-                        drift = if is_known {
-                            Drift::between(&old, new.version, &new.pose)
-                        } else {
-                            history.drift(age)
-                        };
-                    }
-                    writer.update(key, new, drift, history.data_changed > since);
-                }
-                continue;
-            }
             viewer.eye.list(mask, keys);
             writer.shared(self.records.table(age), keys, missed);
             for key in missed.drain(..) {

@@ -81,8 +81,6 @@ impl View {
             eye: Eye::default(),
             owed: Mask::default(),
             largest: Mask::default(),
-            priorities: Default::default(),
-            sent: Vec::new(),
             seat: None,
             due: 0,
             hurried_until: self.now + self.config.steps_in(HURRY_MS),

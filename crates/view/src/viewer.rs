@@ -20,9 +20,6 @@ pub struct Viewer {
     pub(crate) owed: Mask,
     /// The objects that looked largest, when they were last picked.
     pub(crate) largest: Mask,
-    pub(crate) priorities: meridian_index::Priorities,
-    /// For the rival encoding: what the client holds, by slot.
-    pub(crate) sent: Vec<(Key, meridian_world::Version, meridian_world::Pose)>,
     pub(crate) seat: Option<Seat>,
     pub(crate) due: Step,
     /// Until this step, it is due at every one if its arrival isn't complete.

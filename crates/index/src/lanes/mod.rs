@@ -14,16 +14,12 @@ macro_rules! with_lanes {
     ($lanes:ident => $body:expr) => {
         'done: {
             #[cfg(target_arch = "x86_64")]
-            if let Some($lanes) =
-                pulp::x86::V4::try_new().filter(|_| $crate::trial!("lanes", 16) >= 16)
-            {
+            if let Some($lanes) = pulp::x86::V4::try_new() {
                 break 'done $lanes.vectorize(
                     #[inline(always)]
                     || $body,
                 );
-            } else if let Some($lanes) =
-                pulp::x86::V3::try_new().filter(|_| $crate::trial!("lanes", 16) >= 8)
-            {
+            } else if let Some($lanes) = pulp::x86::V3::try_new() {
                 break 'done $lanes.vectorize(
                     #[inline(always)]
                     || $body,
@@ -107,11 +103,6 @@ impl<L: Lanes> Floats<L> {
     #[inline(always)]
     pub fn mul_add(self, factor: Self, term: Self) -> Self {
         Self(self.0, self.0.mul_add_e_f32s(self.1, factor.1, term.1))
-    }
-
-    #[inline(always)]
-    pub fn sqrt(self) -> Self {
-        Self(self.0, self.0.sqrt_f32s(self.1))
     }
 
     #[inline(always)]
