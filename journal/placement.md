@@ -1,0 +1,56 @@
+# Placement: mend the blocks, and cut afresh only when they get ragged
+
+## Problem
+
+A viewer is served by the first live server in its region's placement. So a server mirrors its own
+regions and a margin around them, and the shape of its block decides how much crosses the network.
+But every region that changes owner sends its viewers to another server. Compact blocks and few moves
+pull against each other whenever a server comes or goes.
+
+## Options
+
+1. **Cut afresh** each time: bisect the land by load across its longer side, and give each block to
+   the server that already holds most of it.
+2. **Mend**: keep every owner, and move the nearest regions to the lightest server until the loads
+   are even.
+3. **Both**, and take the mended blocks unless their borders are over 1.5 times as long.
+
+Servers join one at a time, with equal loads. Each cell is *changes of owner in all / length of all
+borders at the end*, in regions' sides.
+
+| land, servers | afresh | mend | both |
+| --- | --- | --- | --- |
+| 4×4, 4 to 8 | 23 / 16 | 9 / 19 | 9 / 19 |
+| 8×8, 8 to 16 | 150 / 48 | 44 / 70 | 44 / 70 |
+| 32×32, 16 to 32 | 4,123 / 320 | 794 / 928 | 2,262 / 320 |
+| 32×32, 240 to 256 | 2,391 / 960 | 64 / 1,120 | 64 / 1,120 |
+
+`cargo test -p meridian-placement stay_compact -- --nocapture` prints the last column. The other two
+came from forcing the choice in `Blocks::choose` one way or the other.
+
+## Choice
+
+Both. With small blocks, cutting afresh moves 37 times as many regions for a border 14% shorter. With
+large ones, mending alone lets borders triple. Its price is a rare large move. Servers that start
+together are planned for together, which avoids most of those.
+
+A plan took 5 ms for one more server among 256 on 1,024 regions, 0.1 s for 1,000 on 4,096, and 1.1 s
+at worst on the largest legal land (one run each, on a busy machine).
+
+A region's second server takes its viewers when the first dies. It is the nearest that hasn't yet a
+quarter of that block, so the dead server's work goes to three or four neighbours, which mirror
+part of it already.
+
+The planner never lowers the number of copies. With three servers and one lost, two copies of two
+would be no safer than two of three, and would make the third's return a rebuild.
+
+Load moves regions only when it has been a quarter above the mean for 30 s, with nothing else going
+on, and the plan gains a tenth. These figures are guesses, held by one test: ten passing crowds move
+nothing, and a lasting one causes one edit in an hour. A region's load is its requests, plus 50 a
+second for each viewer. That 50 is an estimate, not a measurement.
+
+## Wrong guesses
+
+We expected mending to stay compact, since it always takes the nearest regions. But a newcomer may
+take only from servers above the mean, and once its neighbours have given their part, those are far
+away.
