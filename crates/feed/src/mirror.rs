@@ -58,9 +58,14 @@ impl<K: Copy> Mirror<K> {
     pub fn set_interest(&mut self, interest: Interest) -> u64 {
         if interest != self.interest {
             (self.interest, self.revision) = (interest, self.revision + 1);
-            self.streams.values_mut().for_each(Stream::request_again);
+            self.request_again();
         }
         self.revision
+    }
+
+    /// Repeats every subscription, which costs nothing unless its publisher has dropped it.
+    pub fn request_again(&mut self) {
+        self.streams.values_mut().for_each(Stream::request_again);
     }
 
     /// Subscribes to each of `servers`, and to no others. What the others told stays as it is.

@@ -45,6 +45,8 @@ const MAX_WAITING_ERRANDS: usize = 1 << 20;
 const LIGHT_WRITER_ERRANDS: usize = 64;
 /// A region that has no owner by then doesn't keep a new server from opening.
 const OPENING_PATIENCE: Duration = Duration::from_secs(5);
+/// A little less than it takes other servers to give this one up.
+const STALL: Duration = Duration::from_millis(600);
 
 /// One server's clients: their sessions, their changes and their viewers.
 pub struct Front<O> {
@@ -55,6 +57,10 @@ pub struct Front<O> {
     clock: Stamp,
     /// At least as high as anything that any viewer here has been shown, here or before.
     floor: Stamp,
+    /// What even a viewer that brings no floor is held to.
+    least_floor: Stamp,
+    /// When the front last ran, and its clock then.
+    last_awake: (Moment, Stamp),
     seal: Seal,
     last_writer: u64,
     connections: Connections<O>,
@@ -112,6 +118,8 @@ impl<O: Outlet> Front<O> {
             started_at: now,
             clock: Stamp(0),
             floor: Stamp(0),
+            least_floor: Stamp(0),
+            last_awake: (now, Stamp(0)),
             seal: Seal::new(&settings.secret, map.cluster),
             last_writer: settings.incarnation,
             connections: Connections::new(),
@@ -210,6 +218,7 @@ impl<O: Outlet> Front<O> {
 
     /// Sends clients' changes to their regions, and the frames that are due to their viewers.
     pub fn step(&mut self, now: Moment, workers: &impl Workers) {
+        self.notice_stall(now);
         self.forward(now);
         self.steps += 1;
         let step = Duration::from_millis(self.settings.view.step_ms.into());
@@ -276,6 +285,16 @@ impl<O: Outlet> Front<O> {
             waiting_errands: self.gateway.waiting,
             mirrored_objects: self.mirror.object_count(),
             ..self.counters
+        }
+    }
+
+    /// After a long stall the mirror is old, and publishers may have given up on it. Newcomers
+    /// must not be shown any of it until its feeds have passed about the present time.
+    fn notice_stall(&mut self, now: Moment) {
+        let (then, clock_then) = std::mem::replace(&mut self.last_awake, (now, self.clock));
+        if now - then > STALL {
+            self.least_floor = Stamp(clock_then.0 + (now - then).as_micros() as u64);
+            self.mirror.request_again();
         }
     }
 

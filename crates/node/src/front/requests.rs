@@ -144,6 +144,9 @@ impl<O: Outlet> Front<O> {
         let floor = floor.ok_or_else(|| Farewell(Reason::BadTicket, problem.to_owned()))?;
         #[cfg(feature = "planted-bugs")]
         let floor = if self.settings.bug == Some(crate::Bug::DropFloor) { Stamp(0) } else { floor };
+        self.counters.resumes += u64::from(floor > Stamp(0));
+        self.notice_stall(now);
+        let floor = floor.max(self.least_floor);
         self.floor = self.floor.max(floor);
         self.clock = self.clock.max(floor);
 
@@ -161,7 +164,6 @@ impl<O: Outlet> Front<O> {
             connection.frame_bytes = super::frames::FIRST_FRAME_BYTES;
             avatar.arriving = Some(floor);
             self.arrivals.push(id);
-            self.counters.resumes += u64::from(floor > Stamp(0));
         }
         Ok(())
     }
