@@ -12,6 +12,7 @@ mod front;
 mod host;
 mod mesh;
 mod message;
+mod postmarks;
 mod settings;
 
 pub use front::{ConnectionId, Front, FrontCounters, Outlet, Workers};

@@ -13,7 +13,10 @@ use bytes::Bytes;
 use meridian_world::{ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::message::{Message, Presence};
+use crate::{
+    message::{Message, Presence},
+    postmarks::{Arrival, Postmarks},
+};
 
 /// A link this quiet is bypassed, well before Raft would call an election over it.
 const LINK_SILENCE: Duration = Duration::from_millis(300);
@@ -35,7 +38,9 @@ enum Packet {
 #[derive(Serialize, Deserialize)]
 struct Letter {
     incarnation: u64,
-    /// Rises, so that no feed's message comes twice or out of order, whichever path it took.
+    /// The process that it is for, so that a copy can't be read again after a restart.
+    addressee: Option<u64>,
+    /// Rises, so that copies and latecomers are known, whichever path they took.
     number: u64,
     clock: Stamp,
     beat: Option<Beat>,
@@ -58,7 +63,9 @@ struct Peer {
     link_credit: u32,
     credit: u32,
     beat: Beat,
-    newest_letter: (u64, u64),
+    /// The process last heard from.
+    incarnation: Option<u64>,
+    postmarks: Postmarks,
     outbox: Vec<Message>,
 }
 
@@ -156,12 +163,16 @@ impl Mesh {
         if let Some(beat) = letter.beat {
             peer.beat = beat;
         }
-        let (incarnation, number) = peer.newest_letter;
-        if letter.incarnation == incarnation && letter.number <= number {
-            // Letters overtake each other when a path changes. Dropping all would cost a timeout.
-            letter.messages.retain(|message| !message.needs_order());
+        peer.incarnation = Some(letter.incarnation);
+        if letter.addressee.is_some_and(|addressee| addressee != self.incarnation) {
+            letter.messages.clear();
         } else if !letter.messages.is_empty() {
-            peer.newest_letter = (letter.incarnation, letter.number);
+            match peer.postmarks.note(letter.incarnation, letter.number) {
+                Arrival::InOrder => {}
+                // That happens whenever a path changes, and dropping all would cost a timeout.
+                Arrival::Overtaken => letter.messages.retain(|message| !message.needs_order()),
+                Arrival::Repeat => letter.messages.clear(),
+            }
         }
         Some((from, letter.clock, letter.messages))
     }
@@ -173,9 +184,11 @@ impl Mesh {
             let Some(peer) = self.peers.get_mut(&to) else { continue };
             let messages = std::mem::take(&mut peer.outbox);
             let beat = self.owed_a_beat.remove(&to).then(|| self.beat.clone());
-            let (incarnation, number) = (self.incarnation, self.next_number);
+            let (incarnation, addressee, number) =
+                (self.incarnation, peer.incarnation, self.next_number);
             self.next_number += 1;
-            let letter = |beat, messages| Letter { incarnation, number, clock, beat, messages };
+            let letter =
+                |beat, messages| Letter { incarnation, addressee, number, clock, beat, messages };
             match self.path(to).filter(|&first_hop| first_hop != to) {
                 None => self.post(to, &Packet::Direct(letter(beat, messages))),
                 Some(relay) => {
@@ -209,7 +222,7 @@ impl Mesh {
 
 #[cfg(test)]
 mod tests {
-    use meridian_feed::ToPublisher;
+    use meridian_world::RegionId;
 
     use super::*;
     use crate::message::ForHost;
@@ -224,7 +237,7 @@ mod tests {
         for round in 0..30 {
             meshes.iter_mut().for_each(|mesh| mesh.beat(Presence::default()));
             if round == 25 {
-                let message = ForHost::Feed(ToPublisher::Ask(Vec::new()));
+                let message = ForHost::Propose(RegionId(0), Bytes::new());
                 meshes[0].send(ServerId(1), Message::Host(message));
             }
             for from in [0, 1, 2, 0, 1] {

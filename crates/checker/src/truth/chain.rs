@@ -275,9 +275,6 @@ impl Chain<'_> {
         if let Some(alternatives) = self.track.alternatives.get_mut(&version) {
             *alternatives = vec![state];
         }
-        if self.guesses.iter().all(|guess| guess.scheduled == self.last().from) {
-            self.track.states[version as usize] = state;
-        }
         let expiry = self.guesses.iter().filter_map(|guess| self.expiry_after_reading(guess)).min();
         self.track
             .states

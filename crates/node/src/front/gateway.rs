@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Answer, Batch, Errand, WriterId};
-use meridian_world::{Edit, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp};
+use meridian_world::{Edit, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version};
 
 use super::{
     ConnectionId,
@@ -29,9 +29,10 @@ pub(super) trait Clients {
     /// A change of this client waits for a region that has stopped.
     fn warn(&mut self, to: ConnectionId, stopped: RegionId);
     /// Where the mirror last saw an object.
-    fn locate(&self, id: ObjectId) -> Option<RegionId>;
+    fn locate(&self, id: ObjectId) -> Option<Sighting>;
 }
 
+pub(super) type Sighting = (RegionId, Version);
 type TrackId = (ConnectionId, Subject);
 
 pub(super) struct Gateway {
@@ -108,19 +109,21 @@ impl Gateway {
         now: Moment,
         (connection, subject): TrackId,
         pending: Pending,
-        seen_in: impl FnOnce(ObjectId) -> Option<RegionId>,
+        seen_in: impl Fn(ObjectId) -> Option<Sighting>,
     ) {
         let Some(writer) = self.writers.get_mut(&connection) else { return };
         let track = writer.tracks.entry(subject).or_insert_with(|| {
             let guess = match subject {
                 Subject::Region(region) => region,
-                Subject::Object(id) => {
-                    seen_in(id).unwrap_or_else(|| guess(&self.land, id, &pending))
-                }
+                Subject::Object(id) => seen_in(id)
+                    .map_or_else(|| guess(&self.land, id, &pending), |(region, _)| region),
             };
             Track::new(now, guess)
         });
         if track.queue.is_empty() {
+            if let (Some(_), Subject::Object(id)) = (track.chased, subject) {
+                track.chase(seen_in(id));
+            }
             self.ready.entry(track.region).or_default().push((connection, subject));
         }
         track.queue.push(pending);
@@ -242,15 +245,19 @@ impl Gateway {
             let was_told = std::mem::replace(&mut track.is_told, true);
             if let (Answer::Elsewhere(next), Subject::Object(id)) = (&answer, subject) {
                 // "Ask the home" is all that a region can say of a record still on its way there.
-                let is_expected = !was_told && clients.locate(id) == Some(asked);
+                let sighting = clients.locate(id);
+                let is_expected = !was_told && sighting.is_some_and(|(region, _)| region == asked);
                 track.region =
                     if is_expected && *next == self.land.home_of(id) { asked } else { *next };
+                track.chase(sighting.filter(|(region, _)| *region != asked));
                 self.misses += 1;
                 break;
             }
             let is_change = matches!(answer, Answer::Changed(..));
-            if let Answer::Changed(_, region) = answer {
+            if let Answer::Changed(outcome, region) = answer {
                 track.region = region;
+                track.chased =
+                    track.chased.map(|chased| outcome.map_or(chased, |made| made.max(chased)));
             }
             let pending = track.queue.remove(0);
             let number = pending.number;

@@ -25,7 +25,7 @@ pub use self::{
 use self::{
     connection::{Connections, Farewell},
     frames::Bench,
-    gateway::{Clients, Gateway},
+    gateway::{Clients, Gateway, Sighting},
     seal::Seal,
     seating::Seating,
     track::Pending,
@@ -348,8 +348,8 @@ impl<O: Outlet> Front<O> {
     }
 }
 
-fn locate(view: &View, land: &Land, id: ObjectId) -> Option<RegionId> {
-    view.get(id).map(|object| land.region_at(object.pose.place))
+fn locate(view: &View, land: &Land, id: ObjectId) -> Option<Sighting> {
+    view.get(id).map(|object| (land.region_at(object.pose.place), object.version))
 }
 
 struct Recipients<'a, O> {
@@ -375,7 +375,7 @@ impl<O> Clients for Recipients<'_, O> {
         }
     }
 
-    fn locate(&self, id: ObjectId) -> Option<RegionId> {
+    fn locate(&self, id: ObjectId) -> Option<Sighting> {
         locate(self.view, self.land, id)
     }
 }

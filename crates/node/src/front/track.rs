@@ -5,8 +5,10 @@
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
 use meridian_region::{Errand, Request, WriterId};
-use meridian_world::{Moment, ObjectId, RegionId, Stamp};
+use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
 use smallvec::SmallVec;
+
+use super::gateway::Sighting;
 
 /// The most errands of one track in one batch.
 const MAX_RUN: usize = 256;
@@ -36,6 +38,8 @@ pub(super) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
+    /// Another writer moves the object too: the newest version that the mirror was followed to.
+    pub chased: Option<Version>,
     pub queue: SmallVec<[Pending; 1]>,
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
     unread: SmallVec<[(u64, u64); 2]>,
@@ -45,7 +49,17 @@ pub(super) struct Track {
 impl Track {
     pub fn new(now: Moment, guess: RegionId) -> Self {
         let (queue, unread) = Default::default();
-        Self { region: guess, is_told: false, queue, unread, used_at: now }
+        Self { region: guess, is_told: false, chased: None, queue, unread, used_at: now }
+    }
+
+    /// Pointers lead through every place where a contested object has been, a round trip each.
+    /// The mirror is a short cut. Each version is tried once, since the mirror may be old.
+    pub fn chase(&mut self, sighting: Option<Sighting>) {
+        if let Some((region, version)) =
+            sighting.filter(|(_, version)| Some(*version) > self.chased)
+        {
+            (self.region, self.chased) = (region, Some(version));
+        }
     }
 
     /// Appends the front of the queue to a batch, and returns how much of it.
