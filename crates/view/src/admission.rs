@@ -3,16 +3,16 @@
 //! A client's floor is above every version that it was ever sent. This mirror may be behind the
 //! client's last one, so an object is held back until it is known to be current as of the floor.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
 
 use meridian_index::{Eye, Slot};
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, ObjectId, RegionId, Stamp, Version};
 
-use crate::{Key, Source, objects::Objects};
-
-/// An arrival's thousands of objects would push each other out of the cache.
-const PREFETCHED: usize = 64;
+use crate::{
+    Key, Source,
+    objects::{Entry, Objects},
+};
 
 /// How far each region's feed is complete.
 #[derive(Debug)]
@@ -42,19 +42,17 @@ impl Moves {
 #[derive(Debug)]
 pub(crate) struct Admission {
     floor: Stamp,
-    /// What the client says it holds, and no frame has named yet. Not a hash map, since the client
-    /// chooses the ids.
-    brought: BTreeMap<ObjectId, Brought>,
+    /// What the client says it holds, and no frame has named yet, in order of id.
+    brought: Vec<Brought>,
     is_settled: bool,
     is_holding_back: bool,
 }
 
 #[derive(Debug)]
 struct Brought {
+    id: ObjectId,
     position: u32,
     version: Version,
-    /// It was seen in this look, and held back.
-    is_in_view: bool,
 }
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
@@ -79,10 +77,11 @@ impl Gate<'_> {
 impl Admission {
     pub fn new(floor: Stamp, held: Vec<(ObjectId, Version)>) -> Self {
         let brought = held.into_iter().zip(0..);
-        let brought = brought.map(|((id, version), position)| {
-            (id, Brought { position, version, is_in_view: false })
-        });
-        Self { floor, brought: brought.collect(), is_settled: false, is_holding_back: false }
+        let mut brought: Vec<_> =
+            brought.map(|((id, version), position)| Brought { id, position, version }).collect();
+        brought.sort_by_key(|brought| brought.id);
+        brought.dedup_by_key(|brought| brought.id);
+        Self { floor, brought, is_settled: false, is_holding_back: false }
     }
 
     pub fn settle(&mut self) {
@@ -97,12 +96,11 @@ impl Admission {
         self.brought.is_empty() && !self.is_holding_back
     }
 
-    /// Whether the client has not been sent any later version of this object than the mirror's.
+    /// Whether this object could enter now.
     pub fn allows(&self, key: Key, gate: &mut Gate) -> bool {
         let entry = gate.objects.entry(key);
-        let brought = self.brought.get(&entry.object.id);
-        gate.passes(entry.source, self.floor)
-            && brought.is_none_or(|brought| brought.version <= entry.object.version)
+        let at = self.brought.binary_search_by_key(&entry.object.id, |brought| brought.id);
+        self.is_current(entry, at.ok().map(|at| &self.brought[at]), gate)
     }
 
     /// Decides on each object that has come into view, and on all that is left of the old set.
@@ -113,20 +111,29 @@ impl Admission {
         gate: &mut Gate,
         moves: &mut Moves,
     ) {
+        let objects = gate.objects;
+        let mut entered = Cow::from(entered);
+        if !self.brought.is_empty() {
+            entered.to_mut().sort_by_cached_key(|&(_, key)| objects.entry(key).object.id);
+        }
+        let mut old_set = std::mem::take(&mut self.brought).into_iter().peekable();
         self.is_holding_back = false;
-        entered.iter().take(PREFETCHED).for_each(|&(_, key)| gate.objects.prefetch(key));
-        for &(slot, key) in entered {
-            let entry = gate.objects.entry(key);
-            if !self.allows(key, gate) {
+        for (&(slot, key), entry) in entered.iter().zip(objects.entries(&entered, |&(_, key)| key))
+        {
+            while let Some(unseen) = old_set.next_if(|brought| brought.id < entry.object.id) {
+                self.keep_or_drop(unseen, gate, moves);
+            }
+            let brought = old_set.next_if(|brought| brought.id == entry.object.id);
+            if !self.is_current(entry, brought.as_ref(), gate) {
                 eye.forget(slot);
                 self.is_holding_back = true;
-                self.brought.entry(entry.object.id).and_modify(|brought| brought.is_in_view = true);
-            } else if let Some(Brought { position, version, .. }) =
-                self.brought.remove(&entry.object.id)
-            {
+                self.brought.extend(brought);
+            } else if let Some(Brought { position, version, .. }) = brought {
                 let carry = match version {
                     _ if version == entry.object.version => Carry::Nothing,
-                    _ if version >= entry.data_version => Carry::State,
+                    _ if (entry.data_version..entry.object.version).contains(&version) => {
+                        Carry::State
+                    }
                     _ => Carry::StateAndData,
                 };
                 moves.rebinds.push((position, key, carry));
@@ -134,18 +141,27 @@ impl Admission {
                 moves.enters.push(key);
             }
         }
-        // The version that a client claims plays no part here, lest it probe for an unseen one.
-        self.brought.retain(|&id, brought| {
-            let mut is_known_unseen = || {
-                let key = gate.objects.find(id, None);
-                key.is_some_and(|key| gate.passes(gate.objects.entry(key).source, self.floor))
-            };
-            let stays =
-                std::mem::take(&mut brought.is_in_view) || !(self.is_settled || is_known_unseen());
-            if !stays {
-                moves.drops.push(brought.position);
-            }
-            stays
-        });
+        old_set.for_each(|unseen| self.keep_or_drop(unseen, gate, moves));
+    }
+
+    /// Whether the mirror's version of this object is as new as any that the client can have had.
+    ///
+    /// A higher claim outlasts the feeds only if it is false, or a forced recovery has lost it.
+    fn is_current(&self, entry: &Entry, brought: Option<&Brought>, gate: &mut Gate) -> bool {
+        let is_behind = brought.is_some_and(|brought| brought.version > entry.object.version);
+        gate.passes(entry.source, self.floor) && (self.is_settled || !is_behind)
+    }
+
+    /// The version that the client claims plays no part here, lest it probe for an unseen one.
+    fn keep_or_drop(&mut self, unseen: Brought, gate: &mut Gate, moves: &mut Moves) {
+        let mut is_current = || {
+            let key = gate.objects.find(unseen.id, None);
+            key.is_some_and(|key| gate.passes(gate.objects.entry(key).source, self.floor))
+        };
+        if self.is_settled || is_current() {
+            moves.drops.push(unseen.position);
+        } else {
+            self.brought.push(unseen);
+        }
     }
 }

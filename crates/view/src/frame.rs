@@ -1,13 +1,13 @@
 //! One viewer's frame: look, admit, ration, write.
 
-use meridian_index::{Key, Look, Mask, Order};
+use meridian_index::{Key, Look, Mask, Order, prefetch};
 use meridian_protocol::frame::{Rebind, Writer};
-use meridian_world::{Object, RegionId, Stamp};
+use meridian_world::{Object, Place, RegionId, Stamp};
 
 use crate::{
     Step, View, Viewer,
     admission::{Awaited, Gate, Moves},
-    objects::LINGER,
+    objects::{Entry, LINGER},
     ration::{LARGEST, NEAREST, Share},
 };
 
@@ -139,6 +139,17 @@ impl View {
         }
     }
 
+    /// Puts an arrival's enters in order of distance, and sends for the first ones' data.
+    fn order_enters(&self, enters: &mut [Key], from: Place) {
+        let object = |key: Key| &self.objects.entry(key).object;
+        if enters.len() > ORDINARY_ENTERS {
+            // Floats' bits are in their order, and sort faster than the exact numbers would.
+            let distance = |&key: &Key| object(key).pose.place.distance_squared(from) as f32;
+            enters.sort_by_cached_key(|key| distance(key).to_bits());
+        }
+        enters.iter().take(ORDINARY_ENTERS).for_each(|&key| prefetch(&*object(key).data));
+    }
+
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
     fn write(
         &self,
@@ -159,26 +170,29 @@ impl View {
         if written == Written::default() {
             return written;
         }
-        let object = |key: Key| &self.objects.entry(key).object;
-        if moves.enters.len() > ORDINARY_ENTERS {
-            let distance = |&key: &Key| object(key).pose.place.distance_squared(avatar.pose.place);
-            moves.enters.sort_by_cached_key(distance);
-        }
-        let rebind =
-            |&(position, handle, carry)| Rebind { position, handle, object: object(handle), carry };
+        self.order_enters(&mut moves.enters, avatar.pose.place);
+        let rebinds =
+            moves.rebinds.iter().zip(self.objects.entries(&moves.rebinds, |&(_, key, _)| key));
+        let rebinds = rebinds.map(|(&(position, handle, carry), entry)| Rebind {
+            position,
+            handle,
+            object: &entry.object,
+            carry,
+        });
+        let enters = moves.enters.iter().zip(self.objects.entries(&moves.enters, |&key| key));
         let mut writer = Writer::new(out, avatar.version)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
-            .rebinds(moves.rebinds.iter().map(rebind))
-            .enters(moves.enters.iter().map(|&key| (key, object(key))))
+            .rebinds(rebinds)
+            .enters(enters.map(|(&key, entry)| (key, &entry.object)))
             .updates(updates);
         for (mask, since) in [fresh, aged].into_iter().zip(since) {
             let age = self.records.age(self.now - since);
             viewer.eye.list(mask, keys);
             writer.shared(self.records.table(age), keys, missed);
             for key in missed.drain(..) {
-                let history = &self.objects.entry(key).history;
-                writer.update(key, object(key), history.drift(age), history.data_changed > since);
+                let Entry { object, history, .. } = self.objects.entry(key);
+                writer.update(key, object, history.drift(age), history.data_changed > since);
             }
         }
         Written { bytes: out.len() - start, ..written }

@@ -30,10 +30,16 @@ struct Life {
 }
 
 impl Entry {
-    /// Moves on to a newer version. Returns how far, and whether the data has changed.
+    pub fn differs(&self, version: Version, pose: Pose, data: Option<&Data>) -> bool {
+        let object = &self.object;
+        (version, pose) != (object.version, object.pose)
+            || data.is_some_and(|data| *data != object.data)
+    }
+
+    /// Moves on to another version. Returns how far, and whether the data has changed.
     pub fn change(&mut self, version: Version, pose: Pose, data: Option<Data>) -> (Drift, bool) {
         let drift = Drift::between(&self.object, version, &pose);
-        let has_skipped = version > self.object.version.next();
+        let has_skipped = version != self.object.version.next();
         (self.object.version, self.object.pose) = (version, pose);
         let Some(data) = data else { return (drift, false) };
         let is_new = data != self.object.data;
@@ -69,6 +75,21 @@ impl Objects {
     #[inline]
     pub fn prefetch(&self, key: Key) {
         prefetch(self.entry(key));
+    }
+
+    /// The entries of `items`, fetched ahead of their use. Few of them are in the cache.
+    #[inline]
+    pub fn entries<T>(
+        &self,
+        items: &[T],
+        key: impl Fn(&T) -> Key,
+    ) -> impl ExactSizeIterator<Item = &Entry> {
+        const AHEAD: usize = 16;
+        items.iter().take(AHEAD).for_each(|item| self.prefetch(key(item)));
+        items.iter().enumerate().map(move |(at, item)| {
+            items.get(at + AHEAD).into_iter().for_each(|next| self.prefetch(key(next)));
+            self.entry(key(item))
+        })
     }
 
     /// The step at which `key` was given to the object that has it now.

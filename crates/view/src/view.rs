@@ -148,7 +148,6 @@ impl Scene for View {
     type Key = Key;
 
     fn insert(&mut self, object: Object, source: Source) -> Key {
-        let Pose { place, size_mm, .. } = object.pose;
         let key = if let Some(key) = self.objects.revive(object.id) {
             self.update(key, object.version, object.pose, Some(object.data), source);
             key
@@ -157,6 +156,7 @@ impl Scene for View {
             self.records.add(key);
             key
         };
+        let Pose { place, size_mm, .. } = self.objects.entry(key).object.pose;
         self.index.set(key, place, size_mm);
         key
     }
@@ -167,8 +167,9 @@ impl Scene for View {
         self.index.prefetch(key);
         self.records.prefetch(key);
         let entry = self.objects.entry_mut(key);
-        entry.source = source;
-        if to > entry.object.version {
+        let is_later = source.stamp > std::mem::replace(&mut entry.source, source).stamp;
+        // Only a forced recovery takes an object back. Viewers must follow it there.
+        if to > entry.object.version || (is_later && entry.differs(to, pose, data.as_ref())) {
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
             self.index.set(key, pose.place, pose.size_mm);

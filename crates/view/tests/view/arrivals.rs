@@ -102,6 +102,23 @@ fn what_a_client_brings_stays_until_the_mirror_can_be_believed() {
 }
 
 #[test]
+fn after_a_forced_recovery_old_and_new_connections_follow_an_object_back() {
+    let mut stage = mirror(CURRENT);
+    (0..100).for_each(|_| stage.put(2, east(1)));
+    let [mut stayer, mut leaver] = [(); 2].map(|()| stage.connect(AVATAR, FLOOR, Set::default()));
+    stage.step([&mut stayer, &mut leaver]);
+
+    stage.source.stamp = Stamp(FLOOR + 1);
+    stage.versions.insert(2, Version(90));
+    stage.put(2, east(2));
+    let mut mover = stage.connect(AVATAR, FLOOR, leaver.set);
+    mover.viewer.settle();
+    stage.step([&mut stayer, &mut mover]);
+    stage.assert_exact(&stayer);
+    stage.assert_exact(&mover);
+}
+
+#[test]
 fn a_false_claim_is_answered_alike_whether_or_not_the_unseen_object_exists() {
     let answer = |exists: bool, claimed: u64| {
         let mut stage = mirror(CURRENT);
