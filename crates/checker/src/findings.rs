@@ -7,6 +7,7 @@ use meridian_world::ObjectId;
 
 use crate::{
     Percentiles, Promise, Report,
+    normal::Pause,
     spans::{MS, NEVER, Time, seconds},
 };
 
@@ -24,7 +25,7 @@ pub(crate) struct Findings {
     pub login: Lags,
     pub state_age: Lags,
     pub ack: Lags,
-    longest_pause: Time,
+    longest_pause: Option<Pause>,
     pub witnesses: u64,
     pub crowded_witnesses: u64,
     pub changes: u64,
@@ -58,8 +59,8 @@ impl Findings {
         violations.offer(at, describe);
     }
 
-    pub fn paused(&mut self, pause: Option<Time>) {
-        self.longest_pause = self.longest_pause.max(pause.unwrap_or(0));
+    pub fn paused(&mut self, pause: Option<Pause>) {
+        self.longest_pause = self.longest_pause.max(pause);
     }
 
     pub fn merged(mut self, other: Self) -> Self {
@@ -75,7 +76,7 @@ impl Findings {
         self.login.add(other.login);
         self.state_age.add(other.state_age);
         self.ack.add(other.ack);
-        self.paused(Some(other.longest_pause));
+        self.paused(other.longest_pause);
         self.witnesses += other.witnesses;
         self.crowded_witnesses += other.crowded_witnesses;
         self.changes += other.changes;
@@ -110,7 +111,10 @@ impl Findings {
             login_ms: self.login.percentiles(),
             state_age_ms: self.state_age.percentiles(),
             ack_ms: self.ack.percentiles(),
-            longest_pause_ms: self.longest_pause as f64 / MS as f64,
+            longest_pause_ms: self
+                .longest_pause
+                .map_or(0.0, |pause| pause.length as f64 / MS as f64),
+            longest_pause: self.longest_pause.map(|pause| pause.to_string()),
             witnesses: self.witnesses,
             crowded_witnesses: self.crowded_witnesses,
             changes_checked: self.changes,

@@ -1,17 +1,38 @@
 //! When the promises about time are in force. Only the harness's plan can say that they are not.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, fmt};
 
 use meridian_world::ObjectId;
 
 use crate::{
     Excuse, Run, Scope,
-    spans::{SECOND, Span, Spans, Time, time},
+    spans::{SECOND, Span, Spans, Time, seconds, time},
     truth::Track,
 };
 
 /// How long the cluster has to recover.
 pub(crate) const RECOVERY: Time = 5 * SECOND;
+
+/// How long after a fault a time of trouble ended, and whose it was.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Pause {
+    pub length: Time,
+    from: Time,
+    until: Time,
+    between: [ObjectId; 2],
+}
+
+impl fmt::Display for Pause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.between {
+            [viewer, object] if viewer != object => {
+                write!(f, "viewer {viewer} waited for {object}")?
+            }
+            [_, object] => write!(f, "a change to {object} waited")?,
+        }
+        write!(f, ", overdue from {} until {}", seconds(self.from), seconds(self.until))
+    }
+}
 
 pub(crate) struct Normal<'a> {
     run: &'a Run,
@@ -89,11 +110,17 @@ impl<'a> Normal<'a> {
     }
 
     /// How long after the fault that caused it a time of trouble for these objects ended.
-    pub fn pause(&self, trouble: &Span, tracks: &[&Track]) -> Option<Time> {
+    pub fn pause(&self, trouble: &Span, tracks: &[&Track]) -> Option<Pause> {
         let is_own_doing = self.run.excuses.iter().any(|excuse| {
             excuse.span().contains(&trouble.start) && tracks.iter().any(|t| excuse.names(t.id))
         });
         let aftermath = self.aftermaths.iter().rfind(|span| span.contains(&trouble.start))?;
-        (!is_own_doing).then_some(trouble.end - aftermath.start)
+        let between = [tracks.first()?.id, tracks.last()?.id];
+        (!is_own_doing).then_some(Pause {
+            length: trouble.end - aftermath.start,
+            from: trouble.start,
+            until: trouble.end,
+            between,
+        })
     }
 }

@@ -94,6 +94,8 @@ pub struct Report {
     pub ack_ms: Percentiles,
     /// The longest time from a fault until every set was exact and every writer answered again.
     pub longest_pause_ms: f64,
+    /// Who waited that long, and when.
+    pub longest_pause: Option<String>,
     /// Logins whose frames were checked.
     pub witnesses: u64,
     /// Those of them that were ever crowded.
@@ -142,8 +144,8 @@ impl fmt::Display for Report {
             }
         }
         writeln!(f, "\nGrazing misses: {}", self.grazing_misses)?;
-        if self.longest_pause_ms > 0.0 {
-            writeln!(f, "Longest pause after a fault: {:.0} ms", self.longest_pause_ms)?;
+        if let Some(pause) = &self.longest_pause {
+            writeln!(f, "Longest pause after a fault: {:.0} ms ({pause})", self.longest_pause_ms)?;
         }
         if self.untraced_objects > 0 {
             writeln!(

@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use indicatif::ProgressBar;
-use meridian_simulator::{Bug, Scenario, Verdict, Weather};
+use meridian_simulator::{Bug, Scenario, Verdict};
 use tracing_subscriber::EnvFilter;
 
 /// Runs the whole cluster in virtual time under faults, and checks every promise.
@@ -88,17 +88,25 @@ fn sweep(seeds: Range<u64>, bug: Option<Bug>) -> anyhow::Result<()> {
                     )
                 });
             }
-            totals.lock().expect("no holder panics").add(scenario.weather, &verdict);
+            totals.lock().expect("no holder panics").add(seed, &verdict);
             bar.inc(1);
         }
     });
     bar.finish_and_clear();
 
-    let Totals { failed, changes, paths, longest_pause_ms } = totals.into_inner()?;
+    let Totals { failed, changes, paths, mut pauses } = totals.into_inner()?;
     println!("\n{:45} {:>12} {:>10}", "path", "times", "in runs");
     paths.iter().for_each(|(path, (times, runs))| println!("{path:45} {times:12} {runs:10}"));
     println!("\n{count} seeds and {changes} changes in {:.0?}.", began.elapsed());
-    println!("The longest pause after one machine's failure was {longest_pause_ms:.0} ms.");
+    pauses.sort_unstable();
+    if let Some((longest_ms, _)) = pauses.last() {
+        let worst: Vec<u64> = pauses.iter().rev().take(10).map(|(_, seed)| *seed).collect();
+        let [median_ms, p99_ms] = [50, 99].map(|percent| pauses[pauses.len() * percent / 100].0);
+        println!(
+            "Pauses after one machine's failure: median {median_ms} ms, p99 {p99_ms} ms, longest {longest_ms} ms."
+        );
+        println!("The longest were in seeds {worst:?}.");
+    }
     anyhow::ensure!(failed == 0, "{failed} seeds failed; run one by itself to see why");
     Ok(())
 }
@@ -107,18 +115,19 @@ fn sweep(seeds: Range<u64>, bug: Option<Bug>) -> anyhow::Result<()> {
 struct Totals {
     failed: u64,
     changes: u64,
-    longest_pause_ms: f64,
+    /// Each run's longest pause in milliseconds, and its seed, where machines failed one at a time.
+    pauses: Vec<(u64, u64)>,
     /// How often each path was taken, and in how many runs.
     paths: BTreeMap<&'static str, (u64, u64)>,
 }
 
 impl Totals {
-    fn add(&mut self, weather: Weather, verdict: &Verdict) {
+    fn add(&mut self, seed: u64, verdict: &Verdict) {
         self.failed += u64::from(!verdict.is_clean());
-        if let Some(report) = &verdict.report {
+        if let (Some(history), Some(report)) = (&verdict.history, &verdict.report) {
             self.changes += report.changes_checked;
-            if weather == Weather::Showers {
-                self.longest_pause_ms = self.longest_pause_ms.max(report.longest_pause_ms);
+            if history.run.excuses.is_empty() && !history.run.faults.is_empty() {
+                self.pauses.push((report.longest_pause_ms as u64, seed));
             }
         }
         for (path, &times) in &verdict.coverage {
