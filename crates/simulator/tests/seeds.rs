@@ -1,0 +1,71 @@
+//! The seeds that every change must pass, and proof that the simulator can catch a bug.
+
+use meridian_checker::Promise;
+use meridian_simulator::{Bug, Scenario, Weather};
+use rayon::prelude::*;
+
+fn check(seeds: Vec<u64>) {
+    let failure = |seed| {
+        let verdict = Scenario::new(seed).run();
+        (!verdict.is_clean()).then(|| format!("seed {seed}: {}", verdict.failures().join("; ")))
+    };
+    let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "see each with `cargo run --bin simulate SEED`: {failures:#?}");
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    check((0..100).collect());
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-once.txt").lines().filter(|line| !line.starts_with('#'));
+    check(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let storms = (0..).map(Scenario::new).filter(|scenario| scenario.weather == Weather::Storm);
+    for scenario in storms.take(10) {
+        let [first, second] = [(); 2].map(|()| scenario.run());
+        assert_eq!((first.digest, first.report), (second.digest, second.report));
+    }
+}
+
+/// Some seed that is clean without `bug` must break one of these promises with it.
+fn check_caught(bug: Bug, promises: &[Promise]) {
+    let catches = |&seed: &u64| {
+        let mut scenario = Scenario::new(seed);
+        scenario.bug = Some(bug);
+        let report = scenario.run().report;
+        report.is_some_and(|report| report.broken().any(|broken| promises.contains(&broken)))
+    };
+    let seed = (0..5000).into_par_iter().find_any(catches).expect("no seed catches the bug");
+    check(vec![seed]);
+}
+
+#[test]
+fn acknowledging_before_fsync_is_caught() {
+    check_caught(Bug::AckBeforeFsync, &[Promise::Lost, Promise::TwoOwners]);
+}
+
+#[test]
+fn admitting_a_handoff_twice_is_caught() {
+    check_caught(Bug::AdmitTwice, &[Promise::TwoOwners]);
+}
+
+#[test]
+fn voting_from_an_old_disk_is_caught() {
+    check_caught(Bug::VoteFromOldDisk, &[Promise::Lost, Promise::TwoOwners]);
+}
+
+#[test]
+fn publishing_before_commit_is_caught() {
+    check_caught(Bug::PublishBeforeCommit, &[Promise::Lost, Promise::TwoOwners]);
+}
+
+#[test]
+fn dropping_the_order_floor_is_caught() {
+    check_caught(Bug::DropFloor, &[Promise::Order]);
+}

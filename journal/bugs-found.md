@@ -1,0 +1,17 @@
+# Bugs found, and what found them
+
+Each seed named here is in `crates/simulator/tests/failed-once.txt`.
+
+| bug | found by | fix |
+| --- | --- | --- |
+| **A refused change had taken effect.** A batch was delivered twice. The first copy was applied and the object left; the second copy's "not here" came back first, so the gateway took the changes for unmade and refused them when the next region had stopped. The fix for overtaken letters, below, had let the copy through. | simulator, `replayed` in seed 8483, the only one of 15,000 | The mesh delivers no letter twice, even across a restart (9c6d1af) |
+| An object that crossed borders more than once a round trip fell ever further behind, with no fault at all. Each crossing cut its batch short. | simulator, `stale` in calm seeds 257 and 291 | A run of changes makes one handoff. Over 2,000 seeds, errands that missed their object fell from 695,000 to 136,000 (a0e8a6c) |
+| A session that was superseded while changing server stayed open for 10 s with a frozen set. The server couldn't tell it from one whose login had yet to come. | simulator, `diverged` in seed 1533 | The region says whether it has met the writer (8eb5e34) |
+| A client whose avatar was moved by another bounced between two servers for ever. One went by the mirror, the other by the client's Hello, and neither kept it long enough to touch the avatar. | simulator, `diverged` in seed 661 | A redirected Hello goes by the mirror, and a new connection touches at once (f3528b6) |
+| A cut-off server kept a client that had insisted on it for 5 s. | simulator, seeds 188 and 911 | It sends even those away (f3528b6) |
+| Two of four servers, on one of three machines, didn't think themselves cut off, and refused their clients' changes. | simulator, `refused` in seed 872 | They count failure domains (f3528b6) |
+| A server whose front was stuck went on saying that it was open, and was sent clients. | simulator, seeds 560 and 1914 | The host stops repeating a silent front's word (f3528b6) |
+| A new client that first tried a long-dead machine waited 300 ms, so its first changes were late. | simulator, seeds 16 and 999 | It races another server after 50 ms (f3528b6) |
+| Healing a partial partition caused a pause of 500 ms. Direct letters overtook relayed ones, which were dropped. | simulator, seeds 2613 and 3831 | Overtaken letters keep all but their feed messages (f3528b6) |
+| A server that woke from a 7 s pause showed a new login a world 6 s old. | simulator, `stale` in seed 672 | Newcomers are held to a floor after a stall (7c37953) |
+| One of two writers of a fast-moving object followed it through every region that it had been in, a round trip each. | simulator, `stale` in calm seeds 9860 and 11038 | The gateway takes the mirror's short cut (9c6d1af) |
