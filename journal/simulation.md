@@ -42,6 +42,6 @@ leaving, forced recovery, crowds or overload. Work takes no virtual time, so its
 
 ## Wrong guesses
 
-We expected it to find bugs in Raft recovery and handoff first. Its first 2,000 seeds found none there, and
+We expected it to find lost data in Raft recovery and handoff first. Its first 2,000 seeds found none there, and
 152 failures elsewhere, most of them about time (bugs-found.md). Checking the 250 ms in simulation looked like
 an extra, and found more than the safety checks did. The one wrong answer that it caught came from one of those fixes.
