@@ -37,7 +37,8 @@ use crate::{
 
 /// Entries are sent in messages of about this size, or singly if they are larger.
 const MESSAGE_BYTES: u64 = 1 << 20;
-const MESSAGES_IN_FLIGHT: usize = 64;
+/// Few enough that a follower catching up doesn't flood the link that all regions share.
+const MESSAGES_IN_FLIGHT: usize = 16;
 
 pub(crate) struct Replica {
     region: RegionId,
