@@ -20,7 +20,8 @@ pub struct Status {
     pub committed: u64,
     /// The last entry held. Forcing recovery here loses whatever was committed beyond it.
     pub last: u64,
-    /// Whether this is the leader, all voters answer, and all are where the placement wants them.
+    /// Whether this is the leader, and the voters are in place, answer, and have saved that they
+    /// are the voters. From then on, a server that has left is no longer needed.
     pub is_settled: bool,
     /// Why the region can't go on from here, if it has no leader and can't elect one.
     pub obstacle: Option<Obstacle>,

@@ -160,7 +160,8 @@ impl Replica {
         })
     }
 
-    /// Whether this leads just the voters that the placement wants, and all of them keep up.
+    /// Whether this leads just the voters that the placement wants, and all their disks say so.
+    /// Until then a recovery may still need the disk of a server that has left.
     pub(super) fn is_settled(&self, cx: &Context) -> bool {
         let Some(office) = self.office.as_ref().filter(|office| office.is_established) else {
             return false;
@@ -168,7 +169,7 @@ impl Replica {
         let is_well = |voter: &ReplicaId| {
             self.placement.contains(&voter.server())
                 && self.is_present(cx, *voter)
-                && self.matched(*voter) >= office.voters_since
+                && self.voters_saved_by(*voter) >= office.voters_since
         };
         !self.is_changing_voters()
             && self.voters().len() == self.placement.len()
@@ -190,6 +191,11 @@ impl Replica {
         let mut peers = self.office.iter().flat_map(|office| &office.peers);
         id == self.id()
             || peers.any(|peer| peer.id == id && cx.now - peer.heard_at < cx.config.lease())
+    }
+
+    fn voters_saved_by(&self, id: ReplicaId) -> u64 {
+        let reported = self.raft.prs().get(id.0).map_or(0, |progress| progress.committed_index);
+        if id == self.id() { self.voters_saved_to() } else { reported }
     }
 
     fn matched(&self, id: ReplicaId) -> u64 {

@@ -47,6 +47,8 @@ pub(crate) struct Replica {
     header: Header,
     placement: SmallVec<[ServerId; 3]>,
     unsaved: VecDeque<Unsaved>,
+    /// The commit index in the last write known to be saved.
+    saved_commit: u64,
     compaction: Compaction,
     vigil: Vigil,
     search: Search,
@@ -67,6 +69,7 @@ impl Replica {
             header,
             placement: SmallVec::new(),
             unsaved: VecDeque::new(),
+            saved_commit: 0,
             compaction: Compaction::default(),
             vigil: Vigil::new(cx),
             search: Search::default(),
@@ -220,6 +223,7 @@ impl Replica {
     fn begin_life(&mut self, cx: &mut Context, log: Log, header: Header) {
         self.raft = new_raft(ReplicaId::fresh(cx.config.me, &mut cx.rng), log, header);
         self.unsaved.clear();
+        self.saved_commit = 0;
         self.vigil = Vigil::new(cx);
         self.search.begin_life();
     }

@@ -27,6 +27,7 @@ const MAX_HELD_MESSAGES: usize = 1024;
 pub(super) struct Unsaved {
     write: WriteId,
     last: Position,
+    commit: u64,
     held: Vec<Message>,
 }
 
@@ -53,6 +54,7 @@ impl Replica {
     pub fn handle_saved(&mut self, cx: &mut Context, write: WriteId) {
         while let Some(saved) = self.unsaved.pop_front_if(|unsaved| unsaved.write <= write) {
             self.raft.on_persist_entries(saved.last.index, saved.last.term);
+            self.saved_commit = saved.commit;
             cx.messages.extend(saved.held);
         }
         self.reopen_when_promised(cx);
@@ -87,16 +89,23 @@ impl Replica {
     pub(super) fn save(&mut self, cx: &mut Context, base: Base, entries: Vec<Entry>) {
         (self.header.term, self.header.commit) = (self.raft.term, self.committed());
         let record = Record { region: self.region, header: self.header, base, entries };
-        let (write, last) = (cx.writes.push(record), self.log().last());
+        let (write, last, commit) = (cx.writes.push(record), self.log().last(), self.committed());
         match self.unsaved.back_mut() {
-            Some(unsaved) if unsaved.write == write => unsaved.last = last,
-            _ => self.unsaved.push_back(Unsaved { write, last, held: Vec::new() }),
+            Some(unsaved) if unsaved.write == write => {
+                (unsaved.last, unsaved.commit) = (last, commit)
+            }
+            _ => self.unsaved.push_back(Unsaved { write, last, commit, held: Vec::new() }),
         }
     }
 
     pub(super) fn save_header(&mut self, cx: &mut Context) {
         let base = if self.log().is_blank() { Base::Nothing } else { Base::Earlier };
         self.save(cx, base, Vec::new());
+    }
+
+    /// An index up to which the disk knows every change of voters to be committed.
+    pub(super) fn voters_saved_to(&self) -> u64 {
+        if self.unsaved.is_empty() { self.committed() } else { self.saved_commit }
     }
 
     /// Sends a message that vouches for the disk, once the disk has all that this replica knows.
@@ -183,6 +192,8 @@ impl Replica {
             let (to, kind) = (ReplicaId(message.to), message.msg_type);
             if kind == MessageType::MsgSnapshot {
                 (message.commit, message.commit_term) = self.raft.raft_log.commit_info();
+            } else if kind == MessageType::MsgHeartbeatResponse {
+                message.commit = self.voters_saved_to();
             }
             let body = Body::Raft(message.into());
             match kind {
@@ -197,7 +208,7 @@ impl Replica {
                     // Assume that it arrives. If not, the next probe is rejected and it goes again.
                     self.command(MessageType::MsgSnapStatus, to);
                 }
-                // Heartbeats and their answers vouch for nothing, so a slow disk causes no election.
+                // Heartbeats and their answers never wait, so a slow disk causes no election.
                 _ => self.send(cx, to, body),
             }
         }

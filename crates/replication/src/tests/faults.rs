@@ -17,7 +17,7 @@ const FAULTS_A_RUN: usize = 60;
 /// Seeds outside the usual range that have failed before.
 const REGRESSIONS: &[u64] = &[
     1106, 1332, 1339, 1417, 1688, 1841, 2190, 2493, 2690, 2974, 13_595, 21_717, 40_197, 99_107,
-    99_489,
+    99_489, 347_670,
 ];
 
 struct Trial {
