@@ -1,0 +1,94 @@
+//! What each role may do.
+
+use meridian_world::{Change, Edit, ObjectId, Refusal};
+use serde::{Deserialize, Serialize};
+
+use crate::Caps;
+
+/// What kind of client bears a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Moves its own avatar, changes its own objects, and learns only of what it can see.
+    Player,
+    /// A part of the game itself. Changes and reads anything.
+    Service,
+    /// Reads anything, and changes no object.
+    Operator,
+}
+
+/// Who a client is, and what is theirs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The account.
+    #[serde(rename = "sub")]
+    pub subject: String,
+    /// What it may do.
+    pub role: Role,
+    /// A player's one avatar.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub avatar: Option<ObjectId>,
+    /// The first and last id of a player's objects. No two players' ranges may overlap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub objects: Option<(ObjectId, ObjectId)>,
+}
+
+impl Grant {
+    /// A grant with no avatar and no objects of its own.
+    pub fn new(subject: impl Into<String>, role: Role) -> Self {
+        Self { subject: subject.into(), role, avatar: None, objects: None }
+    }
+
+    /// Whether it may be shown what `avatar` sees.
+    pub fn may_view_from(&self, avatar: ObjectId) -> bool {
+        self.role == Role::Service || (self.role == Role::Player && self.avatar == Some(avatar))
+    }
+
+    /// Whether it may read `id` without seeing it.
+    pub fn may_read(&self, id: ObjectId) -> bool {
+        self.may_scan() || self.avatar == Some(id) || self.rank_of(id).is_some()
+    }
+
+    /// Whether it may read whole regions.
+    pub fn may_scan(&self) -> bool {
+        self.role != Role::Player
+    }
+
+    /// Judges a change from a session that views from `avatar`.
+    pub fn permit(
+        &self,
+        change: &Change,
+        avatar: Option<ObjectId>,
+        caps: &Caps,
+    ) -> Result<(), Refusal> {
+        match self.role {
+            Role::Service => return Ok(()),
+            Role::Operator => return Err(Refusal::Forbidden),
+            Role::Player => {}
+        }
+        let is_creation = matches!(change.edit, Edit::Create(..));
+        if self.avatar == Some(change.id) {
+            // As anything but this session's avatar, it would escape the caps on speed.
+            if is_creation || avatar != self.avatar {
+                return Err(Refusal::Forbidden);
+            }
+        } else {
+            let rank = self.rank_of(change.id).ok_or(Refusal::Forbidden)?;
+            if matches!(change.edit, Edit::Login(..)) {
+                return Err(Refusal::Forbidden);
+            } else if is_creation && caps.objects.is_some_and(|most| rank >= most) {
+                return Err(Refusal::OverLimit);
+            }
+        }
+        match (change.edit.size_mm(), caps.size_mm) {
+            (Some(size_mm), Some(most)) if size_mm > most => Err(Refusal::OverLimit),
+            _ => Ok(()),
+        }
+    }
+
+    /// How many of the player's ids come before `id`, if it is one of them.
+    fn rank_of(&self, id: ObjectId) -> Option<u64> {
+        let (first, last) = self.objects?;
+        (first..=last).contains(&id).then(|| id.0 - first.0)
+    }
+}

@@ -1,0 +1,97 @@
+//! Which tokens let a client in.
+
+use std::time::Duration;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use meridian_access::{Claims, Grant, Rejection, Role, TokenKey};
+use meridian_world::ObjectId;
+use rcgen::KeyPair;
+use ring::{
+    hmac,
+    rand::SystemRandom,
+    signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, Ed25519KeyPair},
+};
+
+const SECRET: &[u8] = b"thirty-two bytes that stay secret";
+/// As a login service would write it.
+const ADA: &str =
+    r#"{"sub":"ada","aud":"town","exp":2000,"role":"player","avatar":7,"objects":[100,199]}"#;
+
+fn ada() -> Claims {
+    let (avatar, objects) = (Some(ObjectId(7)), Some((ObjectId(100), ObjectId(199))));
+    let grant = Grant { avatar, objects, ..Grant::new("ada", Role::Player) };
+    Claims { grant, expires_s: 2000, starts_s: 0 }
+}
+
+/// Makes a token by hand, without the library that checks it.
+fn token<S: AsRef<[u8]>>(algorithm: &str, claims: &str, sign: impl Fn(&[u8]) -> S) -> String {
+    let header = format!(r#"{{"alg":"{algorithm}"}}"#);
+    let signed = [&header, claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join(".");
+    format!("{signed}.{}", BASE64_URL_SAFE_NO_PAD.encode(sign(signed.as_bytes())))
+}
+
+fn hs256(secret: &[u8], claims: &str) -> String {
+    token("HS256", claims, |signed| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), signed))
+}
+
+fn verify(token: &str, files: &[&[u8]]) -> Result<Claims, Rejection> {
+    let keys: Vec<_> = files.iter().map(|file| TokenKey::parse(file).unwrap()).collect();
+    Claims::verify(token, &keys, "town", Duration::from_secs(1000))
+}
+
+#[test]
+fn a_token_from_any_trusted_key_is_taken() {
+    let random = SystemRandom::new();
+    let ed = KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let ec = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let ed_signer = Ed25519KeyPair::from_pkcs8(ed.serialized_der()).unwrap();
+    let ec_signer =
+        EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_FIXED_SIGNING, ec.serialized_der(), &random);
+    let (ed, ec) = (ed.public_key_pem(), ec.public_key_pem());
+    let files = [&[b'x'; 32], SECRET, ed.as_bytes(), ec.as_bytes(), include_bytes!("rs256.pem")];
+    for token in [
+        TokenKey::parse(SECRET).unwrap().mint("town", &ada()).unwrap(),
+        hs256(SECRET, ADA),
+        token("EdDSA", ADA, |signed| ed_signer.sign(signed)),
+        token("ES256", ADA, |signed| ec_signer.as_ref().unwrap().sign(&random, signed).unwrap()),
+        // Made by OpenSSL, with a key that was then thrown away.
+        include_str!("rs256.jwt").to_owned(),
+    ] {
+        assert_eq!(verify(&token, &files), Ok(ada()));
+    }
+}
+
+#[test]
+fn any_other_token_is_rejected_with_the_reason() {
+    let public = include_bytes!("rs256.pem");
+    let edited = |from, to| hs256(SECRET, &ADA.replace(from, to));
+    let (honest, promoted) = (hs256(SECRET, ADA), edited("player", "service"));
+    let spliced = [promoted.rsplit_once('.').unwrap().0, honest.rsplit_once('.').unwrap().1];
+    for (token, words) in [
+        (String::new(), "asks for a login token"),
+        ("nonsense".to_owned(), "malformed"),
+        (token("none", ADA, |_| []), "malformed"),
+        (hs256(&[b'x'; 32], ADA), "not signed"),
+        (hs256(public.trim_ascii(), ADA), "not signed"),
+        (spliced.join("."), "not signed"),
+        (edited("town", "city"), "another world"),
+        (edited(r#""aud":"town","#, ""), "aud"),
+        (edited(r#""exp":2000,"#, ""), "exp"),
+        (edited("player", "god"), "malformed"),
+        (edited("2000", "1000"), "expired"),
+        (edited("2000", r#"2000,"nbf":1500"#), "not valid yet"),
+    ] {
+        let rejection = verify(&token, &[SECRET, public]).unwrap_err().to_string();
+        assert!(rejection.contains(words), "{token}: {rejection}");
+    }
+}
+
+#[test]
+fn a_weak_secret_or_a_private_key_is_no_key() {
+    let private = KeyPair::generate().unwrap().serialize_pem();
+    for file in
+        [&b"hunter2"[..], private.as_bytes(), b"-----BEGIN PUBLIC KEY----- cut short, and long"]
+    {
+        assert!(TokenKey::parse(file).is_err());
+    }
+}
