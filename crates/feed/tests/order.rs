@@ -137,8 +137,14 @@ impl Run {
         let change =
             Change { id: ObjectId(self.random.random_range(1..=IDS)), edit, expected: None };
         let sequence = self.clock.0 + 1;
-        let errand =
-            Errand::Change { change, sequence, retry_depth: 0, age_ms: 0, as_avatar: false };
+        let errand = Errand::Change {
+            change,
+            sequence,
+            retry_depth: 0,
+            age_ms: 0,
+            as_avatar: false,
+            pace: None,
+        };
         let requests = vec![Request { writer: WriterId(1), errand }];
         let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };
         let at = self.random.random_range(0..3);

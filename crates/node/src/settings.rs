@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_access::{Caps, TokenKey};
 use meridian_world::ServerId;
 
 /// One server's settings.
@@ -13,6 +14,10 @@ pub struct Settings {
     pub incarnation: u64,
     /// The same on all servers. It signs what clients carry from one to another.
     pub secret: [u8; 32],
+    /// A login token must be signed with one of these. With none, anyone may do anything.
+    pub token_keys: Vec<TokenKey>,
+    /// What no player may exceed.
+    pub caps: Caps,
     /// The least time between two log entries of a region.
     pub slot: Duration,
     /// How Raft is timed.
@@ -41,6 +46,8 @@ impl Settings {
             me,
             incarnation,
             secret,
+            token_keys: Vec::new(),
+            caps: Caps::default(),
             slot: Duration::from_millis(10),
             replication: meridian_replication::Config::new(me, incarnation),
             view: meridian_view::Config::default(),

@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Shipment;
+use crate::{Pace, Shipment};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,6 +104,8 @@ pub enum Errand {
         age_ms: u64,
         /// The writer takes the object for its own avatar.
         as_avatar: bool,
+        /// Caps on how far it may move, if the writer has any.
+        pace: Option<Box<Pace>>,
     },
     /// Note that this avatar's client is still there.
     Touch(ObjectId),

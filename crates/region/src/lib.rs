@@ -10,6 +10,7 @@
 
 mod command;
 mod effects;
+mod gait;
 mod handoff;
 mod receipts;
 mod record;
@@ -18,5 +19,6 @@ mod whereabouts;
 
 pub use command::{Answer, Batch, Command, Contents, Entry, Errand, Request, WriterId};
 pub use effects::{Departure, Effects, Transition, Unheard};
+pub use gait::Pace;
 pub use handoff::{Admission, Shipment};
 pub use region::{Region, SWEEPS_PER_GRACE};

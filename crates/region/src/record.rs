@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, Transition, WriterId, receipts::Receipts};
+use crate::{Departure, Pace, Transition, WriterId, gait::Gait, receipts::Receipts};
 
 /// An id's object, or what remains of it after a deletion.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub(crate) struct Record {
     pub version: Version,
     pub body: Option<Body>,
     pub receipts: Receipts,
+    /// Present if the object has ever been an avatar with a cap on its speed.
+    gait: Option<Box<Gait>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,7 +57,13 @@ impl Record {
     }
 
     /// Makes `change` whole, or refuses it and changes nothing.
-    pub fn change(&mut self, change: Change, writer: WriterId, as_avatar: bool) -> Outcome {
+    pub fn change(
+        &mut self,
+        change: Change,
+        writer: WriterId,
+        as_avatar: bool,
+        pace: Option<Pace>,
+    ) -> Outcome {
         if matches!(change.edit, Edit::Update(_) | Edit::Delete) {
             self.body.as_ref().ok_or(Refusal::UnknownId)?;
             if as_avatar {
@@ -64,6 +72,12 @@ impl Record {
         }
         if change.expected.is_some_and(|expected| expected != self.version) {
             return Err(Refusal::WrongVersion);
+        }
+        if let (Some(pace), Some(to)) = (pace, change.edit.place()) {
+            let from = self.pose().map_or(to, |pose| pose.place);
+            if !self.gait.get_or_insert_with(|| Gait::new(from).into()).try_move(to, pace) {
+                return Err(Refusal::OverLimit);
+            }
         }
         match (change.edit, &mut self.body) {
             (Edit::Create(pose, data), None) => self.body = Some(Body { pose, data, login: None }),
@@ -79,6 +93,10 @@ impl Record {
                 }
             }
             (Edit::Update(_) | Edit::Delete, _) => self.body = None,
+        }
+        // A service may move an avatar as it likes, and the player goes on from there.
+        if let (Some(gait), Some(body)) = (&mut self.gait, &self.body) {
+            gait.place = body.pose.place;
         }
         self.version = self.version.next();
         Ok(self.version)

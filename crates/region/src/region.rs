@@ -115,7 +115,8 @@ impl Region {
                 return Answer::Elsewhere(next);
             }
         }
-        let Errand::Change { change, sequence, retry_depth, age_ms, as_avatar } = errand else {
+        let Errand::Change { change, sequence, retry_depth, age_ms, as_avatar, pace } = errand
+        else {
             return match errand {
                 Errand::Touch(_) => {
                     record.map_or(Answer::Unmet, |record| match record.touch(writer) {
@@ -136,7 +137,7 @@ impl Region {
             return Answer::Changed(outcome, record.residence(id, &self.land));
         }
         let (before, sets_data) = (record.pose(), change.edit.data().is_some());
-        let outcome = record.change(change, writer, as_avatar);
+        let outcome = record.change(change, writer, as_avatar, pace.as_deref().copied());
         let receipt = Receipt { writer, sequence, outcome, stamp: self.stamp };
         record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
         if outcome.is_ok() {

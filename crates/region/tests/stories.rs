@@ -51,8 +51,14 @@ fn of_two_writers_that_expect_one_version_only_the_first_wins() {
     let world = &mut regions();
     outcome(world, 1, change(1, create_in(A))).unwrap();
     let change = Change { id: CUP, edit: move_to(B), expected: Some(Version(1)) };
-    let guarded =
-        Errand::Change { change, sequence: 2, retry_depth: 0, age_ms: 0, as_avatar: false };
+    let guarded = Errand::Change {
+        change,
+        sequence: 2,
+        retry_depth: 0,
+        age_ms: 0,
+        as_avatar: false,
+        pace: None,
+    };
     assert_eq!(outcome(world, 1, guarded.clone()), Ok(Version(2)));
     assert_eq!(outcome(world, 2, guarded), Err(Refusal::WrongVersion));
 }

@@ -158,6 +158,7 @@ impl FrontThread {
     pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
         while !shared.is_stopping.load(Relaxed) {
             self.clients.wait(self.front.next_step() - shared.clock.now())?;
+            self.front.handle_wall_clock(wall_clock());
             self.clients.serve_arrivals(shared.clock.now(), &mut self.front);
             let now = shared.clock.now();
             if now >= self.front.next_step() {

@@ -121,7 +121,7 @@ impl Admission {
         for (&(slot, key), entry) in entered.iter().zip(objects.entries(&entered, |&(_, key)| key))
         {
             while let Some(unseen) = old_set.next_if(|brought| brought.id < entry.object.id) {
-                self.keep_or_drop(unseen, gate, moves);
+                self.keep_or_drop(unseen, moves);
             }
             let brought = old_set.next_if(|brought| brought.id == entry.object.id);
             if !self.is_current(entry, brought.as_ref(), gate) {
@@ -141,7 +141,7 @@ impl Admission {
                 moves.enters.push(key);
             }
         }
-        old_set.for_each(|unseen| self.keep_or_drop(unseen, gate, moves));
+        old_set.for_each(|unseen| self.keep_or_drop(unseen, moves));
     }
 
     /// Whether the mirror's version of this object is as new as any that the client can have had.
@@ -152,13 +152,10 @@ impl Admission {
         gate.passes(entry.source, self.floor) && (self.is_settled || !is_behind)
     }
 
-    /// The version that the client claims plays no part here, lest it probe for an unseen one.
-    fn keep_or_drop(&mut self, unseen: Brought, gate: &mut Gate, moves: &mut Moves) {
-        let mut is_current = || {
-            let key = gate.objects.find(unseen.id, None);
-            key.is_some_and(|key| gate.passes(gate.objects.entry(key).source, self.floor))
-        };
-        if self.is_settled || is_current() {
+    /// All that is out of view goes at once, whether or not the mirror has it. Otherwise a client
+    /// could claim an id, and tell from when it is dropped whether such an object is about.
+    fn keep_or_drop(&mut self, unseen: Brought, moves: &mut Moves) {
+        if self.is_settled {
             moves.drops.push(unseen.position);
         } else {
             self.brought.push(unseen);

@@ -7,7 +7,7 @@ use meridian_region::{Answer, Contents, Errand};
 use meridian_view::Viewer;
 use meridian_world::{Edit, Moment, Object, ObjectId, Outcome, Place, Refusal, RegionId, ServerId};
 
-use super::{seal::Ticket, track::Pending};
+use super::{seal::Ticket, track::Pending, warden::Badge};
 
 /// The way to one client.
 pub trait Outlet: Send {
@@ -57,6 +57,7 @@ pub(super) struct Connection<O> {
 
 pub(super) struct Session {
     pub ticket: Ticket,
+    pub badge: Badge,
     pub watching_since: Option<Moment>,
     /// Changes below this sequence have been on another connection.
     pub resent_below: u64,

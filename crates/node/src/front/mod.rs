@@ -8,15 +8,16 @@ mod review;
 mod seal;
 mod seating;
 mod track;
+mod warden;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use meridian_feed::Mirror;
 use meridian_placement::Map;
 use meridian_protocol::wire;
-use meridian_region::{Answer, Command};
+use meridian_region::{Answer, Command, Errand};
 use meridian_view::{Key, View};
-use meridian_world::{Land, Moment, ObjectId, RegionId, ServerId, Stamp};
+use meridian_world::{Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, World};
 
 pub use self::{
     connection::{ConnectionId, Outlet},
@@ -29,6 +30,7 @@ use self::{
     seal::Seal,
     seating::Seating,
     track::Pending,
+    warden::Warden,
 };
 use crate::{
     Settings, ToFront, ToHost, mesh,
@@ -62,6 +64,7 @@ pub struct Front<O> {
     /// When the front last ran, and its clock then.
     last_awake: (Moment, Stamp),
     seal: Seal,
+    warden: Warden,
     last_writer: u64,
     connections: Connections<O>,
     /// Viewers that may hold objects of which the mirror has yet to hear.
@@ -121,6 +124,7 @@ impl<O: Outlet> Front<O> {
             least_floor: Stamp(0),
             last_awake: (now, Stamp(0)),
             seal: Seal::new(&settings.secret, map.cluster),
+            warden: Warden::new(settings),
             last_writer: settings.incarnation,
             connections: Connections::new(),
             arrivals: Vec::new(),
@@ -159,8 +163,8 @@ impl<O: Outlet> Front<O> {
                 self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
             }
             News::Message(_, ForFront::Answers { batch, answers }) => {
-                let (connections, land) = (&mut self.connections, &self.map.world.land);
-                let mut clients = Recipients { now, connections, view: &self.view, land };
+                let (connections, world) = (&mut self.connections, &self.map.world);
+                let mut clients = Recipients { now, connections, view: &self.view, world };
                 self.gateway.handle_answers(batch, answers, &mut clients);
             }
             News::Peers(peers) => {
@@ -169,6 +173,11 @@ impl<O: Outlet> Front<O> {
                 self.seating.set_peers(now, &peers);
             }
         }
+    }
+
+    /// What the wall clock reads, which matters only to tokens and caps. It may jump.
+    pub fn handle_wall_clock(&mut self, wall_clock: Stamp) {
+        self.warden.wall_clock = wall_clock;
     }
 
     /// A client has connected.
@@ -189,6 +198,7 @@ impl<O: Outlet> Front<O> {
     pub fn handle_disconnect(&mut self, id: ConnectionId) -> Option<O> {
         let connection = self.connections.remove(id)?;
         self.gateway.close(self.next_step, id);
+        connection.session.iter().for_each(|session| self.warden.leave(&session.badge));
         self.counters.viewers -= usize::from(connection.viewer.is_some());
         connection.viewer.into_iter().for_each(|viewer| self.view.remove_viewer(viewer));
         Some(connection.outlet)
@@ -207,8 +217,11 @@ impl<O: Outlet> Front<O> {
 
     /// Whether to read from this client. Not reading is how writers are pushed back.
     pub fn wants_input(&self, id: ConnectionId) -> bool {
-        self.gateway.waiting < MAX_WAITING_ERRANDS
-            || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS
+        let session = self.connections.get(id).and_then(|open| open.session.as_ref());
+        let has_room = self.gateway.waiting < MAX_WAITING_ERRANDS
+            || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS;
+        has_room
+            && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
     }
 
     /// When to call [`Front::step`] next.
@@ -241,8 +254,8 @@ impl<O: Outlet> Front<O> {
             owners.iter().for_each(|&(region, owner)| self.gateway.handle_new_owner(region, owner));
             self.tell_host(HostErrand::Owners(owners));
         }
-        let (connections, land) = (&mut self.connections, &self.map.world.land);
-        let mut clients = Recipients { now, connections, view: &self.view, land };
+        let (connections, world) = (&mut self.connections, &self.map.world);
+        let mut clients = Recipients { now, connections, view: &self.view, world };
         let batches = self.gateway.flush((now, self.clock), |r| self.mirror.owner(r), &mut clients);
         for (owner, region, batch) in batches {
             let command = Command::Serve(batch).encode().into();
@@ -308,6 +321,7 @@ impl<O: Outlet> Front<O> {
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
             self.gateway.tidy(now);
+            self.warden.tidy(now);
             self.tell_host(HostErrand::Owners(self.owners().collect()));
         }
         self.spare_redirects = REDIRECTS_PER_STEP;
@@ -356,13 +370,21 @@ struct Recipients<'a, O> {
     now: Moment,
     connections: &'a mut Connections<O>,
     view: &'a View,
-    land: &'a Land,
+    world: &'a World,
 }
 
 impl<O> Clients for Recipients<'_, O> {
     fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
         // An answer that nobody was sent is never read.
-        self.connections.get_mut(to).map_or(u64::MAX, |open| open.reply(self.now, pending, answer))
+        let Some(connection) = self.connections.get_mut(to) else { return u64::MAX };
+        // An object may have left a player's sight since it asked.
+        if let (&Errand::Read(id), Some(Answer::Read(object))) = (&pending.errand, &answer)
+            && !connection.may_learn(id, object.as_ref().map(|it| it.pose), self.view, self.world)
+        {
+            connection.give_reading(pending.number, Err(Refusal::Forbidden));
+            return 0;
+        }
+        connection.reply(self.now, pending, answer)
     }
 
     fn warn(&mut self, to: ConnectionId, stopped: RegionId) {
@@ -376,6 +398,6 @@ impl<O> Clients for Recipients<'_, O> {
     }
 
     fn locate(&self, id: ObjectId) -> Option<Sighting> {
-        locate(self.view, self.land, id)
+        locate(self.view, &self.world.land, id)
     }
 }

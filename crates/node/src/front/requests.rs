@@ -12,14 +12,18 @@ use prost::Message;
 
 use super::{
     ConnectionId, Front, Outlet,
-    connection::{Avatar, Farewell, Session},
+    connection::{Avatar, Connection, Farewell, Session},
     locate,
     seal::Ticket,
     track::{Pending, Subject},
+    warden::Badge,
 };
 
-/// Enough for one connection to keep a busy region's worth of objects moving through a failover.
-const WINDOW: u32 = 1 << 18;
+/// A request can take fifty times as much memory once it is decoded.
+const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
+const MAX_HELD: usize = 250_000;
+/// Listing this many held objects counts as one message.
+const HELD_A_MESSAGE: usize = 10_000;
 const MAX_READS_WAITING: usize = 256;
 /// After this many detours a client is kept, and not sent on again for [`PEACE`].
 const MAX_DETOURS: u32 = 3;
@@ -29,6 +33,37 @@ fn malformed(problem: &str) -> Farewell {
     Malformed::from(problem).into()
 }
 
+/// A request in which all but a Watch is skipped unread.
+#[derive(prost::Message)]
+struct OnlyWatch {
+    #[prost(message, optional, tag = "2")]
+    watch: Option<wire::Watch>,
+}
+
+/// Nothing that a player sends may be long, but for its one Watch.
+fn decode(bytes: &[u8], session: Option<&Session>) -> Result<Option<Kind>, Farewell> {
+    let Some(player) =
+        session.filter(|it| it.badge.is_player() && bytes.len() > MAX_PLAYER_REQUEST_BYTES)
+    else {
+        return Ok(wire::Request::decode(bytes).map_err(Malformed::from)?.kind);
+    };
+    if player.watching_since.is_some() {
+        let problem =
+            format!("a player's request may have {MAX_PLAYER_REQUEST_BYTES} bytes; split it");
+        return Err(Farewell(Reason::OverLimit, problem));
+    }
+    Ok(OnlyWatch::decode(bytes).map_err(Malformed::from)?.watch.map(Kind::Watch))
+}
+
+/// How many messages a request counts as.
+fn weight(kind: Option<&Kind>) -> usize {
+    match kind {
+        Some(Kind::Submit(submit)) => submit.changes.len().max(1),
+        Some(Kind::Watch(watch)) => 1 + watch.held_ids.len() / HELD_A_MESSAGE,
+        _ => 1,
+    }
+}
+
 impl<O: Outlet> Front<O> {
     pub(super) fn serve(
         &mut self,
@@ -36,28 +71,18 @@ impl<O: Outlet> Front<O> {
         id: ConnectionId,
         bytes: &[u8],
     ) -> Result<(), Farewell> {
-        let request = wire::Request::decode(bytes).map_err(Malformed::from)?;
-        let stage = self.connections[id].session.as_ref().map(|s| s.watching_since.is_some());
-        match (request.kind, stage) {
+        let session = self.connections[id].session.as_ref();
+        let stage = session.map(|session| session.watching_since.is_some());
+        let kind = decode(bytes, session)?;
+        if let Some(session) = session {
+            self.warden.charge(now, &session.badge, weight(kind.as_ref()))?;
+        }
+        match (kind, stage) {
             (Some(Kind::Hello(hello)), None) => self.greet(now, id, &hello),
             (Some(Kind::Watch(watch)), Some(false)) => self.watch(now, id, watch),
             (Some(Kind::Submit(submit)), Some(true)) => self.submit(now, id, submit),
-            (Some(Kind::Read(read)), Some(true)) => {
-                let object = ObjectId(read.id);
-                self.read(now, id, read.request, Subject::Object(object), Errand::Read(object))
-            }
-            (Some(Kind::Scan(scan)), Some(true)) => {
-                if scan.region as usize >= self.map.world.land.region_count() {
-                    return Err(malformed("a Scan names a region that is not on the land"));
-                }
-                self.read(
-                    now,
-                    id,
-                    scan.request,
-                    Subject::Region(RegionId(scan.region)),
-                    Errand::Scan,
-                )
-            }
+            (Some(Kind::Read(read)), Some(true)) => self.read(now, id, read),
+            (Some(Kind::Scan(scan)), Some(true)) => self.scan(now, id, scan),
             (Some(Kind::SetBudget(budget)), Some(true)) => {
                 self.connections[id]
                     .viewer
@@ -80,7 +105,8 @@ impl<O: Outlet> Front<O> {
             let problem = format!("this server speaks protocol {PROTOCOL}, not {}", hello.protocol);
             return Err(Farewell(Reason::WrongProtocol, problem));
         }
-        let ticket = self.ticket_for(hello)?;
+        let badge = self.warden.inspect(now, hello, &self.map.world)?;
+        let ticket = self.ticket_for(hello, &badge)?;
         let near = hello.near.map(Place::from).filter(|_| ticket.avatar.is_some());
         let near = near.filter(|&place| self.map.world.land.contains(place));
         let insists = hello.detours >= MAX_DETOURS;
@@ -108,35 +134,47 @@ impl<O: Outlet> Front<O> {
         connection.notice.welcome = Some(wire::Welcome {
             ticket: self.seal.close(&ticket),
             world: Some((&self.map.world).into()),
-            window: WINDOW,
+            window: badge.window(),
             copies: self.map.copies() as u32,
         });
         let stays_until = if insists { now + PEACE } else { now };
+        self.warden.enter(&badge);
         connection.session =
-            Some(Session::new(now, ticket, near, hello.next_sequence, stays_until));
+            Some(Session::new(now, ticket, badge, near, hello.next_sequence, stays_until));
         connection.speak(now, &mut Vec::new());
         Ok(())
     }
 
     /// The ticket that the client brought, or a new one.
-    fn ticket_for(&mut self, hello: &wire::Hello) -> Result<Ticket, Farewell> {
+    fn ticket_for(&mut self, hello: &wire::Hello, badge: &Badge) -> Result<Ticket, Farewell> {
         if hello.avatar > ObjectId::MAX.0 {
             return Err(malformed(&format!("the avatar's id is bad: {}", Refusal::BadId)));
         }
         let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
+        let bearer = badge.fingerprint();
         if hello.ticket.is_empty() {
             // An odd stride from a random start: no repeat here, and almost surely none elsewhere.
             self.last_writer = self.last_writer.wrapping_add(0x9E37_79B9_7F4A_7C15);
-            return Ok(Ticket { writer: WriterId(self.last_writer), started: self.clock, avatar });
+            return Ok(Ticket {
+                writer: WriterId(self.last_writer),
+                started: self.clock,
+                avatar,
+                bearer,
+            });
         }
-        let ticket = self.seal.open::<Ticket>(&hello.ticket).filter(|t| t.avatar == avatar);
-        let problem = "the ticket is not this cluster's, or not this avatar's; start a new session";
+        let ticket = self.seal.open::<Ticket>(&hello.ticket);
+        let ticket = ticket.filter(|ticket| (ticket.avatar, ticket.bearer) == (avatar, bearer));
+        let problem = "the ticket is not this cluster's, or not this login's; start a new session";
         ticket.ok_or_else(|| Farewell(Reason::BadTicket, problem.to_owned()))
     }
 
     fn watch(&mut self, now: Moment, id: ConnectionId, watch: wire::Watch) -> Result<(), Farewell> {
         if watch.held_ids.len() != watch.held_versions.len() {
             return Err(malformed("a Watch has a different number of ids and versions"));
+        }
+        if watch.held_ids.len() > MAX_HELD {
+            let problem = format!("a Watch may list {MAX_HELD} objects; start a new session");
+            return Err(Farewell(Reason::OverLimit, problem));
         }
         let floor =
             if watch.floor.is_empty() { Some(Stamp(0)) } else { self.seal.open(&watch.floor) };
@@ -179,9 +217,10 @@ impl<O: Outlet> Front<O> {
             return Err(malformed("a Submit counts more answers than were sent"));
         }
         session.changes_taken += submit.changes.len() as u64;
-        if session.changes_taken - submit.answers_read > WINDOW.into() {
+        let window = session.badge.window();
+        if session.changes_taken - submit.answers_read > window.into() {
             let problem =
-                format!("more than {WINDOW} changes await their answers; read those first");
+                format!("more than {window} changes await their answers; read those first");
             return Err(Farewell(Reason::OverLimit, problem));
         }
         // A bad message changes nothing, so all of it is checked before any of it is sent on.
@@ -204,11 +243,14 @@ impl<O: Outlet> Front<O> {
     fn take_change(&mut self, now: Moment, id: ConnectionId, sequence: u64, change: Change) {
         let (connection, land) = (&mut self.connections[id], &self.map.world.land);
         let session = connection.session.as_mut().expect("a Submit follows a Hello");
+        let is_in_doubt = sequence < session.resent_below;
+        let permit =
+            self.warden.permit(&session.badge, session.ticket.avatar, &change, is_in_doubt);
         let avatar = session.avatar.as_mut().filter(|avatar| avatar.id == change.id);
         let as_avatar = avatar.is_some();
         let verdict = change.validate(land).and(match change.edit {
             Edit::Login(..) if !as_avatar => Err(Refusal::Forbidden),
-            _ => Ok(()),
+            _ => permit,
         });
         if let Err(refusal) = verdict {
             connection.answer(sequence, Err(refusal));
@@ -218,30 +260,39 @@ impl<O: Outlet> Front<O> {
             avatar.touched_at = now;
             avatar.place = change.edit.place().map(|place| (place, now)).or(avatar.place);
         }
-        let is_in_doubt = sequence < session.resent_below;
         let born = if is_in_doubt { session.ticket.started } else { self.clock };
         let subject = Subject::Object(change.id);
-        let errand = Errand::Change { change, sequence, retry_depth: 0, age_ms: 0, as_avatar };
+        let pace = self.warden.pace(&session.badge).filter(|_| as_avatar).map(Box::new);
+        let errand =
+            Errand::Change { change, sequence, retry_depth: 0, age_ms: 0, as_avatar, pace };
         let pending = Pending { errand, number: sequence, born, is_in_doubt };
         self.gateway.submit(now, (id, subject), pending, |id| locate(&self.view, land, id));
         self.counters.changes += 1;
     }
 
-    fn read(
-        &mut self,
-        now: Moment,
-        id: ConnectionId,
-        request: u64,
-        subject: Subject,
-        errand: Errand,
-    ) -> Result<(), Farewell> {
-        let session = self.connections[id].session.as_mut().expect("a read follows a Hello");
-        session.reads_waiting += 1;
-        if session.reads_waiting > MAX_READS_WAITING {
-            let problem = format!("more than {MAX_READS_WAITING} reads await their answers");
-            return Err(Farewell(Reason::OverLimit, problem));
+    fn read(&mut self, now: Moment, id: ConnectionId, read: wire::Read) -> Result<(), Farewell> {
+        let (connection, object) = (&mut self.connections[id], ObjectId(read.id));
+        connection.begin_read()?;
+        // Refused here and now, since even the time that a region takes would tell something.
+        let pose = self.view.get(object).map(|object| object.pose);
+        if connection.may_learn(object, pose, &self.view, &self.map.world) {
+            self.ask(now, (id, Subject::Object(object)), read.request, Errand::Read(object));
+        } else {
+            connection.give_reading(read.request, Err(Refusal::Forbidden));
         }
-        self.ask(now, (id, subject), request, errand);
+        Ok(())
+    }
+
+    fn scan(&mut self, now: Moment, id: ConnectionId, scan: wire::Scan) -> Result<(), Farewell> {
+        if scan.region as usize >= self.map.world.land.region_count() {
+            return Err(malformed("a Scan names a region that is not on the land"));
+        }
+        let connection = &mut self.connections[id];
+        if connection.begin_read()?.badge.grant.may_scan() {
+            self.ask(now, (id, Subject::Region(RegionId(scan.region))), scan.request, Errand::Scan);
+        } else {
+            connection.give_scan(scan.request, Err(Refusal::Forbidden));
+        }
         Ok(())
     }
 
@@ -258,10 +309,24 @@ impl<O: Outlet> Front<O> {
     }
 }
 
+impl<O> Connection<O> {
+    fn begin_read(&mut self) -> Result<&Session, Farewell> {
+        let session = self.session.as_mut().expect("a read follows a Hello");
+        session.reads_waiting += 1;
+        let unsent = self.notice.readings.len() + self.notice.scans.len();
+        if session.reads_waiting + unsent > MAX_READS_WAITING {
+            let problem = format!("more than {MAX_READS_WAITING} reads await their answers");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        Ok(session)
+    }
+}
+
 impl Session {
     fn new(
         now: Moment,
         ticket: Ticket,
+        badge: Badge,
         near: Option<Place>,
         resent_below: u64,
         stays_until: Moment,
@@ -278,6 +343,7 @@ impl Session {
         });
         Self {
             ticket,
+            badge,
             watching_since: None,
             resent_below,
             last_sequence: 0,

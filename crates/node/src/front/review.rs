@@ -33,6 +33,7 @@ impl<O: Outlet> Front<O> {
             return Err(Farewell(Reason::TooSlow, problem.to_owned()));
         }
         let Some(session) = &mut connection.session else { return Ok(()) };
+        session.badge.check_expiry(now)?;
         if session.watching_since.is_none() {
             let problem = "no Watch followed the Welcome; connect again";
             let is_late = now - connection.spoke_at > HANDSHAKE;

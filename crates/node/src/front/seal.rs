@@ -15,6 +15,8 @@ pub(super) struct Ticket {
     /// Below the stamp of any of its changes.
     pub started: Stamp,
     pub avatar: Option<ObjectId>,
+    /// The fingerprint of its bearer's grant. In anyone else's hands the ticket is worthless.
+    pub bearer: [u8; 16],
 }
 
 /// Something that is signed. Each kind has its own label, so one can't pass for another.

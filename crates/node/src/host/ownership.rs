@@ -31,7 +31,7 @@ pub(super) struct Ownership {
 impl Ownership {
     pub fn new(now: Moment, world: &World) -> Self {
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
-        let sweep_interval = grace / SWEEPS_PER_GRACE.into();
+        let sweep_interval = grace / u32::from(SWEEPS_PER_GRACE);
         Self {
             is_open: false,
             slot: Some(Vec::new()),

@@ -9,12 +9,14 @@ use std::{
 use meridian_placement::{Map, Member, Standing};
 use meridian_protocol::{
     PROTOCOL,
-    frame::Set,
+    frame::{Set, Writer},
     split_message,
     wire::{self, Notice, close::Reason, request::Kind},
 };
 use meridian_server::{Config, Server};
-use meridian_world::{Change, Edit, ObjectId, Outcome, Patch, Place, Pose, ServerId, World};
+use meridian_world::{
+    Change, Edit, Object, ObjectId, Outcome, Patch, Place, Pose, ServerId, Version, World,
+};
 use prost::Message as _;
 use tempfile::TempDir;
 use tungstenite::{Message, WebSocket};
@@ -59,7 +61,13 @@ impl Cluster {
         let tcp = TcpStream::connect(&self.address).unwrap();
         tcp.set_read_timeout(Some(PATIENCE)).unwrap();
         let (socket, _) = tungstenite::client(format!("ws://{}", self.address), tcp).unwrap();
-        Client { socket, set: Set::default(), sequence: 0, unread: VecDeque::new() }
+        Client {
+            socket,
+            set: Set::default(),
+            frames: Vec::new(),
+            sequence: 0,
+            unread: VecDeque::new(),
+        }
     }
 
     /// A client that has been welcomed, and has sent its Watch.
@@ -83,6 +91,8 @@ fn member(config: &Config) -> Member {
 pub struct Client {
     pub socket: WebSocket<TcpStream>,
     pub set: Set,
+    /// The ids in the set after each frame.
+    pub frames: Vec<Vec<u64>>,
     sequence: u64,
     /// Notices that came while the test was waiting for frames.
     unread: VecDeque<Notice>,
@@ -111,6 +121,19 @@ impl Client {
     pub fn write(&mut self, change: Change) -> Outcome {
         self.submit([change]);
         self.expect(|notice| notice.answers().next()).unwrap().1
+    }
+
+    /// Puts made-up objects in the set, and returns what a Watch should say of it.
+    pub fn pretend_to_hold(&mut self, ids: [u64; 2]) -> (Vec<u64>, Vec<u64>) {
+        let (version, pose) = (Version(1), pose(0));
+        let objects =
+            ids.map(|id| Object { id: ObjectId(id), version, pose, data: Default::default() });
+        let mut frame = Vec::new();
+        let writer =
+            Writer::new(&mut frame, version).drops(&[]).leaves(&[]).rebinds([].into_iter());
+        writer.enters([(0, &objects[0]), (1, &objects[1])].into_iter()).updates(0);
+        self.set.apply(&frame, |_| {}).unwrap();
+        self.set.resume()
     }
 
     /// Reads until the set holds exactly these objects.
@@ -151,6 +174,7 @@ impl Client {
         let (notice, frame) = split_message(&message).unwrap();
         if !frame.is_empty() {
             self.set.apply(frame, |_| {}).unwrap();
+            self.frames.push(self.set.iter().map(|object| object.id.0).collect());
         }
         notice
     }

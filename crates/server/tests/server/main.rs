@@ -1,4 +1,5 @@
 //! Real servers in this process, and clients that say exactly what a test tells them to.
 
+mod forbidden;
 mod kit;
 mod serving;

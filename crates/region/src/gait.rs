@@ -1,0 +1,102 @@
+//! Holding a player's avatar to a speed.
+//!
+//! It is done here, and not at the gateway, since only the record sees every move: a gateway
+//! would forget at each reconnect, and two gateways could give one change two answers.
+
+use std::num::NonZeroU32;
+
+use meridian_world::{Place, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// An avatar can save up this much walking, so that moves that were held up may come together.
+const SAVED_UP_US: u64 = 5_000_000;
+
+/// The caps on one move, and when it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pace {
+    /// The gateway's wall clock. A region's stamp won't do: it stands still after a clock has
+    /// jumped ahead and come back.
+    pub at: Stamp,
+    /// Any faster move is a teleport.
+    pub speed_mm_per_s: NonZeroU32,
+    /// The least time between two teleports.
+    pub teleport_gap_s: u32,
+}
+
+/// What an avatar has used of its caps. It outlives a logout, or that would be a free teleport.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Gait {
+    pub place: Place,
+    /// When it would have got here, at full speed.
+    walked_until: Stamp,
+    teleported_at: Stamp,
+}
+
+impl Gait {
+    pub fn new(place: Place) -> Self {
+        Self { place, walked_until: Stamp(0), teleported_at: Stamp(0) }
+    }
+
+    /// Walks to `to` if there has been time, or else teleports if that is allowed again.
+    pub fn try_move(&mut self, to: Place, pace: Pace) -> bool {
+        let now = pace.at.0;
+        // Or a clock that once ran ahead would pin the avatar until the others caught up.
+        self.walked_until = self.walked_until.min(pace.at);
+        self.teleported_at = self.teleported_at.min(pace.at);
+
+        let set_out = self.walked_until.0.max(now.saturating_sub(SAVED_UP_US));
+        let distance_mm = self.place.distance_squared(to).isqrt();
+        let walk_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
+        if walk_us <= now - set_out {
+            self.walked_until = Stamp(set_out + walk_us);
+        } else if now - self.teleported_at.0 >= u64::from(pace.teleport_gap_s) * 1_000_000 {
+            self.teleported_at = pace.at;
+        } else {
+            return false;
+        }
+        self.place = to;
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// At 10 m/s and a teleport a minute, from 0 m: each move's second, its metre, and if it may.
+    fn check(moves: &[(u64, u32, bool)]) {
+        let mut gait = Gait::new(Place::new(0, 0, 0));
+        for &(second, x_m, is_allowed) in moves {
+            let at = Stamp((1000 + second) * 1_000_000);
+            let pace = Pace { at, speed_mm_per_s: 10_000.try_into().unwrap(), teleport_gap_s: 60 };
+            assert_eq!(gait.try_move(Place::new(x_m * 1000, 0, 0), pace), is_allowed, "{second} s");
+        }
+    }
+
+    #[test]
+    fn walking_is_saved_up_for_five_seconds_and_no_longer() {
+        check(&[
+            (0, 900, true),
+            (20, 951, false),
+            (20, 950, true),
+            (20, 951, false),
+            (21, 960, true),
+        ]);
+    }
+
+    #[test]
+    fn teleports_are_a_gap_apart() {
+        check(&[(0, 900, true), (59, 0, false), (60, 0, true), (61, 900, false)]);
+    }
+
+    #[test]
+    fn a_clock_that_ran_ahead_costs_no_more_than_one_gap() {
+        check(&[
+            (3600, 900, true),
+            (3600, 910, true),
+            (0, 920, false),
+            (1, 920, true),
+            (60, 0, true),
+        ]);
+    }
+}

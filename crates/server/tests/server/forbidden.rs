@@ -1,0 +1,246 @@
+//! Each thing that `docs/security.md` forbids a client, tried and refused.
+
+use std::time::SystemTime;
+
+use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
+use meridian_protocol::wire::{self, close::Reason, request::Kind};
+use meridian_world::{Change, Edit, ObjectId, Patch, Refusal, Version};
+
+use crate::kit::*;
+
+const ADA: u64 = 100;
+const ADAS_CUP: u64 = 101;
+const BOB: u64 = 200;
+const BOBS_CUP: u64 = 201;
+const NEAR: u64 = 1;
+const FAR: u64 = 2;
+const NOTHING: u64 = 3;
+
+fn key() -> TokenKey {
+    TokenKey::parse(&[b'k'; 32]).unwrap()
+}
+
+fn token(grant: Grant, life_s: i64) -> String {
+    let expires_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs().strict_add_signed(life_s);
+    key().mint("town", &Claims { grant, expires_s, starts_s: 0 }).unwrap()
+}
+
+/// A player owns the ten ids after its avatar's.
+fn player_grant(avatar: u64) -> Grant {
+    let objects = Some((ObjectId(avatar + 1), ObjectId(avatar + 10)));
+    Grant {
+        avatar: Some(ObjectId(avatar)),
+        objects,
+        ..Grant::new(avatar.to_string(), Role::Player)
+    }
+}
+
+fn player(avatar: u64) -> wire::Hello {
+    wire::Hello { token: token(player_grant(avatar), 3600), ..hello(avatar) }
+}
+
+fn staff(role: Role) -> wire::Hello {
+    wire::Hello { token: token(Grant::new("staff", role), 3600), ..hello(0) }
+}
+
+fn resize(id: u64, size_mm: u32) -> Change {
+    change(id, Edit::Update(Patch { size_mm: Some(size_mm), ..Patch::default() }))
+}
+
+/// Ada stands at 0 m and sees one thing. Another is out of sight at 60 m. Returns Ada.
+fn town(caps: Caps) -> (Cluster, Client) {
+    let cluster = Cluster::start(1, |config| {
+        config.settings.token_keys = vec![key()];
+        config.settings.caps = caps;
+    });
+    let (mut service, mut ada) = (cluster.join(staff(Role::Service)), cluster.join(player(ADA)));
+    service.write(create(NEAR, 10)).unwrap();
+    service.write(create(FAR, 60)).unwrap();
+    ada.write(login(ADA, 0)).unwrap();
+    ada.see(&[ADA, NEAR]);
+    (cluster, ada)
+}
+
+impl Client {
+    fn read(&mut self, id: u64) -> wire::Reading {
+        self.say(Kind::Read(wire::Read { request: 1, id }));
+        self.expect(|mut notice| notice.readings.pop())
+    }
+
+    fn scan(&mut self) -> wire::Scanned {
+        self.say(Kind::Scan(wire::Scan { request: 1, region: 0 }));
+        self.expect(|mut notice| notice.scans.pop())
+    }
+}
+
+#[track_caller]
+fn check_turned_away(cluster: &Cluster, hello: wire::Hello, reason: Reason, words: &str) {
+    let mut client = cluster.connect();
+    client.say(Kind::Hello(hello));
+    client.check_closed(reason, words);
+}
+
+#[test]
+fn nobody_gets_in_without_a_good_token() {
+    let (cluster, _ada) = town(Caps::default());
+    let claims = Claims { grant: player_grant(BOB), expires_s: u64::MAX, starts_s: 0 };
+    let forged = TokenKey::parse(&[b'x'; 32]).unwrap().mint("town", &claims).unwrap();
+    for (token, reason, words) in [
+        (String::new(), Reason::Unauthenticated, "asks for a login token"),
+        (forged, Reason::Unauthenticated, "not signed"),
+        (key().mint("city", &claims).unwrap(), Reason::Unauthenticated, "another world"),
+        (token(player_grant(BOB), -1), Reason::TokenExpired, "get a new one"),
+    ] {
+        check_turned_away(&cluster, wire::Hello { token, ..hello(BOB) }, reason, words);
+    }
+}
+
+#[test]
+fn a_connection_ends_when_its_token_does() {
+    let (cluster, _ada) = town(Caps::default());
+    let brief = wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) };
+    cluster.join(brief).check_closed(Reason::TokenExpired, "get a new one");
+}
+
+#[test]
+fn nobody_but_a_service_looks_through_other_eyes() {
+    let (cluster, _ada) = town(Caps::default());
+    for (spy, avatar) in [(player(BOB), ADA), (player(BOB), FAR), (staff(Role::Operator), ADA)] {
+        check_turned_away(&cluster, wire::Hello { avatar, ..spy }, Reason::Forbidden, "avatar");
+    }
+}
+
+#[test]
+fn a_player_changes_only_its_own_and_a_service_anything() {
+    let (cluster, mut ada) = town(Caps::default());
+    let mut bob = cluster.join(player(BOB));
+    bob.write(login(BOB, 5)).unwrap();
+    bob.write(create(BOBS_CUP, 5)).unwrap();
+    // The answer is the same whether the object is seen, unseen or not there at all.
+    for id in [BOB, BOBS_CUP, NEAR, FAR, NOTHING] {
+        let guess = Change { expected: Some(Version(9)), ..go(id, 1) };
+        for change in [create(id, 1), login(id, 1), go(id, 1), guess, change(id, Edit::Delete)] {
+            assert_eq!(ada.write(change), Err(Refusal::Forbidden));
+        }
+    }
+    assert_eq!(ada.write(login(ADAS_CUP, 1)), Err(Refusal::Forbidden));
+    assert_eq!(ada.write(create(ADAS_CUP, 1)), Ok(Version(1)));
+    assert_eq!(ada.write(go(ADAS_CUP, 2)), Ok(Version(2)));
+    assert_eq!(cluster.join(staff(Role::Service)).write(go(BOBS_CUP, 9)), Ok(Version(2)));
+}
+
+#[test]
+fn an_operator_reads_everything_and_changes_nothing() {
+    let (cluster, _ada) = town(Caps::default());
+    let mut operator = cluster.join(staff(Role::Operator));
+    assert_eq!(operator.read(FAR).object.unwrap().id, FAR);
+    assert_eq!(operator.scan().owned.len(), 3);
+    assert_eq!(operator.write(go(FAR, 0)), Err(Refusal::Forbidden));
+    assert_eq!(operator.write(create(NOTHING, 0)), Err(Refusal::Forbidden));
+}
+
+#[test]
+fn a_player_reads_only_what_it_sees_or_owns() {
+    let (_cluster, mut ada) = town(Caps::default());
+    ada.write(create(ADAS_CUP, 900)).unwrap();
+    for id in [NEAR, ADA, ADAS_CUP] {
+        assert_eq!(ada.read(id).object.unwrap().id, id);
+    }
+    let unseen = ada.read(FAR);
+    assert_eq!((unseen.refusal(), &unseen.object), (wire::Refusal::Forbidden, &None));
+    assert_eq!(ada.read(NOTHING), unseen);
+    let scanned = ada.scan();
+    assert_eq!((scanned.refusal(), scanned.owned.len()), (wire::Refusal::Forbidden, 0));
+}
+
+#[test]
+fn claiming_to_hold_an_unseen_object_is_like_claiming_one_that_never_was() {
+    let (cluster, _ada) = town(Caps::default());
+    let mut liar = cluster.connect();
+    liar.greet(player(BOB));
+    let (held_ids, held_versions) = liar.pretend_to_hold([FAR, NOTHING]);
+    liar.say(Kind::Watch(wire::Watch { held_ids, held_versions, ..Default::default() }));
+    liar.write(login(BOB, 0)).unwrap();
+    liar.see(&[ADA, BOB, NEAR]);
+    assert!(liar.frames.iter().all(|ids| ids.contains(&FAR) == ids.contains(&NOTHING)));
+}
+
+#[test]
+fn a_resume_can_be_neither_forged_nor_stolen() {
+    let (cluster, _ada) = town(Caps::default());
+    let without_avatar = |avatar| wire::Hello { avatar: 0, ..player(avatar) };
+    let ticket = cluster.connect().greet(without_avatar(ADA)).ticket;
+    let mut forged = ticket.clone();
+    forged[0] ^= 1;
+    for (thief, ticket) in [(BOB, &ticket), (ADA, &forged)] {
+        let hello = wire::Hello { ticket: ticket.clone(), ..without_avatar(thief) };
+        check_turned_away(&cluster, hello, Reason::BadTicket, "ticket");
+    }
+    let replayed = wire::Hello { ticket: ticket.clone(), ..hello(0) };
+    check_turned_away(&cluster, replayed, Reason::Unauthenticated, "token");
+
+    let mut owner = cluster.connect();
+    owner.greet(wire::Hello { ticket: ticket.clone(), ..without_avatar(ADA) });
+    owner.say(Kind::Watch(wire::Watch { floor: ticket, ..Default::default() }));
+    owner.check_closed(Reason::BadTicket, "floor");
+}
+
+#[test]
+fn a_player_keeps_to_the_caps_on_size_and_count() {
+    let (cluster, mut ada) =
+        town(Caps { size_mm: Some(2000), objects: Some(1), ..Caps::default() });
+    assert_eq!(ada.write(create(ADAS_CUP, 1)), Ok(Version(1)));
+    assert_eq!(ada.write(resize(ADAS_CUP, 2000)), Ok(Version(2)));
+    for change in [resize(ADAS_CUP, 2001), resize(ADA, 2001), create(ADAS_CUP + 1, 1)] {
+        assert_eq!(ada.write(change), Err(Refusal::OverLimit));
+    }
+    assert_eq!(cluster.join(staff(Role::Service)).write(resize(ADAS_CUP, 9000)), Ok(Version(3)));
+}
+
+#[test]
+fn no_new_session_or_login_gets_round_the_caps_on_speed_and_teleports() {
+    let speed_mm_per_s = 2000.try_into().ok();
+    let (cluster, mut ada) = town(Caps { speed_mm_per_s, teleport_gap_s: 3600, ..Caps::default() });
+    assert!(ada.write(go(ADA, 500)).is_ok(), "the one teleport");
+    assert!(ada.write(go(ADA, 505)).is_ok(), "a walk");
+    assert_eq!(ada.write(go(ADA, 600)), Err(Refusal::OverLimit));
+
+    let mut puppeteer = cluster.join(wire::Hello { avatar: 0, ..player(ADA) });
+    assert_eq!(puppeteer.write(go(ADA, 600)), Err(Refusal::Forbidden));
+
+    cluster.join(staff(Role::Service)).write(go(ADA, 800)).unwrap();
+    ada.write(change(ADA, Edit::Delete)).unwrap();
+    let mut again = cluster.join(player(ADA));
+    assert_eq!(again.write(create(ADA, 600)), Err(Refusal::Forbidden));
+    assert_eq!(again.write(login(ADA, 505)), Err(Refusal::OverLimit));
+    assert!(again.write(login(ADA, 800)).is_ok(), "where the service left her");
+}
+
+#[test]
+fn a_player_over_its_rate_is_slowed_on_every_connection_and_a_flood_is_cut_off() {
+    let (cluster, mut ada) = town(Caps { messages_per_s: 10.try_into().ok(), ..Caps::default() });
+    let mut second = cluster.join(wire::Hello { avatar: 0, ..player(ADA) });
+    ada.submit(vec![go(ADA, 1); 500]);
+    for client in [&mut ada, &mut second] {
+        assert!(client.expect(|notice| notice.pushed_back));
+    }
+
+    let mut bob = cluster.join(player(BOB));
+    bob.submit(vec![create(BOBS_CUP, 1); 700]);
+    bob.check_closed(Reason::OverLimit, "10 messages or changes a second");
+    assert_eq!(cluster.join(staff(Role::Service)).read(BOBS_CUP).object, None);
+}
+
+#[test]
+fn a_player_can_tie_up_only_so_much() {
+    let (cluster, mut ada) = town(Caps::default());
+    ada.submit(vec![go(ADA, 1); 1025]);
+    ada.check_closed(Reason::OverLimit, "1024 changes");
+
+    let mut bobs: Vec<_> = (0..8).map(|_| cluster.join(player(BOB))).collect();
+    check_turned_away(&cluster, player(BOB), Reason::Busy, "8 connections");
+    let mut bob = bobs.remove(0);
+    bob.submit(vec![go(BOB, 1); 20_000]);
+    bob.check_closed(Reason::OverLimit, "65536 bytes");
+    cluster.join(player(BOB));
+}
