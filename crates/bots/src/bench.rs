@@ -13,7 +13,7 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment};
 
 use crate::{
-    Figures, Hiring, Progress, Stage, Venue, Watcher, Witnesses,
+    Credentials, Figures, Hiring, Progress, Stage, Venue, Watcher, Witnesses,
     casting::busiest_region,
     clock::{Clock, after},
     conductor::Conductor,
@@ -66,8 +66,17 @@ impl Bench {
         };
         let (crew, meter) = (Crew::new(clock, Some(&self.history)), Meter::default());
         let map = cluster.as_ref().map(LocalCluster::map).transpose()?;
-        let mut conductor =
-            Conductor { clock, crew, watcher, cluster: cluster.as_mut(), map, saboteur, meter };
+        let credentials = self.venue.credentials(cluster.as_ref())?;
+        let mut conductor = Conductor {
+            clock,
+            crew,
+            watcher,
+            cluster: cluster.as_mut(),
+            map,
+            credentials,
+            saboteur,
+            meter,
+        };
 
         let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
         let witnesses = witnesses.choose(&script, self.seed);
@@ -127,8 +136,9 @@ pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Resu
     let urls: Vec<_> = map.members.values().map(|member| member.client_url.clone()).collect();
     let (clock, map) = (Clock::start(), Some(map.clone()));
     let (crew, meter) = (Crew::new(clock, None), Meter::default());
+    let credentials = Credentials::default();
     let mut conductor =
-        Conductor { clock, crew, watcher, cluster: None, map, saboteur: None, meter };
+        Conductor { clock, crew, watcher, cluster: None, map, credentials, saboteur: None, meter };
     conductor.set_up(binary, &Hiring::default(), script, &HashSet::default(), &urls)?;
     let start = conductor.start()?;
     conductor.play(start, 0..script.duration_ms)

@@ -104,6 +104,7 @@ impl<'a> Casting<'a> {
                 entries,
                 urls: urls.to_vec(),
                 part: None,
+                passes: Default::default(),
                 role,
             }));
         }

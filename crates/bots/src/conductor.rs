@@ -9,7 +9,7 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment, ObjectId, RegionId};
 
 use crate::{
-    Hiring,
+    Credentials, Hiring,
     casting::Casting,
     clock::{Clock, after},
     crew::Crew,
@@ -77,6 +77,7 @@ pub struct Conductor<'a> {
     pub cluster: Option<&'a mut LocalCluster>,
     /// Where regions belong, if that is known.
     pub map: Option<Map>,
+    pub credentials: Credentials,
     pub saboteur: Option<Saboteur>,
     pub meter: Meter,
 }
@@ -101,7 +102,11 @@ impl Conductor<'_> {
             Some(map) => map.servers_of(region)[0].0 as usize % urls.len(),
             None => region.index() * urls.len() / script.world.land.region_count(),
         };
-        self.crew.deal(casting.shares(urls, near))?;
+        let mut shares = casting.shares(urls, near);
+        for share in &mut shares {
+            share.passes = self.credentials.passes(&share.script)?;
+        }
+        self.crew.deal(shares)?;
 
         let owned = script.tracks.iter().filter(|track| !matches!(track.kind, Kind::Rival { .. }));
         let spawns =

@@ -12,7 +12,7 @@ use meridian_workloads::Script;
 use meridian_world::Moment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Usage, tally::Tally};
+use crate::{Usage, passes::Passes, tally::Tally};
 
 /// Both ends must be the same release, since these messages have no versions of their own.
 pub const GREETING: &str = concat!("meridian bots ", env!("CARGO_PKG_VERSION"));
@@ -66,13 +66,22 @@ pub struct Share {
     pub lanes: usize,
     /// The name of this worker's part of the history. Without one, nothing is recorded.
     pub part: Option<String>,
+    pub passes: Passes,
 }
 
 impl Share {
     /// A share of the same run, with nothing to play.
     pub fn without_tracks(&self, role: Role) -> Self {
         let script = Script { tracks: Vec::new(), world: self.script.world.clone(), ..self.script };
-        Self { role, script, urls: Vec::new(), entries: Vec::new(), lanes: 1, part: None }
+        Self {
+            role,
+            script,
+            urls: Vec::new(),
+            entries: Vec::new(),
+            lanes: 1,
+            part: None,
+            passes: Passes::default(),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster};
 use meridian_world::World;
 
-use crate::{FaultPlan, faults::proxy::Proxy};
+use crate::{Credentials, FaultPlan, faults::proxy::Proxy};
 
 /// Which servers to measure.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub enum Venue {
         urls: Vec<String>,
         /// Where faults that are injected from outside are logged. It is read after the run.
         fault_log: Option<PathBuf>,
+        /// What it asks of its clients.
+        credentials: Credentials,
     },
 }
 
@@ -33,8 +35,21 @@ pub struct LocalVenue {
     pub serve_args: Vec<String>,
     /// Confines them all to this many cores.
     pub cores: Option<usize>,
+    /// Whether they ask for login tokens and TLS.
+    pub is_secure: bool,
     /// What to do to them.
     pub faults: FaultPlan,
+}
+
+impl Venue {
+    /// What gets bots in, once a local venue has been opened as `cluster`.
+    pub(crate) fn credentials(&self, cluster: Option<&LocalCluster>) -> Result<Credentials> {
+        match (self, cluster.filter(|it| it.is_secure()).map(LocalCluster::keys)) {
+            (Self::Joined { credentials, .. }, _) => Ok(credentials.clone()),
+            (_, Some(keys)) => Credentials::read(Some(&keys.token_key), Some(&keys.authority)),
+            (_, None) => Ok(Credentials::default()),
+        }
+    }
 }
 
 impl LocalVenue {
@@ -46,6 +61,7 @@ impl LocalVenue {
     ) -> Result<(LocalCluster, Option<Proxy>)> {
         let proxy = self.faults.has_partitions().then(|| Proxy::start(self.servers)).transpose()?;
         let mut plan = ClusterPlan::new(binary, &self.folder, world.clone(), self.servers);
+        plan.is_secure = self.is_secure;
         if let Some(members) = self.faults.etcd_members {
             plan.directory = DirectoryPlan::Etcd { members: members.get() };
         }

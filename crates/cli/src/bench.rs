@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
-use meridian_bots::{Bench, FaultPlan, Hiring, LocalVenue, Venue, Witnesses};
+use meridian_bots::{Bench, Credentials, FaultPlan, Hiring, LocalVenue, Venue, Witnesses};
 use meridian_workloads::{Recipe, Script, Workload};
 use tempfile::TempDir;
 
@@ -64,6 +64,9 @@ struct Local {
     /// A file, or kill, pause, partition, wipe, rollback, blackout, mixed, lifetime or no-directory.
     #[arg(long, value_name = "PLAN")]
     faults: Option<String>,
+    /// Turn on login tokens, and TLS everywhere. Each avatar is then a player.
+    #[arg(long)]
+    tls: bool,
     /// Confine them all to this many cores.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     server_cores: Option<u16>,
@@ -81,6 +84,12 @@ struct Elsewhere {
     /// Use a running cluster, whose world is still empty. Name all its servers, with commas.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     join: Vec<String>,
+    /// The shared secret with which to make that cluster's login tokens.
+    #[arg(long, value_name = "FILE", conflicts_with = "servers")]
+    token_key: Option<PathBuf>,
+    /// For wss://, the certificates to trust.
+    #[arg(long, value_name = "PEM", conflicts_with = "servers")]
+    trust: Option<PathBuf>,
     /// A log of the faults that are injected into that cluster. It is read after the run.
     #[arg(long, value_name = "FILE", conflicts_with = "servers")]
     fault_log: Option<PathBuf>,
@@ -138,11 +147,20 @@ impl Args {
     }
 
     fn venue(&self, folder: &Path) -> Result<Venue> {
-        let (local, Elsewhere { join, fault_log, .. }) = (&self.local, &self.elsewhere);
+        let (local, Elsewhere { join, fault_log, token_key, trust, .. }) =
+            (&self.local, &self.elsewhere);
         let Some(servers) = local.servers.map(usize::from) else {
-            let odd = join.iter().find(|url| !url.starts_with("ws://"));
-            ensure!(odd.is_none(), "--join takes URLs such as ws://127.0.0.1:7400");
-            return Ok(Venue::Joined { urls: join.clone(), fault_log: fault_log.clone() });
+            let scheme = if trust.is_some() { "wss://" } else { "ws://" };
+            ensure!(
+                join.iter().all(|url| url.starts_with(scheme)),
+                "--join takes URLs such as ws://127.0.0.1:7400, or with --trust wss://"
+            );
+            let credentials = Credentials::read(token_key.as_deref(), trust.as_deref())?;
+            return Ok(Venue::Joined {
+                urls: join.clone(),
+                fault_log: fault_log.clone(),
+                credentials,
+            });
         };
         let faults =
             local.faults.as_ref().map(|name| FaultPlan::load(name, servers)).transpose()?;
@@ -151,6 +169,7 @@ impl Args {
             folder: folder.to_owned(),
             serve_args: local.serve_arg.clone(),
             cores: local.server_cores.map(usize::from),
+            is_secure: local.tls,
             faults: faults.unwrap_or_default(),
         }))
     }

@@ -11,13 +11,16 @@ mod directory;
 mod drain;
 mod export;
 mod import;
+mod keys;
 mod object;
 mod progress;
 mod recover;
 mod script;
+mod security;
 mod serve;
 mod signals;
 mod status;
+mod token;
 mod up;
 
 use std::{io::IsTerminal, process::ExitCode};
@@ -45,6 +48,10 @@ enum Command {
     Up(up::Args),
     /// Run the embedded directory on its own.
     Directory(directory::Args),
+    /// Make the keys for a cluster of several machines.
+    Keys(keys::Args),
+    /// Make a login token.
+    Token(token::Args),
     /// Create a world on the servers that are waiting for one.
     Create(create::Args),
     /// Show the servers, their work, and whatever is wrong.
@@ -62,7 +69,7 @@ enum Command {
     /// Restart regions that have lost most of their copies for good.
     Recover(recover::Args),
     /// Run one server.
-    Serve(serve::Args),
+    Serve(Box<serve::Args>),
     /// Check a world's config file, and print it with its defaults filled in.
     Config(config::Args),
     /// Play bots against a cluster, check every promise, and measure.
@@ -77,6 +84,8 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(args) => up::run(args),
         Command::Directory(args) => directory::run(args),
+        Command::Keys(args) => keys::run(args),
+        Command::Token(args) => token::run(args),
         Command::Create(args) => create::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
@@ -85,7 +94,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(args) => export::run(args),
         Command::Import(args) => import::run(args),
         Command::Recover(args) => recover::run(args),
-        Command::Serve(args) => serve::run(args),
+        Command::Serve(args) => serve::run(*args),
         Command::Config(args) => config::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Bench(args) => bench::run(*args),

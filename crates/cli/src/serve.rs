@@ -1,9 +1,8 @@
 //! `meridian serve`: one server, from joining the cluster to handing its work over.
 
 use std::{
-    fs,
     net::{IpAddr, SocketAddr, TcpListener},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,24 +13,19 @@ use meridian_directory::{Health, Membership, Profile, lock_folder};
 use meridian_placement::{Map, Standing};
 use meridian_server::{Config, Server};
 use meridian_world::ServerId;
-use ring::digest;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-use crate::{create, directory::Location, signals::StopRequest};
+use crate::{create, directory::Location, security::Security, signals::StopRequest};
 
 const PULSE: Duration = Duration::from_millis(250);
 /// Shorter than the time after which a silent server is replaced, or systemd loses patience.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
-const MIN_SECRET_BYTES: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder for this server's data.
     #[arg(long, env = "MERIDIAN_DATA", value_name = "DIR")]
     data: PathBuf,
-    /// A file of 32 random bytes or more, the same on every server.
-    #[arg(long, env = "MERIDIAN_SECRET_FILE", value_name = "FILE")]
-    secret_file: PathBuf,
     /// This machine's address, as other servers and clients reach it.
     #[arg(long, env = "MERIDIAN_HOST", default_value = "127.0.0.1")]
     host: String,
@@ -47,10 +41,10 @@ pub struct Args {
     /// Where to listen for clients.
     #[arg(long, default_value = "7400", value_name = "ADDRESS")]
     clients: String,
-    /// Where to listen for operators.
-    #[arg(long, default_value = "8400", value_name = "ADDRESS")]
+    /// Where to show health and metrics, which asks for no token.
+    #[arg(long, default_value = "127.0.0.1:8400", value_name = "ADDRESS")]
     admin: String,
-    /// The address to give clients, if they come another way [default: ws://HOST:PORT]
+    /// The address to give clients, if they come another way [default: ws[s]://HOST:PORT]
     #[arg(long, env = "MERIDIAN_CLIENT_URL", value_name = "URL")]
     client_url: Option<String>,
     /// Dial this peer at this address, and not at its own. It can be repeated.
@@ -64,18 +58,24 @@ pub struct Args {
     exit_with_stdin: bool,
     #[command(flatten)]
     directory: Location,
+    #[command(flatten)]
+    security: Security,
 }
 
 pub fn run(args: Args) -> Result<()> {
     if args.exit_with_stdin {
         exit_with_stdin()?;
     }
-    let secret = read_secret(&args.secret_file)?;
+    let secret =
+        args.directory.secret()?.context("a server needs --secret-file; see `meridian keys`")?;
     let _lock = lock_folder(&args.data)?;
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
-    let profile = args.profile(&peers, &clients, &admin)?;
+    let token_keys = args.security.token_keys(&clients)?;
+    let client_tls = args.security.client_tls(&secret, &args.host)?;
+    let scheme = if client_tls.is_some() { "wss" } else { "ws" };
+    let profile = args.profile(&peers, (scheme, &clients), &admin)?;
     let admin = Admin::start(admin, profile.clone())?;
 
     let incarnation = rand::random();
@@ -85,6 +85,9 @@ pub fn run(args: Args) -> Result<()> {
     let mut config = Config::new(id, incarnation, args.data, secret, peers, clients);
     config.routes = args.route.into_iter().collect();
     config.threads = args.threads;
+    config.client_tls = client_tls;
+    config.settings.token_keys = token_keys;
+    config.settings.caps = args.security.caps();
     let server = Server::start(config, map.clone())?;
     Running { id, map, server, membership, admin, monitor: Monitor::new(id) }.serve()
 }
@@ -186,7 +189,7 @@ impl Args {
     fn profile(
         &self,
         peers: &TcpListener,
-        clients: &TcpListener,
+        (scheme, clients): (&str, &TcpListener),
         admin: &TcpListener,
     ) -> Result<Profile> {
         let address = |listener: &TcpListener| {
@@ -202,21 +205,17 @@ impl Args {
         Ok(Profile {
             name: self.name.clone().unwrap_or(address(peers)?),
             peer_address: address(peers)?,
-            client_url: self.client_url.clone().unwrap_or(format!("ws://{}", address(clients)?)),
-            admin_url: format!("http://{}", address(admin)?),
+            client_url: self
+                .client_url
+                .clone()
+                .unwrap_or(format!("{scheme}://{}", address(clients)?)),
+            admin_url: match admin.local_addr()? {
+                local if local.ip().is_loopback() => format!("http://{local}"),
+                _ => format!("http://{}", address(admin)?),
+            },
             domain: self.domain.as_ref().unwrap_or(&self.host).clone(),
         })
     }
-}
-
-fn read_secret(file: &Path) -> Result<[u8; 32]> {
-    let advice =
-        || format!("make one with `head -c 32 /dev/urandom | base64 > {}`", file.display());
-    let bytes = fs::read(file).with_context(|| format!("can't read the secret; {}", advice()))?;
-    // A copy that has gained or lost a newline is still the same secret.
-    let secret = bytes.strip_suffix(b"\n").filter(|_| bytes.is_ascii()).unwrap_or(&bytes);
-    ensure!(secret.len() >= MIN_SECRET_BYTES, "the secret is too short; {}", advice());
-    Ok(digest::digest(&digest::SHA256, secret).as_ref().try_into()?)
 }
 
 fn parse_route(text: &str) -> Result<(ServerId, String)> {

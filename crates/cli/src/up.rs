@@ -4,7 +4,7 @@ use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, ensure};
 use meridian_directory::{Ledger, Phase};
-use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster, LocalDirectory};
+use meridian_launcher::{ClusterPlan, DirectoryPlan, Keys, LocalCluster, LocalDirectory};
 use meridian_world::World;
 
 use crate::{config, create, signals::StopRequest};
@@ -29,6 +29,9 @@ pub struct Args {
     /// The first server's port for clients. The directory takes the port below. 0 picks free ones.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(..60_000))]
     port: u16,
+    /// Ask clients for TLS and login tokens, with keys that are made in the data folder.
+    #[arg(long)]
+    tls: bool,
     /// More arguments for every `meridian serve`.
     #[arg(last = true)]
     serve: Vec<String>,
@@ -58,6 +61,12 @@ pub fn announce(cluster: &mut LocalCluster) -> anyhow::Result<()> {
         println!("  {name:<11} {url}   admin {admin}   pid {}", pid.unwrap_or(0));
     }
     println!("  {:<11} {}\n", "directory", cluster.directory().address());
+    if cluster.is_secure() {
+        let Keys { token_key, authority, .. } = cluster.keys();
+        let (key, world) = (token_key.display(), cluster.map()?.world.name);
+        println!("Clients trust {}, and log in with a token:", authority.display());
+        println!("  meridian token --token-key {key} --world {world:?} player ada --avatar 1\n");
+    }
     Ok(())
 }
 
@@ -93,6 +102,7 @@ impl Args {
         let mut plan =
             ClusterPlan::new(binary, &self.data, world, servers.unwrap_or(DEFAULT_SERVERS));
         use_ports(&mut plan, self.port);
+        plan.is_secure = self.tls;
         plan.servers.iter_mut().for_each(|server| server.args.clone_from(&self.serve));
         Ok(plan)
     }
@@ -100,6 +110,6 @@ impl Args {
     /// What the last start left. Whatever fails here fails again in the start, which explains it.
     fn stored(&self) -> Option<Ledger> {
         let plan = DirectoryPlan::Embedded { port: None };
-        LocalDirectory::start(&self.data, plan).ok()?.client().ledger().ok()
+        LocalDirectory::start(&self.data, plan, None).ok()?.client().ledger().ok()
     }
 }

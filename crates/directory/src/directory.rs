@@ -27,13 +27,21 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// The embedded directory at `HOST:PORT`, or etcd at `etcd://HOST:PORT,HOST:PORT/NAME`.
-    pub fn at(address: &str, tls: Option<&EtcdTls>) -> Result<Self, Error> {
+    /// The embedded directory at `HOST:PORT`, the same at `tls://HOST:PORT` for those who hold the
+    /// cluster's `secret`, or etcd at `etcd://HOST:PORT,HOST:PORT/NAME`.
+    pub fn at(
+        address: &str,
+        secret: Option<&[u8; 32]>,
+        tls: Option<&EtcdTls>,
+    ) -> Result<Self, Error> {
         let has_port = |member: &str| {
             member.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };
         let store: Arc<dyn Store> = match address.split_once("://") {
-            None if has_port(address) => Arc::new(Remote::new(address)),
+            None if has_port(address) => Arc::new(Remote::new(address, None)),
+            Some(("tls", rest)) if has_port(rest) => {
+                Arc::new(Remote::new(rest, Some(secret.ok_or(Error::NeedsSecret)?)))
+            }
             Some(("etcd", rest)) if rest.split('/').take(1).all(|m| m.split(',').all(has_port)) => {
                 Arc::new(Etcd::new(rest, tls)?)
             }

@@ -8,8 +8,12 @@ use meridian_world::ServerId;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its own documentation")]
 pub enum Error {
-    #[error("`{0}` is no directory's address; write HOST:PORT, or etcd://HOST:PORT,HOST:PORT/NAME")]
+    #[error(
+        "`{0}` is no directory's address; write HOST:PORT, tls://HOST:PORT or etcd://HOST:PORT,HOST:PORT/NAME"
+    )]
     BadAddress(String),
+    #[error("a directory at tls:// asks for the cluster's secret; give --secret-file")]
+    NeedsSecret,
     #[error("can't reach the directory at {address} ({problem}); is it running?")]
     Unreachable { address: String, problem: String },
     #[error("can't serve the directory at {address} ({problem}); is another cluster running?")]

@@ -1,21 +1,20 @@
 //! The cluster as a whole.
 
 use std::{
-    fs::{self, File},
-    io::Write,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use meridian_directory::{Error, Ledger, Phase, ServerStatus, Status};
 use meridian_placement::Map;
 use meridian_world::World;
 use rustix::process::Signal;
 
-use crate::{ClusterPlan, LocalDirectory, ServerPlan, process::last_words, server::Server};
+use crate::{
+    ClusterPlan, Keys, LocalDirectory, ServerPlan, process::last_words, read_secret, server::Server,
+};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(100);
@@ -26,16 +25,19 @@ pub struct LocalCluster {
     folder: PathBuf,
     servers: Vec<Server>,
     directory: LocalDirectory,
+    keys: Keys,
+    is_secure: bool,
 }
 
 impl LocalCluster {
     /// Starts everything, creates the world if it is new, and waits until every server is ready.
     pub fn start(plan: ClusterPlan) -> anyhow::Result<Self> {
-        let ClusterPlan { binary, folder, world, servers, directory } = plan;
+        let ClusterPlan { binary, folder, world, servers, directory, is_secure } = plan;
         ensure!(!servers.is_empty(), "a cluster needs at least one server");
-        let directory = LocalDirectory::start(&folder, directory)?;
-        let mut cluster = Self { binary, folder, servers: Vec::new(), directory };
-        cluster.make_secret().context("can't write the cluster's secret")?;
+        let keys = Keys::make(&folder)?;
+        let secret = is_secure.then(|| read_secret(&keys.secret)).transpose()?;
+        let directory = LocalDirectory::start(&folder, directory, secret)?;
+        let mut cluster = Self { binary, folder, servers: Vec::new(), directory, keys, is_secure };
         if let Ok(stored) = cluster.ledger() {
             cluster.match_stored(&stored, &world, servers.len())?;
         }
@@ -46,17 +48,6 @@ impl LocalCluster {
         cluster.match_stored(&cluster.ledger()?, &world, cluster.len())?;
         cluster.wait_until_ready()?;
         Ok(cluster)
-    }
-
-    fn make_secret(&self) -> std::io::Result<()> {
-        if fs::metadata(self.secret_file()).is_ok_and(|file| file.len() > 0) {
-            return Ok(());
-        }
-        let mut options = File::options();
-        let mut file = options.write(true).create(true).mode(0o600).open(self.secret_file())?;
-        let [high, low]: [u128; 2] = rand::random();
-        file.write_all(format!("{high:032x}{low:032x}\n").as_bytes())?;
-        file.sync_all()
     }
 
     fn match_stored(&self, stored: &Ledger, world: &World, servers: usize) -> anyhow::Result<()> {
@@ -157,8 +148,15 @@ impl LocalCluster {
 
     /// Starts a server on the same ports and folder, first killing it if it runs.
     pub fn restart(&mut self, server: usize) -> anyhow::Result<()> {
-        let secret = self.secret_file();
-        self.servers[server].start(&self.binary, &self.directory.address(), &secret)
+        let mut keys = vec!["--secret-file".as_ref(), self.keys.secret.as_os_str()];
+        if self.is_secure {
+            keys.extend([
+                "--tls".as_ref(),
+                "--token-key".as_ref(),
+                self.keys.token_key.as_os_str(),
+            ]);
+        }
+        self.servers[server].start(&self.binary, &self.directory.address(), &keys)
     }
 
     /// Ends a server with SIGKILL.
@@ -189,7 +187,11 @@ impl LocalCluster {
 
     /// Where clients connect to each server.
     pub fn urls(&self) -> Vec<String> {
-        self.servers.iter().map(|server| format!("ws://{}", server.client_port.address())).collect()
+        let scheme = if self.is_secure { "wss" } else { "ws" };
+        self.servers
+            .iter()
+            .map(|server| format!("{scheme}://{}", server.client_port.address()))
+            .collect()
     }
 
     /// Where operators reach a server.
@@ -222,9 +224,14 @@ impl LocalCluster {
         &mut self.servers[server].plan
     }
 
-    /// The file that holds the servers' shared secret.
-    pub fn secret_file(&self) -> PathBuf {
-        self.folder.join("secret")
+    /// The cluster's keys. Clients need them only if it is secure.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// Whether clients need tokens and TLS.
+    pub fn is_secure(&self) -> bool {
+        self.is_secure
     }
 
     /// The cluster's directory.

@@ -25,6 +25,7 @@ pub struct LocalDirectory {
     folder: PathBuf,
     members: Vec<Member>,
     is_etcd: bool,
+    secret: Option<[u8; 32]>,
 }
 
 struct Member {
@@ -35,8 +36,13 @@ struct Member {
 }
 
 impl LocalDirectory {
-    /// Starts it with its data under `folder`, and waits until it answers.
-    pub fn start(folder: &Path, plan: DirectoryPlan) -> anyhow::Result<Self> {
+    /// Starts it with its data under `folder`, and waits until it answers. With a `secret`, the
+    /// embedded one serves only those who hold it.
+    pub fn start(
+        folder: &Path,
+        plan: DirectoryPlan,
+        secret: Option<[u8; 32]>,
+    ) -> anyhow::Result<Self> {
         let (is_etcd, count, port) = match plan {
             DirectoryPlan::Embedded { port } => (false, 1, port),
             DirectoryPlan::Etcd { members } => (true, members, None),
@@ -50,7 +56,7 @@ impl LocalDirectory {
             Ok(Member { port, peer_port, service: None, etcd: None })
         };
         let members = (0..count).map(member).collect::<anyhow::Result<_>>()?;
-        let mut this = Self { folder: folder.join("directory"), members, is_etcd };
+        let mut this = Self { folder: folder.join("directory"), members, is_etcd, secret };
         this.restart_all()?;
         this.wait_until_ready()?;
         Ok(this)
@@ -59,12 +65,14 @@ impl LocalDirectory {
     /// What to give `--directory`.
     pub fn address(&self) -> String {
         let members: Vec<_> = self.members.iter().map(|m| m.port.address().to_string()).collect();
-        format!("{}{}", if self.is_etcd { "etcd://" } else { "" }, members.join(","))
+        let scheme = if self.is_etcd { "etcd://" } else { self.secret.map_or("", |_| "tls://") };
+        format!("{scheme}{}", members.join(","))
     }
 
     /// A handle on it.
     pub fn client(&self) -> Directory {
-        Directory::at(&self.address(), None).expect("its own address is well formed")
+        Directory::at(&self.address(), self.secret.as_ref(), None)
+            .expect("its own address is well formed")
     }
 
     /// How many members it has. The embedded directory is one.
@@ -88,8 +96,11 @@ impl LocalDirectory {
             let etcd = Process::spawn(&mut self.etcd_command(member), &self.log_file(member))?;
             self.members[member].etcd = Some(etcd);
         } else {
-            let service =
-                EmbeddedService::start(&self.folder, self.members[member].port.address())?;
+            let service = EmbeddedService::start(
+                &self.folder,
+                self.members[member].port.address(),
+                self.secret.as_ref(),
+            )?;
             self.members[member].service = Some(service);
         }
         Ok(())

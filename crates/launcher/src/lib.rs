@@ -4,6 +4,7 @@
 
 mod cluster;
 mod directory;
+mod keys;
 mod plan;
 mod port;
 mod process;
@@ -11,5 +12,6 @@ mod server;
 
 pub use cluster::LocalCluster;
 pub use directory::LocalDirectory;
+pub use keys::{Keys, client_authority, read_secret};
 pub use plan::{ClusterPlan, DirectoryPlan, ServerPlan};
 pub use port::Port;

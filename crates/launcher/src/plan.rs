@@ -17,6 +17,8 @@ pub struct ClusterPlan {
     pub servers: Vec<ServerPlan>,
     /// Which directory to run.
     pub directory: DirectoryPlan,
+    /// Whether clients need tokens and TLS, and the embedded directory the cluster's secret.
+    pub is_secure: bool,
 }
 
 /// How one server differs from the default, which is free ports and a domain of its own.
@@ -67,6 +69,7 @@ impl ClusterPlan {
             world,
             servers: vec![ServerPlan::default(); servers],
             directory: DirectoryPlan::Embedded { port: None },
+            is_secure: false,
         }
     }
 }

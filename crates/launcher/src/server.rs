@@ -1,6 +1,7 @@
 //! One `meridian serve`, which keeps its name, ports and folder through restarts.
 
 use std::{
+    ffi::OsStr,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -41,7 +42,7 @@ impl Server {
         })
     }
 
-    pub fn start(&mut self, binary: &Path, directory: &str, secret: &Path) -> anyhow::Result<()> {
+    pub fn start(&mut self, binary: &Path, directory: &str, keys: &[&OsStr]) -> anyhow::Result<()> {
         self.kill();
         let mut command = Command::new(binary);
         command.args([
@@ -53,7 +54,7 @@ impl Server {
             &self.name,
         ]);
         command.args(["--domain", self.plan.domain.as_ref().unwrap_or(&self.name)]);
-        command.arg("--data").arg(&self.data).arg("--secret-file").arg(secret);
+        command.arg("--data").arg(&self.data).args(keys);
         command.args(["--peers", &self.peer_port.address().to_string()]);
         command.args(["--clients", &self.client_port.address().to_string()]);
         command.args(["--admin", &self.admin_port.address().to_string()]);

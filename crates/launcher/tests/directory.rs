@@ -24,7 +24,7 @@ struct Stage {
 fn on_both(story: fn(&mut Stage, Vec<Membership>)) {
     for plan in [DirectoryPlan::Embedded { port: None }, DirectoryPlan::Etcd { members: 3 }] {
         let folder = TempDir::new().unwrap();
-        let directory = LocalDirectory::start(folder.path(), plan).unwrap();
+        let directory = LocalDirectory::start(folder.path(), plan, None).unwrap();
         let mut stage = Stage { directory, folder };
         let servers = ["a", "b", "c"].map(|name| stage.join(name, name).unwrap());
         stage.directory.client().create(&town(), 3, PATIENCE).unwrap();

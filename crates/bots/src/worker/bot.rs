@@ -7,7 +7,7 @@ use meridian_client::{CloseReason, Config, ConnectionId, Error, Event, Session, 
 use meridian_world::{Change, Edit, HashMap, Moment, ObjectId, Outcome, Place, RegionId, Version};
 
 use super::{eyes::Eyes, lines::News};
-use crate::tally::Tally;
+use crate::{passes::Passes, tally::Tally};
 
 /// Longer than any outage that a fault plan would sit through.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -46,9 +46,11 @@ impl<E: Eyes> Bot<E> {
         number: usize,
         urls: Vec<String>,
         avatar: Option<(ObjectId, Place)>,
+        passes: &Passes,
         now: Moment,
     ) -> Self {
-        let config = Config { avatar, patience: PATIENCE, ..Config::new(urls) };
+        let token = passes.token(avatar.map(|(id, _)| id));
+        let config = Config { avatar, token, patience: PATIENCE, ..Config::new(urls) };
         Self {
             session: Session::new(config, rand::random(), now),
             avatar: avatar.map(|(id, _)| id),

@@ -3,7 +3,7 @@
 use std::{io, mem, time::Duration};
 
 use meridian_client::{Action, ConnectionId};
-use meridian_socket::{Inbox, Socket};
+use meridian_socket::{ClientTls, Inbox, Socket};
 use meridian_world::HashMap;
 use mio::{Events, Poll, Token};
 
@@ -44,6 +44,7 @@ pub struct Lines {
     poll: Poll,
     events: Events,
     inbox: Inbox,
+    tls: Option<ClientTls>,
     lines: HashMap<LineId, Line>,
     ready: Vec<LineId>,
     /// Lines that could not even be dialled, and why.
@@ -54,11 +55,12 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(trusted_pem: Option<&str>) -> anyhow::Result<Self> {
         Ok(Self {
             poll: Poll::new()?,
             events: Events::with_capacity(EVENTS_A_POLL),
             inbox: Inbox::default(),
+            tls: trusted_pem.map(|pem| ClientTls::from_pem(pem.as_bytes())).transpose()?,
             lines: HashMap::default(),
             ready: Vec::new(),
             failed: HashMap::default(),
@@ -88,7 +90,7 @@ impl Lines {
             return self.stuck.push((bot, action));
         }
         match action {
-            Action::Open(_, url) => match dial(&url, &self.poll, id) {
+            Action::Open(_, url) => match dial(&url, self.tls.as_ref(), &self.poll, id) {
                 Ok(socket) => line.socket = Some(socket),
                 Err(error) => {
                     self.failed.insert(id, error.to_string());
@@ -145,8 +147,8 @@ impl Lines {
     }
 }
 
-fn dial(url: &str, poll: &Poll, id: LineId) -> io::Result<Socket> {
-    let mut socket = Socket::connect(url, None)?;
+fn dial(url: &str, tls: Option<&ClientTls>, poll: &Poll, id: LineId) -> io::Result<Socket> {
+    let mut socket = Socket::connect(url, tls)?;
     socket.register(poll.registry(), id.token())?;
     Ok(socket)
 }

@@ -65,7 +65,7 @@ impl<E: Eyes> Troupe<E> {
             players: vec![None; tracks.len()],
             bots: Vec::new(),
             shared: HashMap::default(),
-            lines: Lines::new()?,
+            lines: Lines::new(share.passes.trusted_pem.as_deref())?,
             books: Books { recorder, changes, newest, ..Books::default() },
             unsent: Vec::new(),
             next_submit: Moment(0),
@@ -132,7 +132,13 @@ impl<E: Eyes> Troupe<E> {
         };
         if bot == new {
             let avatar = avatar.map(|place| (track.id, place));
-            self.bots.push(Bot::new(new, self.urls_from(entry), avatar, self.clock.now()));
+            self.bots.push(Bot::new(
+                new,
+                self.urls_from(entry),
+                avatar,
+                &self.share.passes,
+                self.clock.now(),
+            ));
         }
         self.players[position] = Some(bot);
         bot
@@ -195,7 +201,7 @@ impl<E: Eyes> Troupe<E> {
 
     fn scan(&mut self) {
         let (number, now) = (self.bots.len(), self.clock.now());
-        let mut bot = Bot::new(number, self.urls_from(0), None, now);
+        let mut bot = Bot::new(number, self.urls_from(0), None, &self.share.passes, now);
         self.share.script.world.land.regions().for_each(|it| bot.scan(it, &mut self.books));
         self.bots.push(bot);
         self.attend(number, now);

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, Read},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
     path::Path,
     sync::{
@@ -12,10 +12,14 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+use meridian_socket::{ClientTls, ServerTls};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Commit, Embedded, Entry, PATIENCE, Revision, Store, WAIT};
+use super::{
+    Commit, Embedded, Entry, PATIENCE, Revision, Store, WAIT,
+    channel::{Channel, tls_for},
+};
 use crate::{Error, document, lock_folder};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
@@ -29,11 +33,11 @@ enum Request {
     Wait(String, Revision),
 }
 
-struct Connection(BufReader<TcpStream>);
+struct Connection(BufReader<Channel>);
 
 impl Connection {
     fn send(&mut self, body: &impl Serialize) -> io::Result<()> {
-        self.0.get_mut().write_all((document::encode(body) + "\n").as_bytes())
+        self.0.get_mut().send((document::encode(body) + "\n").as_bytes())
     }
 
     fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
@@ -45,7 +49,7 @@ impl Connection {
     }
 }
 
-/// Serves the embedded store until it is dropped. It trusts whoever can reach its port.
+/// Serves the embedded store until it is dropped.
 pub struct EmbeddedService {
     address: SocketAddr,
     is_stopping: Arc<AtomicBool>,
@@ -55,7 +59,13 @@ pub struct EmbeddedService {
 
 impl EmbeddedService {
     /// Opens or creates the store in `folder`, and listens at `address`.
-    pub fn start(folder: &Path, address: SocketAddr) -> Result<Self, Error> {
+    ///
+    /// With a `secret` it serves only those who hold it. Without, whoever can reach its port.
+    pub fn start(
+        folder: &Path,
+        address: SocketAddr,
+        secret: Option<&[u8; 32]>,
+    ) -> Result<Self, Error> {
         let _lock = lock_folder(folder)?;
         let store = Arc::new(Embedded::open(folder)?);
         let cannot_listen = |problem| Error::CannotListen { address: address.to_string(), problem };
@@ -64,7 +74,8 @@ impl EmbeddedService {
         let is_stopping = Arc::new(AtomicBool::new(false));
         let acceptor = thread::spawn({
             let is_stopping = is_stopping.clone();
-            move || accept(&listener, &store, &is_stopping)
+            let tls = secret.map(|secret| tls_for(secret).0);
+            move || accept(&listener, tls.as_ref(), &store, &is_stopping)
         });
         Ok(Self { address, is_stopping, acceptor: Some(acceptor), _lock })
     }
@@ -85,16 +96,22 @@ impl Drop for EmbeddedService {
     }
 }
 
-fn accept(listener: &TcpListener, store: &Arc<Embedded>, is_stopping: &AtomicBool) {
+fn accept(
+    listener: &TcpListener,
+    tls: Option<&ServerTls>,
+    store: &Arc<Embedded>,
+    is_stopping: &AtomicBool,
+) {
     let mut open: Vec<(TcpStream, JoinHandle<_>)> = Vec::new();
     for stream in listener.incoming().take_while(|_| !is_stopping.load(Ordering::SeqCst)) {
         open.retain(|(_, thread)| !thread.is_finished());
         if let Ok(stream) = stream
             && open.len() < MAX_CONNECTIONS
             && let Ok(handle) = stream.try_clone()
+            && let Ok(channel) = Channel::accepted(stream, tls)
         {
             let store = store.clone();
-            open.push((handle, thread::spawn(move || answer(stream, &store))));
+            open.push((handle, thread::spawn(move || answer(channel, &store))));
         }
     }
     for (stream, _) in open {
@@ -102,14 +119,14 @@ fn accept(listener: &TcpListener, store: &Arc<Embedded>, is_stopping: &AtomicBoo
     }
 }
 
-fn answer(stream: TcpStream, store: &Embedded) -> io::Result<()> {
+fn answer(channel: Channel, store: &Embedded) -> io::Result<()> {
     fn told<T>(result: Result<T, Error>) -> Result<T, String> {
         result.map_err(|error| error.to_string())
     }
-    stream.set_nodelay(true)?;
+    channel.tcp().set_nodelay(true)?;
     // A machine that loses power closes nothing.
-    stream.set_read_timeout(Some(12 * WAIT))?;
-    let mut connection = Connection(BufReader::new(stream));
+    channel.tcp().set_read_timeout(Some(12 * WAIT))?;
+    let mut connection = Connection(BufReader::new(channel));
     loop {
         match connection.receive()? {
             Request::Read(prefix) => connection.send(&told(store.read(&prefix)))?,
@@ -122,12 +139,14 @@ fn answer(stream: TcpStream, store: &Embedded) -> io::Result<()> {
 /// The embedded store, from another process.
 pub(crate) struct Remote {
     address: String,
+    tls: Option<ClientTls>,
     idle: Mutex<Vec<Connection>>,
 }
 
 impl Remote {
-    pub fn new(address: &str) -> Self {
-        Self { address: address.to_owned(), idle: Mutex::default() }
+    pub fn new(address: &str, secret: Option<&[u8; 32]>) -> Self {
+        let tls = secret.map(|secret| tls_for(secret).1);
+        Self { address: address.to_owned(), tls, idle: Mutex::default() }
     }
 
     fn connect(&self) -> io::Result<Connection> {
@@ -138,7 +157,7 @@ impl Remote {
         let stream = stream?;
         stream.set_nodelay(true)?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        Ok(Connection(BufReader::new(stream)))
+        Ok(Connection(BufReader::new(Channel::dialled(stream, self.tls.as_ref())?)))
     }
 
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, Error> {
@@ -147,7 +166,7 @@ impl Remote {
             let mut connection = idle.map_or_else(|| self.connect(), Ok)?;
             let waits = matches!(request, Request::Wait(..));
             let timeout = if waits { WAIT + PATIENCE } else { PATIENCE };
-            connection.0.get_ref().set_read_timeout(Some(timeout))?;
+            connection.0.get_ref().tcp().set_read_timeout(Some(timeout))?;
             connection.send(request)?;
             let answer: Result<T, String> = connection.receive()?;
             self.idle.lock().push(connection);

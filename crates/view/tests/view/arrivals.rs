@@ -82,6 +82,7 @@ fn a_client_that_moves_here_is_sent_only_the_difference() {
     stage.edit(4, |object| object.data = b"new"[..].into());
     stage.put(5, east(200));
     let mut client = stage.connect(AVATAR, FLOOR, set_of(&[2, 3, 4, 5]));
+    client.viewer.settle();
     stage.step([&mut client]);
     stage.assert_exact(&client);
     assert_eq!((client.left, client.entered), (vec![5], vec![6]));
