@@ -106,3 +106,12 @@ fn a_plain_web_request_is_told_what_the_port_is_for() {
     tcp.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("only WebSocket"), "{answer}");
 }
+
+#[test]
+fn under_mutual_tls_a_client_with_no_certificate_is_refused() {
+    let (server, _) = authority(1).mutual().unwrap();
+    let tls = trusting(1).connect(Authority::MEMBER).unwrap();
+    let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(echo(Some(server))).unwrap());
+    let error = stream.read(&mut [0]).unwrap_err().to_string();
+    assert!(error.contains("CertificateRequired"), "{error}");
+}

@@ -53,7 +53,7 @@ impl Viewer {
         self.ration.is_throttled()
     }
 
-    /// Says that the feeds around it are complete, so whatever the mirror lacks is out of sight.
+    /// Says that the feeds around it are complete, so whatever it brought and can't see may go.
     pub fn settle(&mut self) {
         self.admission.settle();
     }

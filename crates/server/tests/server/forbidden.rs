@@ -157,11 +157,10 @@ fn a_player_reads_only_what_it_sees_or_owns() {
 fn claiming_to_hold_an_unseen_object_is_like_claiming_one_that_never_was() {
     let (cluster, _ada) = town(Caps::default());
     let mut liar = cluster.connect();
-    liar.greet(player(BOB));
+    liar.greet(player(ADA));
     let (held_ids, held_versions) = liar.pretend_to_hold([FAR, NOTHING]);
     liar.say(Kind::Watch(wire::Watch { held_ids, held_versions, ..Default::default() }));
-    liar.write(login(BOB, 0)).unwrap();
-    liar.see(&[ADA, BOB, NEAR]);
+    liar.see(&[ADA, NEAR]);
     assert!(liar.frames.iter().all(|ids| ids.contains(&FAR) == ids.contains(&NOTHING)));
 }
 

@@ -126,11 +126,13 @@ fn a_false_claim_is_answered_alike_whether_or_not_the_unseen_object_exists() {
         exists.then(|| (0..5).for_each(|_| stage.put(2, east(200))));
         let held = vec![(ObjectId(2), Version(claimed)); 2];
         let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), Stamp(FLOOR), held, 0);
-        viewer.settle();
-        stage.view.step(&mut [&mut viewer]);
-        let mut frame = Vec::new();
-        stage.view.write_frame(&mut viewer, &mut stage.scratch, &mut frame);
-        frame
+        [(); 2].map(|()| {
+            stage.view.step(&mut [&mut viewer]);
+            let mut frame = Vec::new();
+            stage.view.write_frame(&mut viewer, &mut stage.scratch, &mut frame);
+            viewer.settle();
+            frame
+        })
     };
     for claimed in [0, 5, u64::MAX] {
         assert_eq!(answer(true, claimed), answer(false, 1));
