@@ -1,7 +1,12 @@
 //! Keys, tokens and TLS, from the command line.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, SystemTime},
+};
 
+use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{Client, CloseReason, Config, Error, ObjectId, Place, Pose, World};
 use meridian_launcher::{ClusterPlan, LocalCluster};
 use tempfile::TempDir;
@@ -47,6 +52,29 @@ async fn a_player_logs_in_over_tls_with_a_token_and_is_held_to_the_caps() {
     for (id, size_mm, is_allowed) in [(10, 2500, true), (11, 2501, false), (20, 1, false)] {
         assert_eq!(ada.create(ObjectId(id), pose(size_mm), b"").await.is_ok(), is_allowed);
     }
+}
+
+#[tokio::test]
+async fn a_session_outlives_its_token_only_if_it_is_given_a_new_one() {
+    let folder = TempDir::new().unwrap();
+    let cluster = secure_town(&folder, &[]);
+    let key = TokenKey::parse(&fs::read(&cluster.keys().token_key).unwrap()).unwrap();
+    let token = |life_s| {
+        let expires_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + life_s;
+        let grant = Grant::new("game", Role::Service);
+        key.mint("town", &Claims { grant, expires_s, starts_s: 0 }).unwrap()
+    };
+    let trusted_pem = fs::read_to_string(&cluster.keys().authority).ok();
+    let config = Config { trusted_pem, token: token(15), ..Config::new(cluster.urls()) };
+    let renewed = Client::connect(config.clone()).await.unwrap();
+    let lapsed = Client::connect(config).await.unwrap();
+    renewed.set_token(token(3600));
+    tokio::time::sleep(Duration::from_secs(17)).await;
+
+    let pose = Pose { size_mm: 1, ..Pose::default() };
+    renewed.create(ObjectId(1), pose, b"").await.unwrap();
+    let refusal = lapsed.create(ObjectId(2), pose, b"").await;
+    assert!(matches!(refusal, Err(Error::Closed { reason: CloseReason::TokenExpired, .. })));
 }
 
 #[test]

@@ -157,7 +157,7 @@ impl<S: Holder> Session<S> {
         }
     }
 
-    /// Replaces the token for later connections, as a client must before the old one expires.
+    /// Replaces the token for later connections, at least 10 s before the old one expires.
     pub fn set_token(&mut self, token: String) {
         self.config.token = token;
     }

@@ -144,7 +144,7 @@ impl Client {
         self.shared.act(|state| state.session.set_budget(bytes_per_s));
     }
 
-    /// Replaces the token for later connections. Call it before the old one expires.
+    /// Replaces the token for later connections. Call it at least 10 s before the old one expires.
     pub fn set_token(&self, token: String) {
         self.shared.lock().session.set_token(token);
     }

@@ -47,6 +47,9 @@ impl<O: Outlet> Front<O> {
             connection.notice.pushed_back = Some(is_pushed_back);
         }
         session.warned_of.retain(|&region| self.mirror.owner(region).is_none());
+        if session.badge.take_renewal(now) {
+            self.redirect(now, id, self.settings.me);
+        }
         self.mind_avatar(now, id)?;
         self.usher(now, id);
         Ok(())

@@ -21,6 +21,9 @@ const MAX_CONNECTIONS_A_PLAYER: u32 = 8;
 const PUSH_BACK_AT: Duration = Duration::from_secs(2);
 /// One read can bring a great deal. Resending after a minute's outage still comes to less.
 const CLOSE_AT: Duration = Duration::from_secs(60);
+/// This long before its token expires, a client is sent round to the door again with whatever token
+/// it has by then. That is a change of server like any other, so it misses nothing.
+const RENEWAL: Duration = Duration::from_secs(5);
 /// Keeps a token's `exp` from overflowing a moment.
 const LONGEST_LOGIN: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
@@ -44,6 +47,7 @@ pub(super) struct Badge {
     pub grant: Grant,
     /// On the steady clock, so that a wall clock that jumps throws nobody out.
     expires_at: Moment,
+    renew_at: Option<Moment>,
 }
 
 impl Warden {
@@ -63,6 +67,7 @@ impl Warden {
             return Ok(Badge {
                 grant: Grant::new("", Role::Service),
                 expires_at: Moment(u64::MAX),
+                renew_at: None,
             });
         }
         let since_1970 = Duration::from_micros(self.wall_clock.0);
@@ -72,8 +77,9 @@ impl Warden {
             let problem = "the token is not for this avatar; use the one that it names";
             return Err(Farewell(Reason::Forbidden, problem.to_owned()));
         }
-        let life = Duration::from_secs(expires_s).saturating_sub(since_1970);
-        let badge = Badge { grant, expires_at: now + life.min(LONGEST_LOGIN) };
+        let life = Duration::from_secs(expires_s).saturating_sub(since_1970).min(LONGEST_LOGIN);
+        let renew_at = (life > 2 * RENEWAL).then(|| now + (life - RENEWAL));
+        let badge = Badge { grant, expires_at: now + life, renew_at };
         if self.account(&badge).is_some_and(|it| it.connections >= MAX_CONNECTIONS_A_PLAYER) {
             let problem = format!(
                 "a player may have {MAX_CONNECTIONS_A_PLAYER} connections here; close some"
@@ -167,6 +173,11 @@ impl Badge {
         let grant = postcard::to_stdvec(&(subject, role, avatar, objects)).expect("plain data");
         let digest = digest::digest(&digest::SHA256, &grant);
         *digest.as_ref().first_chunk().expect("SHA-256 is longer")
+    }
+
+    /// True once, shortly before the token expires.
+    pub fn take_renewal(&mut self, now: Moment) -> bool {
+        self.renew_at.take_if(|at| now >= *at).is_some()
     }
 
     pub fn check_expiry(&self, now: Moment) -> Result<(), Farewell> {
