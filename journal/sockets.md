@@ -47,3 +47,8 @@ We first gave only links a time limit. But a server keeps an avatar alive for as
 connection is open, and clients need send nothing. So a client that lost power would have left its
 avatar standing until TCP gave up, about 15 minutes later. This was found by reading, not by a test.
 Clients' sockets now give up after 20 s.
+
+We also took running out of files to be a matter for the listener alone, which waits and tries again:
+with the limit at 200 and 1,000 connections pending, a server used no more CPU than when idle. But the
+log needs a new file now and then, and a failed write stops the server. So anyone who could connect
+could have stopped it. Clients now get at most nine tenths of the files.

@@ -15,6 +15,7 @@ use meridian_protocol::{
 use meridian_socket::{Ended, Inbox, ServerTls, Socket};
 use meridian_world::Moment;
 use mio::{Events, Poll, Token, net::TcpStream};
+use rustix::process::{Resource, getrlimit};
 use slab::Slab;
 use socket2::SockRef;
 
@@ -40,6 +41,7 @@ const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 /// Bounds the handshakes that can come between two steps.
 const PROMPT_BATCH: usize = 128;
+const MIN_SPARE_FILES: usize = 256;
 const READS_A_TURN: usize = 8;
 
 /// The socket of a client that the front serves.
@@ -76,6 +78,8 @@ pub struct Clients {
     listener: Listener,
     tls: Option<ServerTls>,
     slots: Slab<Slot>,
+    /// Clients never get the last of the process's files: a log that can't open one is fatal.
+    max_slots: usize,
     doorway: Doorway,
     /// Slots that had more to read than their turn allowed, or that the front pushed back on.
     unread: Vec<usize>,
@@ -85,6 +89,7 @@ pub struct Clients {
 impl Clients {
     pub fn new(listener: TcpListener, tls: Option<ServerTls>) -> io::Result<Self> {
         let prompt = Poll::new()?;
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         Ok(Self {
             listener: Listener::new(listener, prompt.registry(), LISTENER)?,
             prompt,
@@ -93,6 +98,7 @@ impl Clients {
             batched_events: Events::with_capacity(1 << 16),
             tls,
             slots: Slab::new(),
+            max_slots: files - (files / 10).max(MIN_SPARE_FILES).min(files / 2),
             doorway: BTreeMap::new(),
             unread: Vec::new(),
             inbox: Inbox::default(),
@@ -101,7 +107,7 @@ impl Clients {
 
     /// Sleeps until an arriving client needs something, or for `timeout`.
     pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
-        let may_accept = self.listener.is_ready() && self.doorway.len() < DOORWAY_ROOM;
+        let may_accept = self.listener.is_ready() && self.room() > 0;
         let timeout = if may_accept { Duration::ZERO } else { timeout };
         wait(&mut self.prompt, &mut self.prompt_events, timeout)
     }
@@ -120,7 +126,7 @@ impl Clients {
             }
         }
         keys.into_iter().for_each(|key| self.read(now, front, key));
-        for _ in 0..PROMPT_BATCH.min(DOORWAY_ROOM.saturating_sub(self.doorway.len())) {
+        for _ in 0..PROMPT_BATCH.min(self.room()) {
             let Some(tcp) = self.listener.accept() else { break };
             if let Err(error) = self.accept(now, tcp) {
                 tracing::debug!(%error, "a client's connection could not be taken");
@@ -151,6 +157,11 @@ impl Clients {
         while let Some(client) = front.poll_closed() {
             self.linger(now, client);
         }
+    }
+
+    /// How many more connections may be accepted now.
+    fn room(&self) -> usize {
+        DOORWAY_ROOM.saturating_sub(self.doorway.len()).min(self.max_slots - self.slots.len())
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
@@ -243,8 +254,7 @@ impl Clients {
     }
 
     fn clear_doorway(&mut self, now: Moment) {
-        let is_crowded = self.doorway.len() >= DOORWAY_ROOM;
-        let allowed = if is_crowded { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
+        let allowed = if self.room() == 0 { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
         while let Some(oldest) = self.doorway.first_entry()
             && now - oldest.key().0 > allowed
         {
