@@ -51,6 +51,6 @@ second for each viewer. That 50 is an estimate, not a measurement.
 
 ## Wrong guesses
 
-We expected mending to stay compact, since it always takes the nearest regions. But a newcomer may
-take only from servers above the mean, and once its neighbours have given their part, those are far
+We expected mending to stay compact, since it always takes the nearest regions. But a newcomer
+takes first from servers above the mean, and once its neighbours have given their part, those are far
 away.
