@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error, Scan};
 use meridian_world::{HashMap, HashSet, Object, ObjectId, Place, Refusal, RegionId};
 
-use crate::{Backup, Item};
+use crate::{Backup, Item, patiently};
 
 const SCANS_AT_ONCE: usize = 4;
 const READS_AT_ONCE: usize = 64;
@@ -51,7 +51,7 @@ impl Census {
         regions: impl IntoIterator<Item = RegionId>,
         on_progress: impl Fn(u64),
     ) -> Result<(), Error> {
-        let scans = stream::iter(regions).map(|region| client.scan(region));
+        let scans = stream::iter(regions).map(|region| patiently(move || client.scan(region)));
         let mut scans = scans.buffer_unordered(SCANS_AT_ONCE).zip(stream::iter(1..));
         while let Some((scan, done)) = scans.next().await {
             self.count(*scan?);
@@ -72,8 +72,9 @@ impl Census {
 
     /// Returns the places of those that still exist.
     async fn read(&mut self, client: &Client, ids: &[ObjectId]) -> Result<Vec<Place>, Error> {
-        let mut reads =
-            stream::iter(ids).map(|&id| client.read(id)).buffer_unordered(READS_AT_ONCE);
+        let mut reads = stream::iter(ids)
+            .map(|&id| patiently(move || client.read(id)))
+            .buffer_unordered(READS_AT_ONCE);
         let mut places = Vec::new();
         while let Some(read) = reads.next().await {
             match read {

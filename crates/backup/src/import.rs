@@ -4,10 +4,11 @@ use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error};
 use meridian_world::{Object, ObjectId};
 
-use crate::{Backup, export};
+use crate::{Backup, export, patiently};
 
 /// Enough to keep every region's slots full, and too few to crowd out other writers.
 const CREATES_AT_ONCE: usize = 16_384;
+const REGIONS_AT_ONCE: u32 = 32;
 
 /// What an import did with a backup's items.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,8 +56,15 @@ pub async fn import(
         }
     }
 
+    // A creation is a handoff from the id's home to the object's region. In any other order, every
+    // region of a large land would commit an entry in every slot, for one object or two.
+    let land = client.world().land;
+    wanted.sort_by_cached_key(|object| {
+        [land.region_at(object.pose.place), land.home_of(object.id)]
+            .map(|it| it.0 / REGIONS_AT_ONCE)
+    });
     let creates = stream::iter(wanted).map(|&Object { id, pose, ref data, .. }| {
-        let create = client.create(id, pose, &data[..]);
+        let create = patiently(move || client.create(id, pose, data));
         async move { create.await.map_err(|error| ImportError::Interrupted(id, error)) }
     });
     let mut creates = creates.buffer_unordered(CREATES_AT_ONCE);

@@ -4,12 +4,13 @@ mod export;
 mod file;
 mod import;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 pub use export::export;
 pub use file::FileError;
 pub use import::{ImportError, Imported, import};
-use meridian_world::{Object, ObjectId};
+use meridian_client::Error;
+use meridian_world::{Object, ObjectId, Refusal};
 
 /// A world's objects, each once.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,4 +26,17 @@ pub struct Item {
     pub object: Object,
     /// Avatars belong to their clients, so an import leaves them out.
     pub is_avatar: bool,
+}
+
+/// Repeats a request for half a minute while its region is stopped. A refused one did nothing.
+async fn patiently<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 0..30 {
+        match request().await {
+            Err(Error::Refused(Refusal::Unavailable)) => {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            outcome => return outcome,
+        }
+    }
+    request().await
 }

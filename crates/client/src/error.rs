@@ -11,7 +11,7 @@ use meridian_world::Refusal;
 pub enum Error {
     /// The cluster refused this one request. The session goes on.
     #[error("refused: {0}")]
-    Refused(#[from] Refusal),
+    Refused(Refusal),
     /// This one request was not taken. The session goes on.
     #[error("too many requests are waiting for their answers; let some finish first")]
     Full,
@@ -38,4 +38,11 @@ pub enum Error {
     /// The client itself ended the session.
     #[error("the session was ended by its own client")]
     Stopped,
+}
+
+// By hand, since a derived one would make the refusal a cause too, and have it printed twice.
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
 }
