@@ -144,8 +144,8 @@ impl<O: Outlet> Front<O> {
     }
 
     /// The directory has a new map.
-    pub fn handle_map(&mut self, _now: Moment, map: Arc<Map>) {
-        self.seating.set_map(map.clone());
+    pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
+        self.seating.set_map(now, map.clone());
         if std::mem::replace(&mut self.map, map).members != self.map.members {
             for connection in self.connections.iter_mut() {
                 let Some(session) = &connection.session else { continue };

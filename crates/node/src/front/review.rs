@@ -125,7 +125,7 @@ impl<O: Outlet> Front<O> {
         let Some(server) = better else { return };
         let is_told = |(then, to): (Moment, ServerId)| to == server && now - then < REDIRECT_AGAIN;
         // Viewers who are well served here can go a few at a time.
-        let is_urgent = !is_served || !self.seating.is_open();
+        let is_urgent = !is_served || self.seating.is_cut_off();
         if !session.redirect.is_some_and(is_told) && (is_urgent || self.spare_redirects > 0) {
             self.spare_redirects = self.spare_redirects.saturating_sub(1);
             session.redirect = Some((now, server));

@@ -4,7 +4,7 @@
 //! disagree, which costs a redirect or two: any server can serve any viewer, by mirroring more.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -21,12 +21,17 @@ const KEEP_MM: u32 = 24_000;
 const SLACK_MM: u32 = 24_000;
 /// A server that has just come back gets no viewers until it has stayed this long.
 const PROBATION: Duration = Duration::from_millis(1500);
+/// Viewers follow a new map only after this long. By then every server has it, and those that are
+/// to get viewers have served their probation and mirror what the viewers see.
+const NOTICE: Duration = Duration::from_secs(2);
 /// A region stays mirrored this long after the last need of it.
 const COVER_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Seating {
     me: ServerId,
     map: Arc<Map>,
+    /// Earlier maps, oldest first, each with the moment until which the seats go by it.
+    outgoing: VecDeque<(Moment, Arc<Map>)>,
     /// Each reachable peer, and since when it has been open.
     peers: BTreeMap<ServerId, Option<Moment>>,
     /// Peers that have served their probation.
@@ -48,13 +53,25 @@ struct Cover {
 
 impl Seating {
     pub fn new(me: ServerId, map: Arc<Map>) -> Self {
-        let (peers, trusted, is_open, covered, is_cover_new) = Default::default();
+        let (outgoing, peers, trusted, is_open, is_cut_off, covered, is_cover_new) =
+            Default::default();
         let seats = vec![me; map.world.land.region_count()];
-        Self { me, map, peers, trusted, is_open, is_cut_off: false, seats, covered, is_cover_new }
+        Self {
+            me,
+            map,
+            outgoing,
+            peers,
+            trusted,
+            is_open,
+            is_cut_off,
+            seats,
+            covered,
+            is_cover_new,
+        }
     }
 
-    pub fn set_map(&mut self, map: Arc<Map>) {
-        self.map = map;
+    pub fn set_map(&mut self, now: Moment, map: Arc<Map>) {
+        self.outgoing.push_back((now + NOTICE, std::mem::replace(&mut self.map, map)));
     }
 
     pub fn set_peers(&mut self, now: Moment, peers: &[(ServerId, Presence)]) {
@@ -66,6 +83,7 @@ impl Seating {
 
     /// Works the seats out again. `is_fed` says whether the mirror has all that it asked for.
     pub fn review(&mut self, now: Moment, is_fed: bool) {
+        self.outgoing.retain(|(until, _)| now < *until);
         let is_willing = self.is_serving(self.me) && !self.is_cut_off();
         self.is_open = is_willing && (self.is_open || is_fed);
         let is_proven = |since: &Option<Moment>| since.is_some_and(|then| now - then >= PROBATION);
@@ -73,7 +91,7 @@ impl Seating {
         self.trusted = proven.filter(|&id| self.is_serving(id)).collect();
 
         for region in self.land().regions() {
-            let placed = self.map.servers_of(region).iter().copied();
+            let placed = self.map_in_force().servers_of(region).iter().copied();
             let is_trusted = |id: &ServerId| self.trusted.binary_search(id).is_ok();
             let claimant =
                 placed.clone().find(|id| is_trusted(id) || (*id == self.me && is_willing));
@@ -81,7 +99,8 @@ impl Seating {
             let seat = if self.is_open { claimant } else { stand_in() };
             let seat = seat.or_else(|| self.any_trusted(region.0.into()).filter(|_| !self.is_open));
             self.seats[region.index()] = seat.unwrap_or(self.me);
-            if claimant == Some(self.me) {
+            let is_next = self.map.servers_of(region).first() == Some(&self.me) && is_willing;
+            if claimant == Some(self.me) || is_next {
                 self.cover(now, region);
             }
         }
@@ -102,7 +121,7 @@ impl Seating {
     /// Whether this server is open, and takes every other that it can reach to be.
     pub fn is_settled(&self) -> bool {
         let serving = self.peers.keys().filter(|&&id| self.is_serving(id));
-        self.is_open && serving.count() == self.trusted.len()
+        self.is_open && serving.count() == self.trusted.len() && self.outgoing.is_empty()
     }
 
     /// Where a client belongs, unless that is here. A viewer is at `place`. Where any server would
@@ -110,7 +129,9 @@ impl Seating {
     pub fn better_server(&self, place: Option<Place>, lot: u64) -> Option<ServerId> {
         if self.is_cut_off() {
             // The client may well reach what this server can't.
-            let lost = |id: &ServerId| *id != self.me && !self.peers.contains_key(id);
+            let lost = |id: &ServerId| {
+                *id != self.me && !self.peers.contains_key(id) && self.is_serving(*id)
+            };
             return pick(&self.map.members.keys().copied().filter(lost).collect::<Vec<_>>(), lot);
         }
         let Some(place) = place else {
@@ -153,7 +174,7 @@ impl Seating {
         let members = &self.map.members;
         let others = members.range(self.me..).chain(members.range(..self.me)).map(|(id, _)| id);
         let ids = heirs.iter().chain(others.filter(|id| !heirs.contains(id)));
-        let ids = ids.filter(|&&id| id != self.me && self.is_serving(id)).take(MOST);
+        let ids = ids.filter(|&&id| id != self.me && serves(&self.map, id)).take(MOST);
         ids.chain([&self.me]).filter_map(|id| Some(members.get(id)?.client_url.clone())).collect()
     }
 
@@ -162,18 +183,25 @@ impl Seating {
         self.is_cut_off
     }
 
-    /// Majorities are made of failure domains, however many servers each has.
+    /// Majorities are made of failure domains, however many servers each has. Servers that were
+    /// drained or lost are no part of them.
     fn count_domains(&mut self) {
         let domains = |is_meant: &dyn Fn(&ServerId) -> bool| {
-            let members = self.map.members.iter().filter(|(id, _)| is_meant(id));
+            let members =
+                self.map.members.iter().filter(|(id, _)| is_meant(id) && self.is_serving(**id));
             members.map(|(_, member)| &member.domain).collect::<BTreeSet<_>>().len()
         };
         let reached = domains(&|id| *id == self.me || self.peers.contains_key(id));
         self.is_cut_off = 2 * reached < domains(&|_| true);
     }
 
+    fn map_in_force(&self) -> &Map {
+        self.outgoing.front().map_or(&self.map, |(_, map)| map)
+    }
+
+    /// Whether `server` takes viewers, or is about to.
     fn is_serving(&self, server: ServerId) -> bool {
-        self.map.members.get(&server).is_some_and(|member| member.standing == Standing::Serving)
+        serves(self.map_in_force(), server) || serves(&self.map, server)
     }
 
     fn any_trusted(&self, lot: u64) -> Option<ServerId> {
@@ -208,6 +236,62 @@ impl Seating {
     }
 }
 
+fn serves(map: &Map, server: ServerId) -> bool {
+    map.members.get(&server).is_some_and(|member| member.standing == Standing::Serving)
+}
+
 fn pick(servers: &[ServerId], lot: u64) -> Option<ServerId> {
     servers.get((lot % servers.len().max(1) as u64) as usize).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_placement::Member;
+    use meridian_world::World;
+
+    use super::*;
+
+    const HERE: Place = Place::new(1, 1, 0);
+
+    /// One region, on the first `serving` of five servers, which `owner` heads.
+    fn map(serving: u32, owner: u32) -> Arc<Map> {
+        let world = "name = ''\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 0.02";
+        let member = |id: u32| {
+            let standing = if id < serving { Standing::Serving } else { Standing::Draining };
+            let [peer_address, client_url, domain] = [id; 3].map(|id| id.to_string());
+            (ServerId(id), Member { peer_address, client_url, domain, standing })
+        };
+        let (world, members) = (World::from_toml(world).unwrap(), (0..5).map(member).collect());
+        let placement = vec![[owner, 1 - owner].map(ServerId).into_iter().collect()];
+        Arc::new(Map { placement, ..Map::found(1, world, members, BTreeMap::new()) })
+    }
+
+    fn review(seating: &mut Seating, at_ms: u64) {
+        let (now, other) = (Moment(at_ms * 1000), ServerId(1 - seating.me.0));
+        seating.set_peers(now, &[(other, Presence { is_open: true })]);
+        seating.review(now, true);
+    }
+
+    #[test]
+    fn viewers_move_only_after_their_next_server_has_had_time_to_mirror_their_region() {
+        let [mut old, mut new] = [0, 1].map(|me| Seating::new(ServerId(me), map(2, 0)));
+        for seating in [&mut old, &mut new] {
+            [0, 2000, 5000].into_iter().for_each(|at_ms| review(seating, at_ms));
+            seating.set_map(Moment(5_000_000), map(2, 1));
+            review(seating, 5100);
+        }
+        assert!(new.accommodate(Moment(5_100_000), HERE, false));
+        assert_eq!(old.better_server(Some(HERE), 0), None);
+        review(&mut old, 7000);
+        assert_eq!(old.better_server(Some(HERE), 0), Some(ServerId(1)));
+    }
+
+    #[test]
+    fn servers_that_were_drained_are_not_missed() {
+        for (serving, is_cut_off) in [(2, false), (5, true)] {
+            let mut seating = Seating::new(ServerId(0), map(serving, 0));
+            review(&mut seating, 0);
+            assert_eq!(seating.is_cut_off(), is_cut_off);
+        }
+    }
 }
