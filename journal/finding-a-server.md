@@ -28,6 +28,11 @@ TCP, TLS and WebSocket handshakes take over 500 ms. In a race a slow attempt can
 because a Hello commits to nothing: only the Watch does, and it goes to one server. The price is up to
 four handshakes for one reconnection on a distant link.
 
+It leaves one slow case. If a server is healthy but clients can't reach it, the others go on redirecting to it,
+and a login on its land took 270 to 470 ms to be kept elsewhere (seeds 775 and 1,095). Giving redirects only
+50 ms too would mend that, but might scatter a dead server's viewers whenever their heir is slow to accept
+them. That was not tried.
+
 The logic is one `Session` with no sockets or clock, so the bots, the simulator and the Rust SDK run the
 same code. The TypeScript SDK is a second copy, held to the first by shared byte vectors and the checker.
 
