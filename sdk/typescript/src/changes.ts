@@ -1,0 +1,36 @@
+// JavaScript's numbers can be fractions, negative or NaN. The wire's can't, and a server would
+// read what was left of them as some other, legal, number.
+
+import { type Refusal, RefusedError } from "./errors.js";
+import { type Change, MAX_DATA_BYTES } from "./world.js";
+
+/** `change` in whole numbers. Throws the server's own refusal for what the wire can't carry. */
+export function normalised(change: Change): Change {
+  const { id, place, sizeMm, rotation, data, expectedVersion } = change;
+  const refuse = (refusal: Refusal): never => {
+    throw new RefusedError(refusal, `object ${id}`);
+  };
+  const length = (mm: number, refusal: Refusal) =>
+    Math.round(mm) >= 0 && Math.round(mm) < 2 ** 32 ? Math.round(mm) : refuse(refusal);
+  const coordinate = (mm: number) => length(mm, "OFF_LAND");
+  const angle = (turns: number) => Math.round(turns) & 0xffff;
+
+  if (!isWhole(id)) refuse("BAD_ID");
+  if (data && data.length > MAX_DATA_BYTES) refuse("DATA_TOO_LONG");
+  if (expectedVersion !== undefined && !isWhole(expectedVersion)) refuse("WRONG_VERSION");
+  return {
+    ...change,
+    place: place && { x: coordinate(place.x), y: coordinate(place.y), z: coordinate(place.z) },
+    sizeMm: sizeMm === undefined ? undefined : length(sizeMm, "BAD_SIZE"),
+    rotation: rotation && {
+      yaw: angle(rotation.yaw),
+      pitch: angle(rotation.pitch),
+      roll: angle(rotation.roll),
+    },
+  };
+}
+
+/** Whether `value` can be sent as it is. */
+export function isWhole(value: number): boolean {
+  return Number.isSafeInteger(value) && value >= 0;
+}

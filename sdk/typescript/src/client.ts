@@ -1,0 +1,126 @@
+import { isWhole, normalised } from "./changes.js";
+import { RefusedError, StoppedError } from "./errors.js";
+import type { ClientEvents } from "./events.js";
+import * as requests from "./requests.js";
+import { type Options, Session } from "./session.js";
+import type { Change, Condition, NewObject, Patch, Scan, World, WorldObject } from "./world.js";
+import { isOnLand } from "./world.js";
+
+/**
+ * A connection to a cluster that outlives any one server.
+ *
+ * Writes resolve to the object's new version once that is on a majority of disks. Each takes
+ * effect at most once, and those to one object take effect in the order of the calls.
+ */
+export class Client {
+  #session: Session;
+  #login?: Promise<number>;
+  #connected?: Promise<void>;
+
+  /** Prepares a client, so that listeners can be added before `connect` brings the first frame. */
+  constructor(options: Options) {
+    this.#session = new Session(options);
+    if (options.avatar) {
+      this.#login = this.#write({ ...options.avatar, verb: "login" });
+      // Its failure is reported by `connect`.
+      this.#login.catch(() => {});
+    }
+  }
+
+  /** Resolves once a server has welcomed the client and its avatar, if any, is logged in. */
+  connect(): Promise<void> {
+    return (this.#connected ??= Promise.all([this.#session.start(), this.#login]).then(
+      () => {},
+      (error) => {
+        this.close();
+        throw error;
+      },
+    ));
+  }
+
+  /** Adds a listener, and returns the function that removes it. */
+  on<Name extends keyof ClientEvents>(name: Name, listener: ClientEvents[Name]): () => void {
+    return this.#session.listeners.add(name, listener);
+  }
+
+  /** What the viewer sees, by id, with its own avatar. It is kept through changes of server. */
+  get objects(): ReadonlyMap<number, WorldObject> {
+    return this.#session.set.objects;
+  }
+
+  /** The land, the threshold and the grace period, once connected. */
+  get world(): World | undefined {
+    return this.#session.welcome?.world;
+  }
+
+  /** The address of the server in use, unless the client is between servers. */
+  get server(): string | undefined {
+    return this.#session.url;
+  }
+
+  /** Makes an object whose id is not in use. */
+  create(object: NewObject): Promise<number> {
+    return this.#write({ ...object, verb: "create" });
+  }
+
+  /** Sets some fields of an object or an avatar. A new place may be a step or a world away. */
+  update(id: number, patch: Patch, condition?: Condition): Promise<number> {
+    return this.#write({ ...patch, ...condition, verb: "update", id });
+  }
+
+  /** Deletes an object. */
+  delete(id: number, condition?: Condition): Promise<number> {
+    return this.#write({ ...condition, verb: "delete", id });
+  }
+
+  /** Reads one object, no older than any change that was acknowledged before this call. */
+  async read(id: number): Promise<WorldObject> {
+    if (!isWhole(id)) throw new RefusedError("BAD_ID", `object ${id}`);
+    return (await this.#query(`object ${id}`, (n) => requests.read(n, id))) as WorldObject;
+  }
+
+  /** Reads all that one region stores. Regions are counted row by row from 0. */
+  async scan(region: number): Promise<Scan> {
+    if (!isWhole(region)) throw new RefusedError("OFF_LAND", `region ${region}`);
+    return (await this.#query(`region ${region}`, (n) => requests.scan(n, region))) as Scan;
+  }
+
+  /** Changes the most that this viewer wants to be sent. 0 means the server's default. */
+  setBudget(bytesPerS: number): void {
+    this.#session.setBudget(bytesPerS);
+  }
+
+  /** Replaces the token for later connections. Call it before the old one expires. */
+  setToken(token: string): void {
+    this.#session.token = token;
+  }
+
+  /** Deletes the avatar, if there is one, and disconnects. */
+  async logOut(): Promise<void> {
+    this.#session.isLoggingOut = true;
+    try {
+      if (this.#session.avatar) await this.delete(this.#session.avatar);
+    } finally {
+      this.close();
+    }
+  }
+
+  /** Disconnects at once. The avatar stays for the world's grace period. */
+  close(): void {
+    this.#session.finish(new StoppedError("the session was ended by its own client"));
+  }
+
+  async #write(raw: Change): Promise<number> {
+    const session = this.#session;
+    const change = normalised(raw);
+    const { id, place } = change;
+    if (id === session.avatar && place && (!this.world || isOnLand(this.world, place))) {
+      session.near = place;
+    }
+    return session.ask(session.changes, `object ${id}`, (n) => requests.change(n, change));
+  }
+
+  #query(subject: string, encode: (request: number) => requests.Encoded) {
+    return this.#session.ask(this.#session.queries, subject, encode);
+  }
+}

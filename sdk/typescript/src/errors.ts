@@ -1,0 +1,93 @@
+/** What each refusal means, in the order of their codes, which count from 1. */
+const REFUSALS = {
+  BAD_ID: "ids are whole numbers from 1 to 2^53 - 1",
+  OFF_LAND: "the place is off the land, or higher than 4,096 m",
+  BAD_SIZE: "sizes run from 1 mm to 500 m",
+  DATA_TOO_LONG: "an object carries at most 1,024 bytes of data",
+  UNKNOWN_ID: "no object has this id; create it first",
+  DUPLICATE_ID: "an object already has this id; choose another, or change that one",
+  WRONG_VERSION: "the object is not at the expected version; read it and try again",
+  SUPERSEDED: "a newer login has taken this avatar over",
+  UNAVAILABLE: "the object's region has no majority of its replicas; try again once they are back",
+  FORBIDDEN: "this login may not do that",
+  OVER_LIMIT: "the change is beyond a limit that the operator has set for players",
+  FORGOTTEN: "the retry is too old to recognise, and may have taken effect; read the object",
+} as const;
+
+const CLOSE_REASONS = {
+  1: "MALFORMED",
+  2: "WRONG_PROTOCOL",
+  3: "UNAUTHENTICATED",
+  4: "TOKEN_EXPIRED",
+  5: "FORBIDDEN",
+  6: "BAD_TICKET",
+  7: "SUPERSEDED",
+  8: "AVATAR_GONE",
+  9: "OVER_LIMIT",
+  20: "TOO_SLOW",
+  21: "BUSY",
+  22: "UNAVAILABLE",
+} as const;
+
+/** Why a request was refused. Every one but `FORGOTTEN` means that it had no effect. */
+export type Refusal = keyof typeof REFUSALS;
+
+/** Why a server closed a connection. */
+export type CloseReason = (typeof CLOSE_REASONS)[keyof typeof CLOSE_REASONS] | "UNSPECIFIED";
+
+export function refusalOf(code: number): Refusal {
+  const refusal = Object.keys(REFUSALS)[code - 1];
+  if (refusal === undefined) throw new MalformedError(`a refusal has the unknown code ${code}`);
+  return refusal as Refusal;
+}
+
+export function closeReasonOf(code: number): CloseReason {
+  return CLOSE_REASONS[code as keyof typeof CLOSE_REASONS] ?? "UNSPECIFIED";
+}
+
+/** Any failure of this SDK. A change left unanswered by a session's end may have taken effect. */
+export class MeridianError extends Error {}
+
+/** This one request was refused. The session goes on. */
+export class RefusedError extends MeridianError {
+  override readonly name = "RefusedError";
+
+  constructor(
+    readonly refusal: Refusal,
+    subject: string,
+  ) {
+    super(`${subject}: ${REFUSALS[refusal]}`);
+  }
+}
+
+/** This one request was not taken, because too many are waiting. The session goes on. */
+export class FullError extends MeridianError {
+  override readonly name = "FullError";
+}
+
+/** A server ended the session, for example because its token has expired. */
+export class ClosedError extends MeridianError {
+  override readonly name = "ClosedError";
+
+  constructor(
+    readonly reason: CloseReason,
+    message: string,
+  ) {
+    super(`the server ended the session (${reason}): ${message}`);
+  }
+}
+
+/** No server welcomed the client within its `patienceMs`, which ended the session. */
+export class UnreachableError extends MeridianError {
+  override readonly name = "UnreachableError";
+}
+
+/** A server broke the protocol, which ended the session. The set can no longer be trusted. */
+export class MalformedError extends MeridianError {
+  override readonly name = "MalformedError";
+}
+
+/** The client itself ended the session. */
+export class StoppedError extends MeridianError {
+  override readonly name = "StoppedError";
+}

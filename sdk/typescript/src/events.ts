@@ -1,0 +1,57 @@
+import type { CloseReason, MeridianError } from "./errors.js";
+import type { SetEvents } from "./set.js";
+
+/** Everything that a client can be listened to for. */
+export interface ClientEvents extends SetEvents {
+  /** A whole frame has been applied. The set is what this version of the avatar sees. */
+  frame(avatarVersion: number): void;
+  /** A server took the session: at first, after a redirect, or after a loss. */
+  connected(url: string): void;
+  /** The server is gone or silent. The set is kept, and grows old until the next `connected`. */
+  lost(): void;
+  /** A server would not serve the session for now. Others are being tried. */
+  turnedAway(reason: CloseReason, retryAfterMs: number): void;
+  /** Whether distant objects are being slowed to fit the budget. */
+  throttled(isThrottled: boolean): void;
+  /** Whether the server has stopped reading this client's changes for now. */
+  pushedBack(isPushedBack: boolean): void;
+  /** Changes are waiting for these regions, which have lost their majority. */
+  regionsStopped(regions: number[]): void;
+  /** The session is over, and not by the client's choice. If nobody hears of it, it is thrown. */
+  error(error: MeridianError): void;
+}
+
+type Name = keyof ClientEvents;
+
+/** Those who listen to a client. */
+export class Listeners {
+  #byName = new Map<Name, Set<(...details: any[]) => void>>();
+
+  add<N extends Name>(name: N, listener: ClientEvents[N]): () => void {
+    const listeners = this.#byName.get(name) ?? new Set();
+    this.#byName.set(name, listeners.add(listener));
+    return () => void listeners.delete(listener);
+  }
+
+  has(name: Name): boolean {
+    return !!this.#byName.get(name)?.size;
+  }
+
+  /** A listener's exception is thrown later, so that it can't leave a frame half applied. */
+  tell<N extends Name>(name: N, ...details: Parameters<ClientEvents[N]>): void {
+    for (const listener of this.#byName.get(name) ?? []) {
+      try {
+        listener(...details);
+      } catch (error) {
+        throwLater(error);
+      }
+    }
+  }
+}
+
+/** Reports an error as uncaught, without disturbing the caller. */
+export function throwLater(error: unknown): void {
+  queueMicrotask(() => {
+    throw error;
+  });
+}

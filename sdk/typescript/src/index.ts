@@ -1,0 +1,27 @@
+export { Client } from "./client.js";
+export type { Socket } from "./connection.js";
+export {
+  type CloseReason,
+  ClosedError,
+  FullError,
+  MalformedError,
+  MeridianError,
+  type Refusal,
+  RefusedError,
+  StoppedError,
+  UnreachableError,
+} from "./errors.js";
+export type { ClientEvents } from "./events.js";
+export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
+export type { Options } from "./session.js";
+export type {
+  Condition,
+  NewObject,
+  Patch,
+  Place,
+  Pose,
+  Rotation,
+  Scan,
+  World,
+  WorldObject,
+} from "./world.js";

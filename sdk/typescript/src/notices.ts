@@ -1,0 +1,166 @@
+// What a server sends, but for frames. The field numbers are those of meridian.proto.
+
+import {
+  type CloseReason,
+  closeReasonOf,
+  MalformedError,
+  type Refusal,
+  refusalOf,
+} from "./errors.js";
+import type { Reader } from "./reader.js";
+import type { Scan, World, WorldObject } from "./world.js";
+
+/** Close codes from this one up are about one server. Those below it are final. */
+const FIRST_PASSING_CODE = 20;
+export const NO_BYTES: Uint8Array = new Uint8Array();
+
+export interface Notice {
+  floor?: Uint8Array;
+  answers: Answer<number>[];
+  welcome?: Welcome;
+  redirect?: Redirect;
+  close?: Close;
+  readings: Answer<WorldObject>[];
+  scans: Answer<Scan>[];
+  throttled?: boolean;
+  stoppedRegions?: number[];
+  servers: string[];
+  pushedBack?: boolean;
+}
+
+/** What came of the change, read or scan with this number. */
+export interface Answer<T> {
+  number: number;
+  outcome: T | Refusal;
+}
+
+export interface Welcome {
+  ticket: Uint8Array;
+  world: World;
+  window: number;
+  copies: number;
+}
+
+export interface Redirect {
+  url: string;
+}
+
+export interface Close {
+  reason: CloseReason;
+  isFinal: boolean;
+  message: string;
+  retryAfterMs: number;
+}
+
+/** Reads the notice at the start of a message, and leaves `message` at its frame. */
+export function readNotice(message: Reader): Notice {
+  const notice: Notice = { answers: [], readings: [], scans: [], servers: [] };
+  let sequences: number[] = [];
+  let outcomes: number[] = [];
+  message.fields({
+    1: (field) => (notice.floor = field.bytes()),
+    2: (field) => (sequences = field.varints()),
+    3: (field) => (outcomes = field.varints()),
+    4: (field) => (notice.welcome = readWelcome(field)),
+    5: (field) => (notice.redirect = readRedirect(field)),
+    6: (field) => (notice.close = readClose(field)),
+    7: (field) => notice.readings.push(readReading(field)),
+    8: (field) => notice.scans.push(readScanned(field)),
+    9: (field) => (notice.throttled = field.varint() !== 0),
+    10: (field) => (notice.stoppedRegions = field.varints()),
+    11: (field) => notice.servers.push(field.string()),
+    12: (field) => (notice.pushedBack = field.varint() !== 0),
+  });
+  notice.answers = sequences.map((number, index) => {
+    const zigzag = outcomes[index];
+    if (!zigzag) throw new MalformedError("an answer has no outcome");
+    return { number, outcome: zigzag % 2 === 0 ? zigzag / 2 : refusalOf((zigzag + 1) / 2) };
+  });
+  return notice;
+}
+
+function readWelcome(message: Reader): Welcome {
+  const world = { name: "", columns: 0, rows: 0, regionSideMm: 0, threshold: "", avatarGraceMs: 0 };
+  const welcome = { ticket: NO_BYTES, world, window: 0, copies: 0 };
+  message.fields({
+    1: (field) => (welcome.ticket = field.bytes()),
+    2: (field) =>
+      field.fields({
+        1: (field) => (world.name = field.string()),
+        2: (field) => (world.columns = field.varint()),
+        3: (field) => (world.rows = field.varint()),
+        4: (field) => (world.regionSideMm = field.varint()),
+        5: (field) => (world.threshold = field.string()),
+        6: (field) => (world.avatarGraceMs = field.varint()),
+      }),
+    3: (field) => (welcome.window = field.varint()),
+    4: (field) => (welcome.copies = field.varint()),
+  });
+  return welcome;
+}
+
+function readRedirect(message: Reader): Redirect {
+  const redirect = { url: "" };
+  message.fields({ 1: (field) => (redirect.url = field.string()) });
+  return redirect;
+}
+
+function readClose(message: Reader): Close {
+  const close = { message: "", retryAfterMs: 0 };
+  let code = 0;
+  message.fields({
+    1: (field) => (code = field.varint()),
+    2: (field) => (close.message = field.string()),
+    3: (field) => (close.retryAfterMs = field.varint()),
+  });
+  return { reason: closeReasonOf(code), isFinal: code < FIRST_PASSING_CODE, ...close };
+}
+
+function readReading(message: Reader): Answer<WorldObject> {
+  const answer: Answer<WorldObject> = { number: 0, outcome: "UNKNOWN_ID" };
+  message.fields({
+    1: (field) => (answer.number = field.varint()),
+    2: (field) => (answer.outcome = refusalOf(field.varint())),
+    3: (field) => (answer.outcome = readObject(field)),
+  });
+  return answer;
+}
+
+function readScanned(message: Reader): Answer<Scan> {
+  const scan: Scan = { owned: [], departed: [], away: [], avatars: [] };
+  const answer: Answer<Scan> = { number: 0, outcome: scan };
+  message.fields({
+    1: (field) => (answer.number = field.varint()),
+    2: (field) => (answer.outcome = refusalOf(field.varint())),
+    3: (field) => scan.owned.push(readObject(field)),
+    4: (field) => scan.departed.push(readObject(field)),
+    5: (field) => (scan.away = field.varints()),
+    6: (field) => (scan.avatars = field.varints()),
+  });
+  return answer;
+}
+
+function readObject(message: Reader): WorldObject {
+  const place = { x: 0, y: 0, z: 0 };
+  const rotation = { yaw: 0, pitch: 0, roll: 0 };
+  const object = { id: 0, version: 0, place, sizeMm: 0, rotation, data: NO_BYTES };
+  message.fields({
+    1: (field) => (object.id = field.varint()),
+    2: (field) => (object.version = field.varint()),
+    3: (field) =>
+      field.fields({
+        1: (field) => (place.x = field.varint()),
+        2: (field) => (place.y = field.varint()),
+        3: (field) => (place.z = field.varint()),
+      }),
+    4: (field) => (object.sizeMm = field.varint()),
+    5: (field) =>
+      field.fields({
+        1: (field) => (rotation.yaw = field.varint()),
+        2: (field) => (rotation.pitch = field.varint()),
+        3: (field) => (rotation.roll = field.varint()),
+      }),
+    6: (field) => (object.data = field.bytes()),
+  });
+  return object;
+}

@@ -1,0 +1,66 @@
+import { MalformedError, type Refusal, RefusedError } from "./errors.js";
+import type { Answer } from "./notices.js";
+import type { Encoded } from "./requests.js";
+
+interface Waiting<T> {
+  encoded: Encoded;
+  subject: string;
+  resolve(value: T): void;
+  reject(error: Error): void;
+}
+
+/** Numbered requests of one kind, kept until answered, to be sent again on each new connection. */
+export class Outbox<T> {
+  /** The highest number that was ever put on a connection. */
+  highestSent = 0;
+  #lastNumber = 0;
+  #inFlight = new Map<number, Waiting<T>>();
+  #unsent = new Map<number, Waiting<T>>();
+
+  get size(): number {
+    return this.#inFlight.size + this.#unsent.size;
+  }
+
+  /** Keeps what `encode` makes from the next number. `subject` names it in a refusal. */
+  push(subject: string, encode: (number: number) => Encoded): Promise<T> {
+    const number = ++this.#lastNumber;
+    return new Promise((resolve, reject) => {
+      this.#unsent.set(number, { encoded: encode(number), subject, resolve, reject });
+    });
+  }
+
+  /** The requests to send now, in order, so that at most `window` are in flight. */
+  *take(window: number): Generator<Encoded> {
+    for (const [number, waiting] of this.#unsent) {
+      if (this.#inFlight.size >= window) return;
+      this.#unsent.delete(number);
+      this.#inFlight.set(number, waiting);
+      this.highestSent = Math.max(this.highestSent, number);
+      yield waiting.encoded;
+    }
+  }
+
+  /** Starts again from the oldest unanswered request, for a new connection. */
+  rewind(): void {
+    this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
+    this.#inFlight.clear();
+  }
+
+  answer({ number, outcome }: Answer<T>): void {
+    const waiting = this.#inFlight.get(number);
+    if (!waiting) throw new MalformedError("an answer names a request that is not waiting for one");
+    this.#inFlight.delete(number);
+    if (isRefusal(outcome)) waiting.reject(new RefusedError(outcome, waiting.subject));
+    else waiting.resolve(outcome);
+  }
+
+  rejectAll(error: Error): void {
+    this.rewind();
+    for (const waiting of this.#unsent.values()) waiting.reject(error);
+    this.#unsent.clear();
+  }
+}
+
+function isRefusal(outcome: unknown): outcome is Refusal {
+  return typeof outcome === "string";
+}

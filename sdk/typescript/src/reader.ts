@@ -1,0 +1,84 @@
+import { MalformedError } from "./errors.js";
+
+const utf8 = new TextDecoder();
+
+/** Reads the numbers that frames and Protobuf messages are made of. It never reads past the end. */
+export class Reader {
+  #bytes: Uint8Array;
+  #at = 0;
+
+  constructor(bytes: Uint8Array) {
+    this.#bytes = bytes;
+  }
+
+  get isDone(): boolean {
+    return this.#at === this.#bytes.length;
+  }
+
+  u8(): number {
+    const byte = this.#bytes[this.#at++];
+    if (byte === undefined) throw new MalformedError("a message ends in mid-number");
+    return byte;
+  }
+
+  u16(): number {
+    return this.u8() | (this.u8() << 8);
+  }
+
+  u24(): number {
+    return this.u16() | (this.u8() << 16);
+  }
+
+  /** Multiplies rather than shifts, since ids and versions run to 2^53. */
+  varint(): number {
+    for (let value = 0, scale = 1; scale < 2 ** 70; scale *= 0x80) {
+      const byte = this.u8();
+      value += (byte & 0x7f) * scale;
+      if (byte < 0x80) return value;
+    }
+    throw new MalformedError("a varint is over ten bytes long");
+  }
+
+  /** A length, and that many bytes. They are copied, so that the message can be freed. */
+  bytes(): Uint8Array {
+    return this.#take(this.varint()).slice();
+  }
+
+  string(): string {
+    return utf8.decode(this.#take(this.varint()));
+  }
+
+  /** A length, and a reader of that many bytes. */
+  nested(): Reader {
+    return new Reader(this.#take(this.varint()));
+  }
+
+  /** A packed run of varints. */
+  varints(): number[] {
+    const run = this.nested();
+    const values = [];
+    while (!run.isDone) values.push(run.varint());
+    return values;
+  }
+
+  /** Reads a length and a Protobuf message, by field number. Unknown fields are skipped. */
+  fields(readers: Record<number, (field: Reader) => unknown>): void {
+    for (const message = this.nested(); !message.isDone;) {
+      const tag = message.varint();
+      const read = readers[tag >>> 3];
+      if (read) read(message);
+      else message.#skip(tag & 7);
+    }
+  }
+
+  #skip(wireType: number): void {
+    if (wireType === 0) this.varint();
+    else if (wireType === 2) this.#take(this.varint());
+    else this.#take(wireType === 1 ? 8 : 4);
+  }
+
+  #take(length: number): Uint8Array {
+    if (length > this.#bytes.length - this.#at) throw new MalformedError("a message is cut short");
+    return this.#bytes.subarray(this.#at, (this.#at += length));
+  }
+}

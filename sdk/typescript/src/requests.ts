@@ -1,0 +1,110 @@
+// What a client sends. The field numbers are those of meridian.proto.
+
+import type { Change, Place } from "./world.js";
+
+const PROTOCOL = 1;
+const VERBS = { update: 0, create: 1, login: 2, delete: 3 };
+const utf8 = new TextEncoder();
+
+/** Encoded bytes. Messages are small, so plain arrays are quick enough. */
+export type Encoded = number[];
+
+export interface Hello {
+  token: string;
+  ticket: Uint8Array;
+  avatar: number;
+  near: Place | undefined;
+  detours: number;
+  nextSequence: number;
+}
+
+export interface Watch {
+  floor: Uint8Array;
+  held: readonly { id: number; version: number }[];
+  budgetBytesPerS: number;
+  nextSequence: number;
+}
+
+export function hello(it: Hello): Encoded {
+  return message(1, [
+    ...number(1, PROTOCOL),
+    ...bytes(2, utf8.encode(it.token)),
+    ...bytes(3, it.ticket),
+    ...number(4, it.avatar),
+    ...(it.near ? triple(5, it.near.x, it.near.y, it.near.z) : []),
+    ...number(6, it.detours),
+    ...number(7, it.nextSequence),
+  ]);
+}
+
+export function watch(it: Watch): Encoded {
+  const ids = it.held.flatMap(({ id }) => varint(id));
+  const versions = it.held.flatMap(({ version }) => varint(version));
+  return message(2, [
+    ...bytes(1, it.floor),
+    ...bytes(2, ids),
+    ...bytes(3, versions),
+    ...number(4, it.budgetBytesPerS),
+    ...number(5, it.nextSequence),
+  ]);
+}
+
+/** One change, as a field of a Submit. */
+export function change(sequence: number, it: Change): Encoded {
+  const { place, sizeMm, rotation, data, expectedVersion } = it;
+  return message(2, [
+    ...number(1, sequence),
+    ...number(2, it.id),
+    ...number(3, VERBS[it.verb]),
+    ...(place ? triple(4, place.x, place.y, place.z) : []),
+    ...optional(5, sizeMm),
+    ...(rotation ? triple(6, rotation.yaw, rotation.pitch, rotation.roll) : []),
+    ...(data ? message(7, data) : []),
+    ...optional(8, expectedVersion),
+  ]);
+}
+
+export function submit(answersRead: number, changes: Encoded[]): Encoded {
+  return message(3, [...number(1, answersRead), ...changes.flat()]);
+}
+
+export function read(request: number, id: number): Encoded {
+  return message(4, [...number(1, request), ...number(2, id)]);
+}
+
+export function scan(request: number, region: number): Encoded {
+  return message(5, [...number(1, request), ...number(2, region)]);
+}
+
+export function setBudget(bytesPerS: number): Encoded {
+  return message(6, number(1, bytesPerS));
+}
+
+function varint(value: number): Encoded {
+  const encoded = [];
+  for (; value >= 0x80; value = Math.floor(value / 0x80)) encoded.push((value % 0x80) | 0x80);
+  encoded.push(value);
+  return encoded;
+}
+
+/** A number whose presence matters, even when it is 0. */
+function optional(field: number, value: number | undefined): Encoded {
+  return value === undefined ? [] : [field << 3, ...varint(value)];
+}
+
+function number(field: number, value: number): Encoded {
+  return value === 0 ? [] : optional(field, value);
+}
+
+/** A field with a length, which is sent even when it is empty. */
+function message(field: number, content: Encoded | Uint8Array): Encoded {
+  return [(field << 3) | 2, ...varint(content.length), ...content];
+}
+
+function bytes(field: number, content: Encoded | Uint8Array): Encoded {
+  return content.length === 0 ? [] : message(field, content);
+}
+
+function triple(field: number, first: number, second: number, third: number): Encoded {
+  return message(field, [...number(1, first), ...number(2, second), ...number(3, third)]);
+}

@@ -1,0 +1,160 @@
+// Applies frames to the objects that a client holds. docs/frames.md is the layout.
+
+import { MalformedError } from "./errors.js";
+import type { Reader } from "./reader.js";
+import type { WorldObject } from "./world.js";
+
+// An update's first byte: its form, and the fields that it carries.
+const FORM = 0x03;
+const [STEP, STRIDE, WIDE] = [1, 2, 3];
+const [Z, YAW, TILT, SIZE, DATA] = [0x04, 0x08, 0x10, 0x20, 0x40];
+// How much of an object a rebind carries.
+const [NOTHING, STATE_AND_DATA] = [0, 2];
+
+/** What frames do to a set, exactly as it was on the wire. */
+export interface SetEvents {
+  /** An object came into view. */
+  enter(object: WorldObject): void;
+  /** An object in view has a newer version. */
+  update(object: WorldObject, previous: WorldObject): void;
+  /** An object left the view, or was deleted. This is the last that was seen of it. */
+  leave(object: WorldObject): void;
+}
+
+interface Member {
+  object: WorldObject;
+  /** Its version at its enter or rebind, which is what every client claims in a Watch. */
+  namedVersion: number;
+}
+
+/** The objects that a viewer has been sent. It outlives connections. */
+export class ObjectSet {
+  readonly objects = new Map<number, WorldObject>();
+  #byHandle = new Map<number, Member>();
+  /** What earlier connections left, by position in the last Watch, until it is rebound. */
+  #byPosition = new Map<number, Member>();
+  #events: SetEvents;
+
+  constructor(events: SetEvents) {
+    this.#events = events;
+  }
+
+  /** Applies one frame, and returns the version of the avatar that it was seen from. */
+  apply(frame: Reader): number {
+    const section = (record: () => void) => {
+      for (let count = frame.varint(); count > 0; count--) record();
+    };
+    const avatarVersion = frame.varint();
+    section(() => this.#leave(take(this.#byPosition, frame.varint())));
+    section(() => this.#leave(take(this.#byHandle, frame.varint())));
+    section(() => this.#rebind(frame));
+    section(() => this.#enter(frame));
+    section(() => this.#update(frame));
+    if (!frame.isDone) throw new MalformedError("a frame goes on after its last update");
+    return avatarVersion;
+  }
+
+  /** Ends the old connection's handles, and lists what a Watch claims, in order of id. */
+  resume(): { id: number; version: number }[] {
+    const members = [...this.#byPosition.values(), ...this.#byHandle.values()];
+    members.sort((a, b) => a.object.id - b.object.id);
+    this.#byPosition = new Map(members.entries());
+    this.#byHandle.clear();
+    return members.map(({ object, namedVersion }) => ({ id: object.id, version: namedVersion }));
+  }
+
+  #leave({ object }: Member): void {
+    this.objects.delete(object.id);
+    this.#events.leave(object);
+  }
+
+  #rebind(frame: Reader): void {
+    const head = frame.varint();
+    const carry = head & 3;
+    if (carry > STATE_AND_DATA) throw new MalformedError("a rebind is of an unknown kind");
+    const member = take(this.#byPosition, head >>> 2);
+    this.#bind(frame.varint(), member);
+    if (carry === NOTHING) return;
+    const { id, version, data } = member.object;
+    const sent = readState(frame, id, carry === STATE_AND_DATA ? undefined : data);
+    member.namedVersion = sent.version;
+    if (sent.version !== version) this.#replace(member, sent);
+  }
+
+  #enter(frame: Reader): void {
+    const handle = frame.varint();
+    const object = readState(frame, frame.varint());
+    if (this.objects.has(object.id)) throw new MalformedError(`object ${object.id} enters twice`);
+    this.#bind(handle, { object, namedVersion: object.version });
+    this.objects.set(object.id, object);
+    this.#events.enter(object);
+  }
+
+  #update(frame: Reader): void {
+    const flags = frame.u8();
+    const form = flags & FORM;
+    const name = form === WIDE ? frame.varint() : ((frame.u24() << 8) | flags) >>> 6;
+    const member = find(this.#byHandle, form === WIDE ? name : name >>> 6);
+    let { id, version, sizeMm, rotation, data } = member.object;
+    let { x, y, z } = member.object.place;
+    if (form === WIDE) {
+      [version, x, y] = [frame.varint(), frame.varint(), frame.varint()];
+      if (flags & Z) z = frame.varint();
+    } else {
+      version += (name - version) & 63;
+      if (form === STEP) {
+        const both = frame.u24();
+        [x, y] = [nearest(x, both, 12), nearest(y, both >>> 12, 12)];
+      } else if (form === STRIDE) {
+        [x, y] = [nearest(x, frame.u16(), 16), nearest(y, frame.u16(), 16)];
+      }
+      if (flags & Z) z = nearest(z, frame.u16(), 16);
+    }
+    if (flags & YAW) rotation = { ...rotation, yaw: frame.u16() };
+    if (flags & TILT) rotation = { ...rotation, pitch: frame.u16(), roll: frame.u16() };
+    if (flags & SIZE) sizeMm = frame.u24();
+    if (form === WIDE && flags & DATA) data = frame.bytes();
+    this.#replace(member, { id, version, place: { x, y, z }, sizeMm, rotation, data });
+  }
+
+  #bind(handle: number, member: Member): void {
+    if (this.#byHandle.has(handle)) throw new MalformedError(`handle ${handle} is given out twice`);
+    this.#byHandle.set(handle, member);
+  }
+
+  #replace(member: Member, object: WorldObject): void {
+    const previous = member.object;
+    member.object = object;
+    this.objects.set(object.id, object);
+    this.#events.update(object, previous);
+  }
+}
+
+/** Reads a state, and then its data unless `keptData` is given. */
+function readState(frame: Reader, id: number, keptData?: Uint8Array): WorldObject {
+  return {
+    id,
+    version: frame.varint(),
+    place: { x: frame.varint(), y: frame.varint(), z: frame.varint() },
+    sizeMm: frame.varint(),
+    rotation: { yaw: frame.u16(), pitch: frame.u16(), roll: frame.u16() },
+    data: keptData ?? frame.bytes(),
+  };
+}
+
+function find(members: Map<number, Member>, name: number): Member {
+  const member = members.get(name);
+  if (!member) throw new MalformedError("a frame names an object that is not in the set");
+  return member;
+}
+
+function take(members: Map<number, Member>, name: number): Member {
+  const member = find(members, name);
+  members.delete(name);
+  return member;
+}
+
+/** The number nearest to `held` whose low `bits` are those of `sent`. */
+function nearest(held: number, sent: number, bits: number): number {
+  return held + (((sent - held) << (32 - bits)) >> (32 - bits));
+}

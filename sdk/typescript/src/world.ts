@@ -1,0 +1,83 @@
+/** A point in the world, in whole millimetres. `x` and `y` lie on the land, and `z` is height. */
+export interface Place {
+  readonly x: number;
+  readonly y: number;
+  readonly z: number;
+}
+
+/** Which way an object faces, in 65,536ths of a turn about each axis. */
+export interface Rotation {
+  readonly yaw: number;
+  readonly pitch: number;
+  readonly roll: number;
+}
+
+/** The part of an object that changes often. */
+export interface Pose {
+  readonly place: Place;
+  /** From 1 mm to 500 m. It decides from how far the object is seen. */
+  readonly sizeMm: number;
+  readonly rotation: Rotation;
+}
+
+/** One version of one object. It is never altered: an update brings a new one. */
+export interface WorldObject extends Pose {
+  readonly id: number;
+  readonly version: number;
+  /** Up to 1,024 bytes that mean something only to the game. */
+  readonly data: Uint8Array;
+}
+
+/** What is fixed when a world is created. */
+export interface World {
+  readonly name: string;
+  readonly columns: number;
+  readonly rows: number;
+  readonly regionSideMm: number;
+  /** An exact decimal. An object is visible when size / distance is greater. */
+  readonly threshold: string;
+  /** How long an avatar outlives a client that has vanished. */
+  readonly avatarGraceMs: number;
+}
+
+/** The fields that an update sets. Fractions are rounded to whole numbers. */
+export interface Patch extends Partial<Pose> {
+  readonly data?: Uint8Array;
+}
+
+/** A new object or avatar. Ids are chosen by clients, from 1 to 2^53 - 1. */
+export interface NewObject extends Patch {
+  readonly id: number;
+  readonly place: Place;
+  readonly sizeMm: number;
+}
+
+/** Makes a change depend on the object being at exactly this version. */
+export interface Condition {
+  readonly expectedVersion?: number;
+}
+
+/** One request to alter one object. */
+export interface Change extends Patch, Condition {
+  readonly verb: "update" | "create" | "login" | "delete";
+  readonly id: number;
+}
+
+/** All that one region stores. */
+export interface Scan {
+  owned: WorldObject[];
+  /** Objects that it has handed off, and that their new owner has yet to confirm. */
+  departed: WorldObject[];
+  /** Ids whose home it is, and that were last heard of in another region. */
+  away: number[];
+  /** Which of the owned and departed objects are avatars. */
+  avatars: number[];
+}
+
+export const MAX_DATA_BYTES = 1024;
+const MAX_HEIGHT_MM = 4_096_000;
+
+/** Whether an object may be at `place`. */
+export function isOnLand({ columns, rows, regionSideMm }: World, { x, y, z }: Place): boolean {
+  return x < columns * regionSideMm && y < rows * regionSideMm && z <= MAX_HEIGHT_MM;
+}

@@ -1,0 +1,127 @@
+// Holds this codec to the same bytes as the Rust one.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { MalformedError } from "../src/errors.js";
+import { readNotice } from "../src/notices.js";
+import { Reader } from "../src/reader.js";
+import * as requests from "../src/requests.js";
+import { ObjectSet } from "../src/set.js";
+import type { Change, WorldObject } from "../src/world.js";
+import { readText } from "./files.js";
+
+const FRAMES = readText("crates/protocol/vectors/frames.txt").trimEnd().split("\n");
+const MESSAGES = readText("crates/protocol/vectors/messages.txt").split("\n");
+const POSE = {
+  place: { x: 1_999_999_999, y: 0, z: 800 },
+  sizeMm: 1800,
+  rotation: { yaw: 65_535, pitch: 0, roll: 3 },
+};
+
+const bytes = (...values: number[]) => new Uint8Array(values);
+const hex = (data: Uint8Array | number[]) => Buffer.from(data).toString("hex");
+const unhex = (text: string) => new Reader(bytes(...Buffer.from(text, "hex")));
+const vector = (name: string) => MESSAGES.find((it) => it.startsWith(`${name} `))!.split(" ")[1]!;
+
+function describe({ id, version, place, sizeMm, rotation, data }: WorldObject): string {
+  const triple = (numbers: object) => `(${Object.values(numbers).join(" ")})`;
+  return `${id} v${version} ${triple(place)} ${sizeMm} ${triple(rotation)} [${hex(data)}]`;
+}
+
+test("frames do what the vectors say", () => {
+  const played: string[] = [];
+  const empty = () =>
+    new ObjectSet({
+      enter: (object) => played.push(`  enter ${describe(object)}`),
+      update: (object) => played.push(`  update ${describe(object)}`),
+      leave: ({ id }) => played.push(`  leave ${id}`),
+    });
+  let set = empty();
+  for (const line of FRAMES.filter((line) => !line.startsWith(" "))) {
+    played.push(line);
+    const [word, frame] = line.split(" ");
+    if (word === "story") set = empty();
+    if (word === "resume")
+      played.push(...set.resume().map((it) => `  held ${it.id} v${it.version}`));
+    try {
+      if (word === "frame") played.push(`  from v${set.apply(unhex(frame!))}`);
+    } catch (error) {
+      played.push(error instanceof MalformedError ? "  malformed" : String(error));
+    }
+  }
+  assert.deepEqual(played, FRAMES);
+});
+
+test("requests are encoded as the vectors say", () => {
+  const origin = { x: 0, y: 0, z: 0 };
+  const changes: Change[] = [
+    { verb: "login", id: 7, ...POSE, data: bytes(5) },
+    { verb: "create", id: 7, ...POSE, data: bytes(6) },
+    { verb: "update", id: 7, place: origin, sizeMm: 0, data: bytes(), expectedVersion: 0 },
+    { verb: "delete", id: 7, expectedVersion: 9 },
+  ];
+  const encoded = {
+    hello: requests.hello({
+      token: "jéton",
+      ticket: bytes(1, 2),
+      avatar: Number.MAX_SAFE_INTEGER,
+      near: POSE.place,
+      detours: 2,
+      nextSequence: 300,
+    }),
+    watch: requests.watch({
+      floor: bytes(4),
+      held: [
+        { id: 1, version: 200 },
+        { id: 2 ** 40, version: 1 },
+      ],
+      budgetBytesPerS: 50_000,
+      nextSequence: 301,
+    }),
+    submit: requests.submit(
+      8,
+      changes.map((change, index) => requests.change(index + 1, change)),
+    ),
+    read: requests.read(1, 7),
+    scan: requests.scan(2, 0),
+    set_budget: requests.setBudget(0),
+  };
+  for (const [name, request] of Object.entries(encoded)) assert.equal(hex(request), vector(name));
+});
+
+test("notices are decoded as the vectors say", () => {
+  const nothing = { answers: [], readings: [], scans: [], servers: [] };
+  assert.deepEqual(readNotice(unhex(vector("sign_of_life"))), nothing);
+
+  const object = { id: 7, version: 2, ...POSE, data: bytes(5) };
+  const land = { columns: 4, rows: 2, regionSideMm: 256_000 };
+  const world = { name: "town", ...land, threshold: "0.02", avatarGraceMs: 30_000 };
+  assert.deepEqual(readNotice(unhex(vector("everything"))), {
+    floor: bytes(4),
+    answers: [
+      { number: 300, outcome: 2 ** 40 },
+      { number: 1, outcome: "BAD_ID" },
+      { number: 2, outcome: "FORGOTTEN" },
+    ],
+    welcome: { ticket: bytes(1, 2), world, window: 4096, copies: 3 },
+    redirect: { url: "ws://b" },
+    close: { reason: "BUSY", isFinal: false, message: "full", retryAfterMs: 900 },
+    readings: [
+      { number: 1, outcome: object },
+      { number: 2, outcome: "FORBIDDEN" },
+    ],
+    scans: [
+      { number: 3, outcome: { owned: [object], departed: [object], away: [8, 9], avatars: [7] } },
+    ],
+    throttled: false,
+    stoppedRegions: [0, 5],
+    servers: ["ws://b", "ws://c"],
+    pushedBack: true,
+  });
+});
+
+test("fields from a later version of the protocol are skipped", () => {
+  const unknown = "6801" + "7202ffff" + "7d01020304" + "81010102030405060708";
+  assert.equal(readNotice(unhex(`17${unknown}4801`)).throttled, true);
+});
