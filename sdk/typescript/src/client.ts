@@ -90,7 +90,7 @@ export class Client {
     this.#session.setBudget(bytesPerS);
   }
 
-  /** Replaces the token for later connections. Call it before the old one expires. */
+  /** Replaces the token for later connections. Call it at least 10 s before the old one expires. */
   setToken(token: string): void {
     this.#session.token = token;
   }

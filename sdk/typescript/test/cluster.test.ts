@@ -2,11 +2,14 @@
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, type NewObject, type Patch, UnreachableError } from "../src/node.js";
+import WebSocket from "ws";
+
+import { Client, type NewObject, type Patch, type Socket, UnreachableError } from "../src/node.js";
 import { MERIDIAN, startCluster } from "./cluster.js";
 import { History } from "./history.js";
 
@@ -36,6 +39,25 @@ test("writes resolve to versions, and failures are typed errors", PATIENCE, asyn
   await Promise.all([second.connect(), superseded]);
   kill(servers[0]!);
   await assert.rejects(second.delete(id), UnreachableError);
+});
+
+test("over TLS, a token is honoured and its faults are typed errors", PATIENCE, async (t) => {
+  const { servers, authority, mint } = await startCluster(t, 1, "--tls");
+  const openSocket = (url: string) => new WebSocket(url, { ca: readFileSync(authority) }) as Socket;
+  const avatar = { id: 1, place, sizeMm: 1800 };
+  const bearing = (token?: string) => new Client({ servers, openSocket, avatar, token });
+  const ada = ["player", "ada", "--avatar", "1"];
+
+  await assert.rejects(bearing().connect(), { reason: "UNAUTHENTICATED" });
+  const expired = mint("--hours", "0", ...ada);
+  await assert.rejects(bearing(expired).connect(), {
+    name: "ClosedError",
+    reason: "TOKEN_EXPIRED",
+  });
+  const client = bearing(mint(...ada));
+  await client.connect();
+  await assert.rejects(client.create({ ...avatar, id: 2 }), { refusal: "FORBIDDEN" });
+  await client.logOut();
 });
 
 const WALKERS = 12;

@@ -1,4 +1,4 @@
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -15,13 +15,21 @@ export interface Cluster {
   /** A folder that goes when the test ends. */
   folder: string;
   kill(url: string): void;
+  /** With `--tls`: the file of the certificate to trust. */
+  authority: string;
+  /** With `--tls`: runs `meridian token`. */
+  mint(...args: string[]): string;
 }
 
 /** Runs `meridian up` until the test ends. Its world is 4 × 4 regions of 256 m. */
-export async function startCluster(t: TestContext, servers: number): Promise<Cluster> {
+export async function startCluster(
+  t: TestContext,
+  servers: number,
+  ...more: string[]
+): Promise<Cluster> {
   const folder = mkdtempSync(join(tmpdir(), "meridian-"));
   const args = ["up", "--servers", `${servers}`, "--port", "0", "--data", join(folder, "data")];
-  const up = spawn(MERIDIAN, args, { stdio: ["ignore", "pipe", "inherit"] });
+  const up = spawn(MERIDIAN, [...args, ...more], { stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(up, "exit");
   t.after(async () => {
     up.kill("SIGINT");
@@ -29,12 +37,17 @@ export async function startCluster(t: TestContext, servers: number): Promise<Clu
     rmSync(folder, { recursive: true });
   });
   const pids = new Map<string, number>();
+  let [authority, key] = ["", ""];
   for await (const line of createInterface(up.stdout)) {
-    const [, url, pid] = line.match(/(ws:\S+).* pid (\d+)/) ?? [];
+    const [, url, pid] = line.match(/(wss?:\S+).* pid (\d+)/) ?? [];
     if (url) pids.set(url, Number(pid));
+    authority = line.match(/Clients trust (\S+),/)?.[1] ?? authority;
+    key = line.match(/--token-key (\S+)/)?.[1] ?? key;
     if (line.startsWith("Ready")) {
+      const mint = (...args: string[]) =>
+        `${execFileSync(MERIDIAN, ["token", "--token-key", key, "--world", "town", ...args])}`.trim();
       const kill = (url: string) => process.kill(pids.get(url)!, "SIGKILL");
-      return { servers: [...pids.keys()], folder, kill };
+      return { servers: [...pids.keys()], folder, kill, authority, mint };
     }
   }
   throw new Error(`${MERIDIAN} up ended before it was ready`);
