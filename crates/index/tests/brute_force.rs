@@ -142,6 +142,19 @@ fn a_boundary_through_a_cell_corner_is_exact_in_all_four_cells() {
 }
 
 #[test]
+fn a_freed_slot_does_not_see_its_old_object_a_second_time() {
+    let tuning = Tuning { cell_mm: 1 << 16, padding_mm: 0, max_span: 8 };
+    let mut scene = Scene::new(world("0.02", 1_000_000), Some(tuning), 1);
+    scene.viewers[0].place = Place::new(1 << 16, 0, 0);
+    // Exactly on the threshold: too close to call, and yet out of the cell's reach.
+    let [near, gone] = [0, 50_000].map(|gap_mm| Place::new((1 << 16) - gap_mm, 0, 0));
+    for (keys, place) in [(0..2, near), (0..2, gone), (1..2, near)] {
+        keys.for_each(|key| scene.set(key, place, 1_000));
+        (0..100).for_each(|_| scene.check(|_| true));
+    }
+}
+
+#[test]
 fn a_crowd_comes_and_goes_while_one_viewer_sleeps() {
     let mut scene = Scene::new(world("0.02", 1_000_000), None, 2);
     for round in 0..400 {
