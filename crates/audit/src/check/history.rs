@@ -1,0 +1,198 @@
+//! The truth about one id: every version of it, worked out from what writers sent and were told.
+
+use std::ops::RangeInclusive;
+
+use super::report::{Promise, Report};
+use super::transcript::Submission;
+use crate::wire::{Change, change::Verb};
+use crate::world::State;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Content {
+    Absent,
+    Live(State),
+    /// It rests on a change whose answer never came.
+    Unknown,
+}
+
+pub(super) struct Version {
+    pub content: Content,
+    /// The session that made it.
+    pub author: Option<usize>,
+    /// When it, or any later one, was first scheduled.
+    pub since_us: u64,
+    /// When it, or any later one, was first acknowledged.
+    pub acknowledged_us: u64,
+}
+
+impl Version {
+    pub fn state(&self) -> Option<&State> {
+        if let Content::Live(state) = &self.content { Some(state) } else { None }
+    }
+}
+
+/// All that the record says of one id.
+#[derive(Default)]
+pub(super) struct Claims<'a> {
+    /// Each with its version, its session, and whether the id is that session's avatar.
+    pub accepted: Vec<(u64, usize, bool, &'a Submission)>,
+    /// Changes that may or may not have taken effect, each with the earliest moment that it could.
+    pub doubtful: Vec<(u64, Change)>,
+}
+
+pub(super) struct History {
+    pub id: u64,
+    /// Indexed by version, from the absence at 0.
+    pub versions: Vec<Version>,
+    /// The changes that an unknown version may come from.
+    suspects: Vec<Change>,
+    /// How many more versions the doubtful changes can explain.
+    doubts_left: u64,
+    first_doubt_us: u64,
+}
+
+impl History {
+    /// `stored` is the id's version in the settled world.
+    pub fn new(id: u64, mut claims: Claims, stored: Option<u64>, report: &Report) -> Self {
+        let origin =
+            Version { content: Content::Absent, author: None, since_us: 0, acknowledged_us: 0 };
+        let mut history = Self {
+            id,
+            versions: vec![origin],
+            doubts_left: claims.doubtful.len() as u64,
+            first_doubt_us: claims.doubtful.iter().map(|it| it.0).min().unwrap_or(0),
+            suspects: claims.doubtful.into_iter().map(|it| it.1).collect(),
+        };
+        claims.accepted.sort_by_key(|claim| claim.0);
+        let mut holder = None;
+        for (version, session, is_own_avatar, submission) in claims.accepted {
+            let change = &submission.question;
+            let at_us = submission.answered_us;
+            if version <= history.latest() {
+                let evidence = || format!("version {version} of {id} was acknowledged twice");
+                report.broken(Promise::TwoOwners, at_us, evidence);
+                continue;
+            }
+            if !history.fill_to(version - 1, at_us, report) {
+                break;
+            }
+            if change.verb() == Verb::Login {
+                holder = Some(session);
+            } else if is_own_avatar && holder != Some(session) {
+                let evidence =
+                    || format!("superseded session {session} made version {version} of {id}");
+                report.broken(Promise::WrongAnswer, at_us, evidence);
+            }
+            history.accept(session, submission, report);
+        }
+        let last = stored.unwrap_or(history.latest() + history.doubts_left);
+        history.fill_to(last, history.versions[history.latest() as usize].since_us, report);
+        history.carry_times_back();
+        history
+    }
+
+    /// Accounts for the versions that nobody was told of. False if they are too many to go on.
+    fn fill_to(&mut self, version: u64, at_us: u64, report: &Report) -> bool {
+        let (first, missing) = (self.latest() + 1, version.saturating_sub(self.latest()));
+        if missing > self.doubts_left {
+            report.broken(Promise::Replayed, at_us, || {
+                format!("no change accounts for versions {first} to {version} of {}", self.id)
+            });
+        }
+        self.doubts_left = self.doubts_left.saturating_sub(missing);
+        let since_us = self.first_doubt_us.max(self.versions[first as usize - 1].since_us);
+        let unknown = || Version {
+            content: Content::Unknown,
+            author: None,
+            since_us,
+            acknowledged_us: u64::MAX,
+        };
+        self.versions.extend(std::iter::repeat_with(unknown).take(missing.min(1 << 20) as usize));
+        self.latest() >= version
+    }
+
+    fn accept(&mut self, session: usize, submission: &Submission, report: &Report) {
+        let (change, before) = (&submission.question, self.latest());
+        let previous = &self.versions[before as usize].content;
+        let content = match (change.verb(), previous) {
+            (Verb::Delete, _) => Content::Absent,
+            (Verb::Create | Verb::Login, _) => {
+                Content::Live(State::default().after(change, before + 1))
+            }
+            (Verb::Update, Content::Live(state)) => Content::Live(state.after(change, before + 1)),
+            (Verb::Update, _) => {
+                self.suspects.push(change.clone());
+                Content::Unknown
+            }
+        };
+        let is_impossible = matches!(
+            (change.verb(), previous),
+            (Verb::Create, Content::Live(_)) | (Verb::Update | Verb::Delete, Content::Absent)
+        );
+        if is_impossible || change.expected_version.is_some_and(|expected| expected != before) {
+            report.broken(Promise::WrongAnswer, submission.answered_us, || {
+                format!("{change:?} was accepted after version {before}, {previous:?}")
+            });
+        }
+        let (since_us, acknowledged_us) = (submission.scheduled_us, submission.answered_us);
+        self.versions.push(Version { content, author: Some(session), since_us, acknowledged_us });
+    }
+
+    /// Rivals' changes needn't be accepted in the order that they were scheduled.
+    fn carry_times_back(&mut self) {
+        let (mut since_us, mut acknowledged_us) = (u64::MAX, u64::MAX);
+        for version in self.versions.iter_mut().rev() {
+            since_us = since_us.min(version.since_us);
+            acknowledged_us = acknowledged_us.min(version.acknowledged_us);
+            (version.since_us, version.acknowledged_us) = (since_us, acknowledged_us);
+        }
+    }
+
+    pub fn latest(&self) -> u64 {
+        self.versions.len() as u64 - 1
+    }
+
+    pub fn get(&self, version: u64) -> Option<&Version> {
+        self.versions.get(version as usize)
+    }
+
+    pub fn span(&self, versions: RangeInclusive<u64>) -> &[Version] {
+        let last = self.latest().min(*versions.end());
+        self.versions.get(*versions.start() as usize..=last as usize).unwrap_or_default()
+    }
+
+    /// The truth at a moment: the last accepted change that had been scheduled by then.
+    pub fn true_at(&self, at_us: u64) -> u64 {
+        self.versions.partition_point(|it| it.since_us <= at_us) as u64 - 1
+    }
+
+    /// The highest version that anyone had been told of before a moment.
+    pub fn acknowledged_before(&self, at_us: u64) -> u64 {
+        self.versions.partition_point(|it| it.acknowledged_us < at_us).saturating_sub(1) as u64
+    }
+
+    /// Checks a state that a client was given at `at_us`.
+    pub fn verify(&self, state: &State, at_us: u64, report: &Report) {
+        let id = self.id;
+        let Some(version) = self.get(state.version) else {
+            let evidence =
+                || format!("{id} was sent as {state:?}, but ended at version {}", self.latest());
+            return report.broken(Promise::Lost, at_us, evidence);
+        };
+        let is_right = match &version.content {
+            Content::Absent => false,
+            Content::Live(accepted) => accepted == state,
+            Content::Unknown => {
+                report.tally("states only partly known", 1);
+                let fits = |it: &Change| {
+                    it.verb() != Verb::Delete && state.after(it, state.version) == *state
+                };
+                self.suspects.iter().any(fits)
+            }
+        };
+        if !is_right || at_us < version.since_us {
+            let evidence = || format!("{id} was sent as {state:?}, but was {:?}", version.content);
+            report.broken(Promise::WrongState, at_us, evidence);
+        }
+    }
+}

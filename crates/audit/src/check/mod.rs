@@ -1,0 +1,53 @@
+//! Holds a record against each promise, by brute force.
+//!
+//! The writers' requests and answers give the `truth`: every version of every id. All else that
+//! clients were told is compared with it.
+
+mod answers;
+mod deadlines;
+mod history;
+mod report;
+#[cfg(test)]
+mod tests;
+mod transcript;
+mod truth;
+mod viewing;
+
+use rayon::prelude::*;
+
+pub use self::report::Report;
+use self::{answers::Answers, deadlines::Deadlines, report::Promise};
+use self::{transcript::Transcript, truth::Truth, viewing::Viewing};
+use crate::record::Record;
+
+/// How much to check.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Scope {
+    /// Check only what must hold whatever fails, and no timing: for a busy machine
+    #[arg(long)]
+    pub safety_only: bool,
+    /// For about how many viewers' sessions to check the timing. All else is checked for all
+    #[arg(long, default_value_t = 400)]
+    pub witnesses: usize,
+}
+
+/// Checks a record.
+pub fn check(record: &Record, scope: Scope) -> Report {
+    let report = Report::new(record, scope);
+    for casualty in &record.casualties {
+        report.broken(Promise::Unrecovered, record.settled_us, || casualty.clone());
+    }
+    let logs = record.sessions.par_iter().enumerate();
+    let transcripts: Vec<_> =
+        logs.map(|(index, log)| Transcript::new(index, log, &report)).collect();
+    let truth = Truth::new(record, &transcripts, &report);
+    let stride = transcripts.len().div_ceil(scope.witnesses.max(1));
+    transcripts.par_iter().with_max_len(1).for_each(|transcript| {
+        Answers { transcript, truth: &truth, report: &report }.check();
+        let is_witness = !scope.safety_only && transcript.session % stride == 0;
+        let deadlines = is_witness.then(|| Deadlines::new(transcript, &truth, &report)).flatten();
+        Viewing::new(transcript, &truth, &report).check(deadlines);
+    });
+    answers::check_expiries(&transcripts, &truth, &report);
+    report
+}

@@ -1,0 +1,192 @@
+//! What the check found.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use super::Scope;
+use crate::record::{Fault, MS, Record, SECOND};
+
+const EXCUSED_US: u64 = 5 * SECOND;
+const EXAMPLES: usize = 6;
+
+/// The promises, as `docs/audit.md` explains them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Promise {
+    Lost,
+    TwoOwners,
+    Replayed,
+    Order,
+    Stream,
+    WrongState,
+    Diverged,
+    WrongAnswer,
+    StaleRead,
+    WrongClose,
+    Unrecovered,
+    Late,
+    Leaked,
+    Stale,
+    Refused,
+    Silent,
+    Lingered,
+}
+
+use Promise::*;
+
+const ALWAYS: [Promise; 11] = [
+    Lost,
+    TwoOwners,
+    Replayed,
+    Order,
+    Stream,
+    WrongState,
+    Diverged,
+    WrongAnswer,
+    StaleRead,
+    WrongClose,
+    Unrecovered,
+];
+const NORMALLY: [Promise; 6] = [Late, Leaked, Stale, Refused, Silent, Lingered];
+
+#[derive(Default)]
+struct Violations {
+    count: u64,
+    /// The first in each second of the run, and how many there were in that second.
+    by_second: BTreeMap<u64, (u64, String, u64)>,
+}
+
+#[derive(Default)]
+struct Findings {
+    violations: BTreeMap<Promise, Violations>,
+    /// For each fault, the last moment at which it excused something.
+    last_excused_us: BTreeMap<usize, u64>,
+    tallies: BTreeMap<&'static str, u64>,
+}
+
+/// The result for each promise.
+pub struct Report {
+    scope: Scope,
+    started_us: u64,
+    faults: Vec<Fault>,
+    late_ticks_percent: f64,
+    findings: Mutex<Findings>,
+}
+
+impl Report {
+    pub(super) fn new(record: &Record, scope: Scope) -> Self {
+        let ticks: u64 = record.sessions.iter().map(|log| log.ticks).sum();
+        let late_ticks: u64 = record.sessions.iter().map(|log| log.late_ticks).sum();
+        Self {
+            scope,
+            started_us: record.started_us,
+            faults: record.faults.clone(),
+            late_ticks_percent: 100.0 * late_ticks as f64 / ticks.max(1) as f64,
+            findings: Mutex::default(),
+        }
+    }
+
+    /// Notes that a promise didn't hold at some moment. A fault may excuse that.
+    pub(super) fn broken(&self, promise: Promise, at_us: u64, evidence: impl FnOnce() -> String) {
+        let mut findings = self.findings();
+        if NORMALLY.contains(&promise) {
+            if self.scope.safety_only {
+                return;
+            }
+            let excuses = |it: &Fault| (it.start_us..it.end_us + EXCUSED_US).contains(&at_us);
+            if let Some(fault) = self.faults.iter().rposition(excuses) {
+                let last_us = findings.last_excused_us.entry(fault).or_default();
+                *last_us = at_us.max(*last_us);
+                return;
+            }
+        }
+        let violations = findings.violations.entry(promise).or_default();
+        violations.count += 1;
+        let second = at_us.saturating_sub(self.started_us) / SECOND;
+        violations.by_second.entry(second).or_insert_with(|| (at_us, evidence(), 0)).2 += 1;
+    }
+
+    pub(super) fn is_undisturbed(&self, from_us: u64, until_us: u64) -> bool {
+        self.faults.iter().all(|it| until_us < it.start_us || it.end_us + EXCUSED_US < from_us)
+    }
+
+    /// Counts what was checked, so that a run which tested nothing can be told from a clean one.
+    pub(super) fn tally(&self, what: &'static str, count: usize) {
+        *self.findings().tallies.entry(what).or_default() += count as u64;
+    }
+
+    /// How many of something were checked, by its name in the printed report.
+    pub fn count_of(&self, what: &str) -> u64 {
+        self.findings().tallies.get(what).copied().unwrap_or(0)
+    }
+
+    /// Whether every promise in scope was kept, in a run fit to tell.
+    pub fn has_passed(&self) -> bool {
+        self.broken_promises().is_empty() && (self.scope.safety_only || self.is_punctual())
+    }
+
+    pub(super) fn broken_promises(&self) -> Vec<Promise> {
+        self.findings().violations.keys().copied().collect()
+    }
+
+    fn is_punctual(&self) -> bool {
+        self.late_ticks_percent <= 1.0
+    }
+
+    fn findings(&self) -> MutexGuard<'_, Findings> {
+        self.findings.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn seconds(&self, at_us: u64) -> f64 {
+        at_us.saturating_sub(self.started_us) as f64 / 1e6
+    }
+
+    fn write_promise(&self, out: &mut fmt::Formatter, promise: Promise) -> fmt::Result {
+        let name = format!("{promise:?}");
+        let findings = self.findings();
+        let Some(Violations { count, by_second }) = findings.violations.get(&promise) else {
+            return writeln!(out, "  {name:12} kept");
+        };
+        let seconds: Vec<_> =
+            by_second.iter().map(|(s, it)| format!("{s}s×{}", it.2)).take(30).collect();
+        writeln!(out, "  {name:12} BROKEN {count} times: {}", seconds.join(" "))?;
+        for (at_us, evidence, _) in by_second.values().step_by(by_second.len().div_ceil(EXAMPLES)) {
+            writeln!(out, "    {:8.3} s  {evidence}", self.seconds(*at_us))?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let tallies: Vec<_> =
+            self.findings().tallies.iter().map(|(what, n)| format!("{n} {what}")).collect();
+        writeln!(out, "Checked {}.", tallies.join(", "))?;
+        writeln!(out, "Faults, in seconds from {:.3}:", self.started_us as f64 / 1e6)?;
+        for (index, Fault { start_us, end_us, what }) in self.faults.iter().enumerate() {
+            write!(
+                out,
+                "  {:8.3} to {:8.3}  {what}",
+                self.seconds(*start_us),
+                self.seconds(*end_us)
+            )?;
+            if let Some(last_us) = self.findings().last_excused_us.get(&index) {
+                write!(out, ": last excuse {} ms after", last_us.saturating_sub(*end_us) / MS)?;
+            }
+            writeln!(out)?;
+        }
+        writeln!(out, "Whatever fails:")?;
+        ALWAYS.into_iter().try_for_each(|promise| self.write_promise(out, promise))?;
+        if !self.scope.safety_only {
+            writeln!(out, "In normal operation:")?;
+            NORMALLY.into_iter().try_for_each(|promise| self.write_promise(out, promise))?;
+            let verdict = if self.is_punctual() { "" } else { " So those six say NOTHING." };
+            let percent = self.late_ticks_percent;
+            writeln!(
+                out,
+                "The audit itself was over 20 ms late for {percent:.2}% of its ticks.{verdict}"
+            )?;
+        }
+        write!(out, "{}", if self.has_passed() { "PASSED" } else { "FAILED" })
+    }
+}

@@ -1,0 +1,254 @@
+//! One short, honest record, and the ways to corrupt it that the check must notice.
+
+use prost::Message;
+use prost::encoding::encode_varint;
+
+use super::report::Promise::{self, *};
+use super::{Scope, check};
+use crate::record::{Ending, Entry, Fault, Log, MS, Record};
+use crate::wire::{
+    self, Change, Close, Notice, Object, Place, Read, Reading, Scan, Scanned, Submit,
+};
+use crate::wire::{change::Verb, close::Reason, request::Kind};
+use crate::world::World;
+
+const AVATAR: u64 = 1;
+const LAMP: u64 = 2;
+const START_MS: u64 = 100_000;
+
+/// A version, and where it stands on the x axis. All is 1 m in size, and so seen from under 50 m.
+type At = (u64, u32);
+
+#[derive(Clone, Copy)]
+enum Told {
+    Enter(At),
+    Update(At),
+    Leave,
+}
+
+/// An avatar stands at 0. A lamp is put down at 10 m, and moved to 20 m, 50 m and 30 m, a second apart.
+struct Story {
+    /// The lamp's changes: when, what, where to, and the answers.
+    changes: Vec<(u64, Verb, u32, Vec<i64>)>,
+    told: Vec<(u64, Told)>,
+    /// What a read gets at 2.5 s.
+    read: At,
+    stored: Vec<At>,
+    close: Option<Reason>,
+    faults: Vec<Fault>,
+}
+
+impl Story {
+    fn honest() -> Self {
+        Self {
+            changes: vec![
+                (1000, Verb::Create, 10_000, vec![1]),
+                (2000, Verb::Update, 20_000, vec![2, 2]),
+                (3000, Verb::Update, 50_000, vec![3]),
+                (4000, Verb::Update, 30_000, vec![4]),
+            ],
+            told: vec![
+                (1249, Told::Enter((1, 10_000))),
+                (2249, Told::Update((2, 20_000))),
+                (3249, Told::Leave),
+                (4249, Told::Enter((4, 30_000))),
+            ],
+            read: (2, 20_000),
+            stored: vec![(4, 30_000)],
+            close: None,
+            faults: vec![],
+        }
+    }
+
+    fn writer(&self) -> Log {
+        let mut entries = Vec::new();
+        for (sequence, (at_ms, verb, x, outcomes)) in (1..).zip(&self.changes) {
+            entries.push((*at_ms, submit(LAMP, *verb, *x)));
+            entries.extend(outcomes.iter().map(|&outcome| (at_ms + 10, answer(sequence, outcome))));
+        }
+        let reading = Reading { request: 1, refusal: 0, object: Some(object(LAMP, self.read)) };
+        let lamps = self.stored.iter().map(|&at| object(LAMP, at));
+        let owned = lamps.chain([object(AVATAR, (1, 0))]).collect();
+        let scans = vec![Scanned { request: 2, owned, ..Scanned::default() }];
+        entries.extend([
+            (2500, Entry::Scheduled(wire::encode(Kind::Read(Read { request: 1, id: LAMP })))),
+            (2510, received(Notice { readings: vec![reading], ..Notice::default() }, &[])),
+            (9000, Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 2, region: 0 })))),
+            (9010, received(Notice { scans, ..Notice::default() }, &[])),
+        ]);
+        log(0, entries)
+    }
+
+    fn viewer(&self) -> Log {
+        let mut entries = vec![(0, submit(AVATAR, Verb::Login, 0)), (10, answer(1, 1))];
+        entries.push((20, frame(AVATAR, Told::Enter((1, 0)))));
+        entries.extend(self.told.iter().map(|&(at_ms, told)| (at_ms, frame(LAMP, told))));
+        let close = self.close.map(|reason| Close { reason: reason.into(), ..Close::default() });
+        entries.push((9000, received(Notice { close, ..Notice::default() }, &[])));
+        log(AVATAR, entries)
+    }
+}
+
+fn at_us(at_ms: u64) -> u64 {
+    (START_MS + at_ms) * MS
+}
+
+/// Adds signs of life, and puts all in order.
+fn log(avatar: u64, mut entries: Vec<(u64, Entry)>) -> Log {
+    entries.extend((0..9000).step_by(200).map(|at_ms| (at_ms, received(Notice::default(), &[]))));
+    entries.sort_by_key(|entry| entry.0);
+    let entries = entries.into_iter().map(|(at_ms, entry)| (at_us(at_ms), entry)).collect();
+    Log { avatar, entries, ending: Ending::Stayed, ended_us: at_us(9100), ..Log::default() }
+}
+
+fn object(id: u64, (version, x): At) -> Object {
+    Object { id, version, place: Some(Place { x, y: 0, z: 0 }), size_mm: 1000, ..Object::default() }
+}
+
+fn submit(id: u64, verb: Verb, x: u32) -> Entry {
+    let change =
+        Change { place: object(id, (0, x)).place, size_mm: Some(1000), ..Change::new(verb, id) };
+    Entry::Scheduled(wire::encode(Kind::Submit(Submit { answers_read: 0, changes: vec![change] })))
+}
+
+fn answer(sequence: u64, outcome: i64) -> Entry {
+    received(Notice { answered: vec![sequence], outcomes: vec![outcome], ..Notice::default() }, &[])
+}
+
+/// The id is its own handle.
+fn frame(id: u64, told: Told) -> Entry {
+    let varints = match told {
+        Told::Leave => vec![1, 0, 1, id, 0, 0, 0],
+        Told::Update((version, x)) => vec![1, 0, 0, 0, 0, 1, 3, id, version, x.into(), 0],
+        Told::Enter((version, x)) => {
+            [&[1, 0, 0, 0, 1, id, id, version, x.into(), 0, 0, 1000][..], &[0; 8]].concat()
+        }
+    };
+    received(Notice::default(), &varints)
+}
+
+fn received(notice: Notice, frame: &[u64]) -> Entry {
+    let mut message = notice.encode_length_delimited_to_vec();
+    frame.iter().for_each(|&varint| encode_varint(varint, &mut message));
+    Entry::Received(message.into())
+}
+
+#[track_caller]
+fn expect(broken: &[Promise], corrupt: impl FnOnce(&mut Story)) {
+    let mut story = Story::honest();
+    corrupt(&mut story);
+    let record = Record {
+        world: World { columns: 1, rows: 1, side_mm: 256_000, threshold: (2, 100), grace_us: 0 },
+        started_us: at_us(0),
+        settled_us: at_us(9000),
+        sessions: vec![story.viewer(), story.writer()],
+        faults: story.faults,
+        casualties: vec![],
+    };
+    let report = check(&record, Scope { safety_only: false, witnesses: 10 });
+    assert_eq!(report.broken_promises(), broken, "{report}");
+}
+
+fn fault_at(at_ms: i64) -> Fault {
+    let at_s = (START_MS as i64 + at_ms) as f64 / 1000.0;
+    format!("{at_s} {at_s} a kill").parse().unwrap()
+}
+
+#[test]
+fn an_honest_record_passes_with_a_millisecond_to_spare() {
+    expect(&[], |_| {});
+}
+
+#[test]
+fn a_change_that_was_acknowledged_or_shown_must_be_stored() {
+    expect(&[Lost, Diverged], |it| it.stored.clear());
+    expect(&[Lost, Diverged, StaleRead], |it| it.stored = vec![(2, 20_000)]);
+    expect(&[Lost, Diverged], |it| {
+        it.changes[3].3.clear();
+        it.stored = vec![(3, 50_000)];
+        it.faults.push(fault_at(4200));
+    });
+}
+
+#[test]
+fn an_object_or_a_version_must_not_exist_twice() {
+    expect(&[TwoOwners], |it| it.stored.push((4, 30_000)));
+    expect(&[TwoOwners, Replayed], |it| it.changes.push((5000, Verb::Update, 1, vec![4])));
+}
+
+#[test]
+fn a_retry_must_not_take_effect_again() {
+    expect(&[Replayed], |it| it.changes[1].3 = vec![2, 3]);
+    expect(&[Replayed], |it| {
+        it.changes[3].3 = vec![5];
+        it.changes[3].1 = Verb::Create;
+        (it.told[3].1, it.stored) = (Told::Enter((5, 30_000)), vec![(5, 30_000)]);
+    });
+}
+
+#[test]
+fn versions_must_not_go_back_even_after_a_leave() {
+    expect(&[Order, Stale], |it| {
+        it.told.splice(3..3, [(4010, Told::Enter((1, 10_000))), (4020, Told::Leave)]);
+    });
+}
+
+#[test]
+fn a_deleted_object_must_not_come_back_as_it_was() {
+    expect(&[Order, Stale], |it| {
+        (it.changes[2].1, it.changes[3].1) = (Verb::Delete, Verb::Create);
+        it.told.splice(3..3, [(4010, Told::Enter((2, 20_000))), (4020, Told::Leave)]);
+    });
+}
+
+#[test]
+fn an_object_enters_is_updated_and_leaves_in_that_order() {
+    expect(&[Stream], |it| it.told[1].1 = Told::Enter((2, 20_000)));
+    expect(&[Stream], |it| it.told[3].1 = Told::Update((4, 30_000)));
+    expect(&[Stream], |it| it.told[3].1 = Told::Leave);
+}
+
+#[test]
+fn a_state_must_be_exact_and_on_the_threshold_is_invisible() {
+    expect(&[WrongState], |it| it.told[1].1 = Told::Update((2, 20_001)));
+    expect(&[WrongState], |it| it.told.insert(2, (3100, Told::Update((3, 50_000)))));
+}
+
+#[test]
+fn the_set_must_end_up_exact() {
+    expect(&[Diverged, Late], |it| it.told.truncate(3));
+}
+
+#[test]
+fn a_read_must_be_fresh() {
+    expect(&[StaleRead], |it| it.read = (1, 10_000));
+}
+
+#[test]
+fn a_refusal_or_a_close_must_be_deserved() {
+    expect(&[WrongAnswer], |it| it.changes.push((5000, Verb::Update, 1, vec![-5])));
+    expect(&[Refused], |it| it.changes.push((5000, Verb::Update, 1, vec![-9])));
+    expect(&[Refused], |it| it.changes.push((5000, Verb::Update, 30_000, vec![])));
+    expect(&[WrongClose], |it| it.close = Some(Reason::Superseded));
+}
+
+#[test]
+fn a_millisecond_over_the_deadline_is_late() {
+    expect(&[Late], |it| it.told[0].0 = 1251);
+    expect(&[Stale], |it| it.told[1].0 = 2251);
+    expect(&[Leaked, Stale], |it| it.told[2].0 = 3251);
+}
+
+#[test]
+fn a_flicker_is_late() {
+    expect(&[Late], |it| {
+        it.told.splice(2..2, [(2600, Told::Leave), (2601, Told::Enter((2, 20_000)))]);
+    });
+}
+
+#[test]
+fn a_fault_excuses_five_seconds_of_lateness_and_nothing_else() {
+    expect(&[], |it| (it.told[0].0, it.faults) = (1999, vec![fault_at(-3000)]));
+    expect(&[Late], |it| (it.told[0].0, it.faults) = (2001, vec![fault_at(-3000)]));
+    expect(&[StaleRead], |it| (it.read, it.faults) = ((1, 10_000), vec![fault_at(2000)]));
+}

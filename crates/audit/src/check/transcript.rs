@@ -1,0 +1,136 @@
+//! One session's requests, each beside its answer.
+
+use std::collections::BTreeMap;
+
+use prost::Message;
+
+use super::report::{Promise, Report};
+use crate::record::{Entry, Log};
+use crate::wire::{self, Change, Close, Notice, Reading, Refusal, Request, Scanned};
+use crate::wire::{change::Verb, request::Kind};
+
+/// Something asked, and the first answer to it.
+pub(super) struct Exchange<Q, A> {
+    pub question: Q,
+    pub scheduled_us: u64,
+    /// The session's end, if there was no answer.
+    pub answered_us: u64,
+    pub answer: Option<A>,
+}
+
+pub(super) type Submission = Exchange<Change, i64>;
+
+impl<Q, A> Exchange<Q, A> {
+    fn new(question: Q, scheduled_us: u64, log: &Log) -> Self {
+        Self { question, scheduled_us, answered_us: log.ended_us, answer: None }
+    }
+
+    fn hear(&mut self, answer: A, at_us: u64) {
+        if self.answer.is_none() {
+            (self.answer, self.answered_us) = (Some(answer), at_us);
+        }
+    }
+}
+
+impl Submission {
+    pub fn version(&self) -> Option<u64> {
+        self.answer.filter(|&outcome| outcome > 0).map(i64::unsigned_abs)
+    }
+
+    /// Whether the client can't know if it took effect.
+    pub fn is_doubtful(&self) -> bool {
+        self.answer.is_none_or(|outcome| outcome == -(Refusal::Forgotten as i64))
+    }
+}
+
+pub(super) struct Transcript<'a> {
+    /// Its index in the record.
+    pub session: usize,
+    pub log: &'a Log,
+    pub changes: Vec<Submission>,
+    /// By request number. The question is an id.
+    pub reads: BTreeMap<u64, Exchange<u64, Reading>>,
+    /// By request number. The question is a region.
+    pub scans: BTreeMap<u64, Exchange<u32, Scanned>>,
+    pub close: Option<(u64, Close)>,
+}
+
+impl<'a> Transcript<'a> {
+    pub fn new(session: usize, log: &'a Log, report: &Report) -> Self {
+        let (changes, reads, scans, close) = Default::default();
+        let mut transcript = Self { session, log, changes, reads, scans, close };
+        for &(at_us, ref entry) in &log.entries {
+            match entry {
+                Entry::Scheduled(request) => transcript.schedule(at_us, request),
+                Entry::Greeted { message, .. } | Entry::Received(message) => {
+                    match wire::split(message.clone()) {
+                        Ok((notice, _)) => transcript.hear(at_us, notice, report),
+                        Err(error) => report.broken(Promise::Stream, at_us, || error.to_string()),
+                    }
+                }
+                Entry::Sent(_) | Entry::Lost => {}
+            }
+        }
+        transcript
+    }
+
+    /// Its login, which each viewer's session starts with.
+    pub fn login(&self) -> Option<&Submission> {
+        self.changes.first().filter(|first| first.question.verb() == Verb::Login)
+    }
+
+    fn schedule(&mut self, at_us: u64, request: &[u8]) {
+        let log = self.log;
+        match Request::decode(request).unwrap_or_default().kind {
+            Some(Kind::Submit(submit)) => {
+                let changes = submit.changes.into_iter();
+                self.changes.extend(changes.map(|change| Exchange::new(change, at_us, log)));
+            }
+            Some(Kind::Read(read)) => {
+                self.reads.insert(read.request, Exchange::new(read.id, at_us, log));
+            }
+            Some(Kind::Scan(scan)) => {
+                self.scans.insert(scan.request, Exchange::new(scan.region, at_us, log));
+            }
+            _ => {}
+        }
+    }
+
+    fn hear(&mut self, at_us: u64, notice: Notice, report: &Report) {
+        let session = self.session;
+        for (&sequence, &outcome) in notice.answered.iter().zip(&notice.outcomes) {
+            let Some(change) = self.changes.get_mut((sequence as usize).wrapping_sub(1)) else {
+                let evidence = || format!("session {session} never sent a change {sequence}");
+                report.broken(Promise::WrongAnswer, at_us, evidence);
+                continue;
+            };
+            if let Some(first) = change.answer {
+                report.tally("answers given twice", 1);
+                if first != outcome
+                    && !change.is_doubtful()
+                    && outcome != -(Refusal::Forgotten as i64)
+                {
+                    report.broken(Promise::Replayed, at_us, || {
+                        format!(
+                            "session {session} was answered {first}, then {outcome}, to {:?}",
+                            change.question
+                        )
+                    });
+                }
+            }
+            change.hear(outcome, at_us);
+        }
+        for reading in notice.readings {
+            self.reads.entry(reading.request).and_modify(|read| read.hear(reading, at_us));
+        }
+        for scanned in notice.scans {
+            self.scans.entry(scanned.request).and_modify(|scan| scan.hear(scanned, at_us));
+        }
+        if notice.throttled == Some(true) {
+            report.tally("throttlings", 1);
+        }
+        if let Some(close) = notice.close.filter(Close::is_final) {
+            self.close = Some((at_us, close));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! One WebSocket connection.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::stream::SplitStream;
+use futures_util::{SinkExt, StreamExt};
+use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsConnector;
+use tokio_tungstenite::tungstenite::{Message, http::Uri, protocol::WebSocketConfig};
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Messages that a server has yet to take. Beyond this the connection counts as broken.
+const OUTBOX: usize = 65_536;
+
+/// How to reach a cluster.
+#[derive(Clone)]
+pub struct Access {
+    pub(crate) urls: Vec<String>,
+    pub(crate) token: String,
+    tls: TlsConnector,
+}
+
+impl Access {
+    /// `token` is a service's, or empty. `authority` is a PEM file to trust for `wss://`.
+    pub fn new(urls: Vec<String>, token: String, authority: Option<&Path>) -> Result<Self> {
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(path) = authority {
+            for certificate in
+                CertificateDer::pem_file_iter(path).context("reading the authority")?
+            {
+                roots.add(certificate?)?;
+            }
+        }
+        #[expect(deprecated, reason = "the servers offer no post-quantum key exchange either")]
+        let provider = rustls::crypto::ring::default_provider().into();
+        let config = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        Ok(Self { urls, token, tls: Arc::new(config.with_no_client_auth()).into() })
+    }
+}
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+pub(super) struct Link {
+    incoming: SplitStream<WebSocketStream<Box<dyn Socket>>>,
+    outbox: mpsc::Sender<Bytes>,
+    /// Writes apart from the session, so that a server which stops reading can't hold that up.
+    writer: JoinSet<()>,
+}
+
+impl Link {
+    /// Connects, says Hello, and returns the answer too.
+    pub async fn greet(access: &Access, url: &str, hello: Bytes) -> Result<(Self, Bytes)> {
+        let greeting = async {
+            let mut link = Self::open(access, url).await?;
+            link.send(hello);
+            let answer = link.receive().await.context("it closed without a word")?;
+            Ok((link, answer))
+        };
+        tokio::time::timeout(GREETING_TIMEOUT, greeting).await?
+    }
+
+    async fn open(access: &Access, url: &str) -> Result<Self> {
+        let uri: Uri = url.parse()?;
+        let address = uri.authority().context("the URL has no host")?;
+        let tcp = TcpStream::connect(address.as_str()).await?;
+        tcp.set_nodelay(true)?;
+        let socket: Box<dyn Socket> = if uri.scheme_str() == Some("wss") {
+            Box::new(
+                access.tls.connect(ServerName::try_from(address.host().to_owned())?, tcp).await?,
+            )
+        } else {
+            Box::new(tcp)
+        };
+        let config = WebSocketConfig::default().read_buffer_size(8192).max_frame_size(None);
+        let (mut sink, incoming) =
+            client_async_with_config(url, socket, Some(config)).await?.0.split();
+        let (outbox, mut queued) = mpsc::channel(OUTBOX);
+        let mut writer = JoinSet::new();
+        writer.spawn(async move {
+            while let Some(message) = queued.recv().await
+                && sink.send(Message::Binary(message)).await.is_ok()
+            {}
+        });
+        Ok(Self { incoming, outbox, writer })
+    }
+
+    pub fn send(&mut self, message: Bytes) {
+        if self.outbox.try_send(message).is_err() {
+            self.writer.abort_all();
+        }
+    }
+
+    /// The next message, or `None` once the connection is broken.
+    pub async fn receive(&mut self) -> Option<Bytes> {
+        loop {
+            if let Message::Binary(message) = self.incoming.next().await?.ok()? {
+                // A copy, since the record would otherwise keep every read buffer alive.
+                return Some(Bytes::copy_from_slice(&message));
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The faults, and how much lateness each excuses.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use super::{Cluster, disk};
+use crate::record::{Fault, now_us};
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Mishap {
+    /// Nothing: more calm
+    None,
+    /// SIGKILL to one server
+    Kill,
+    /// SIGTERM to one, as in an upgrade
+    Restart,
+    /// SIGSTOP to one, and later SIGCONT
+    Pause,
+    /// One is killed, and comes back with an empty disk
+    Wipe,
+    /// One comes back with a copy of its disk that was taken while it ran
+    Rollback,
+    /// One comes back with bytes of its log overwritten
+    Scribble,
+    /// One comes back with its log cut short
+    Truncate,
+    /// One is cut off from the other servers, but not from clients or the directory
+    Isolate,
+    /// One hears the others, but they don't hear it
+    Mute,
+    /// One is heard by the others, but doesn't hear them
+    Deafen,
+    /// Two lose only each other
+    Sever,
+    /// One is cut off and reconnected every second or so
+    Flap,
+    /// One is killed while the directory is down
+    Directory,
+    /// Two are killed, which stops the regions that they share
+    TwoDown,
+    /// One falls behind, another loses its disk, and the rest are paused as those two meet
+    Amnesia,
+    /// All are killed at once, and the directory too
+    Blackout,
+}
+
+impl Cluster {
+    /// Injects each fault in turn, and lets the cluster recover in between.
+    pub(super) async fn suffer_plan(&mut self) {
+        let calm = Duration::from_secs(self.plan.calm_s);
+        let planned = &self.plan.faults;
+        let mishaps = if planned.is_empty() { Mishap::value_variants() } else { planned }.to_vec();
+        sleep(Duration::from_secs(3) + calm).await;
+        for mishap in mishaps {
+            if let Err(error) = self.suffer(mishap).await {
+                return self.casualties.push(format!("after {mishap:?}: {error:#}"));
+            }
+            sleep(calm).await;
+        }
+    }
+
+    async fn suffer(&mut self, mishap: Mishap) -> Result<()> {
+        let mut servers: Vec<_> = (0..self.servers.len()).collect();
+        servers.shuffle(&mut self.rng);
+        let (victim, others) = (servers[0], &servers[1..]);
+        if mishap == Mishap::Rollback {
+            block_in_place(|| disk::copy(&self.data(victim), &self.folder.path().join("copy")))?;
+            sleep(Duration::from_secs(2)).await;
+        }
+        let start_us = now_us();
+        let what = format!("{mishap:?} (s{victim:02} first, s{:02} second)", others[0]);
+        eprintln!("{what}");
+        let outcome = self.inflict(mishap, victim, others).await;
+        let is_lasting = [Mishap::Flap, Mishap::TwoDown, Mishap::Amnesia, Mishap::Blackout];
+        let end_us = if is_lasting.contains(&mishap) { now_us() } else { start_us };
+        if mishap != Mishap::None {
+            self.faults.push(Fault { start_us, end_us, what });
+        }
+        outcome?;
+        self.await_ready().await
+    }
+
+    /// Returns when the fault is over, leaving dead servers to be started.
+    async fn inflict(&mut self, mishap: Mishap, victim: usize, others: &[usize]) -> Result<()> {
+        let outward = || others.iter().map(|&other| (victim, other));
+        let inward = || others.iter().map(|&other| (other, victim));
+        let both_ways = || outward().chain(inward()).collect();
+        match mishap {
+            Mishap::None => {}
+            Mishap::Kill
+            | Mishap::Wipe
+            | Mishap::Rollback
+            | Mishap::Scribble
+            | Mishap::Truncate => {
+                self.stop(&[victim], Signal::KILL).await?;
+                block_in_place(|| self.spoil_disk(mishap, victim))?;
+            }
+            Mishap::Restart => self.stop(&[victim], Signal::TERM).await?,
+            Mishap::Pause => self.signal(victim, Signal::STOP)?,
+            Mishap::Isolate => self.network.cut(both_ways()),
+            Mishap::Mute => self.network.cut(outward().collect()),
+            Mishap::Deafen => self.network.cut(inward().collect()),
+            Mishap::Sever => self.network.cut(vec![(victim, others[0]), (others[0], victim)]),
+            Mishap::Flap => {
+                for round in 0..self.plan.fault_s {
+                    self.network.cut(both_ways());
+                    sleep(Duration::from_millis(300 + round % 4 * 300)).await;
+                    self.network.cut(Vec::new());
+                    sleep(Duration::from_millis(400)).await;
+                }
+                return Ok(());
+            }
+            Mishap::Directory => {
+                self.directory = None;
+                self.stop(&[victim], Signal::KILL).await?;
+            }
+            Mishap::TwoDown => self.stop(&[victim, others[0]], Signal::KILL).await?,
+            Mishap::Amnesia => self.leave_only_the_ignorant(victim, others).await?,
+            Mishap::Blackout => {
+                self.directory = None;
+                self.stop(&[&[victim], others].concat(), Signal::KILL).await?;
+            }
+        }
+        sleep(Duration::from_secs(self.plan.fault_s)).await;
+        self.heal()
+    }
+
+    fn spoil_disk(&mut self, mishap: Mishap, victim: usize) -> Result<()> {
+        let data = self.data(victim);
+        match mishap {
+            Mishap::Wipe => fs::remove_dir_all(data)?,
+            Mishap::Rollback => {
+                fs::remove_dir_all(&data)?;
+                fs::rename(self.folder.path().join("copy"), data)?;
+            }
+            Mishap::Scribble => disk::scribble(&data, &mut self.rng)?,
+            Mishap::Truncate => disk::truncate(&data, &mut self.rng)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Afterwards the only two servers awake both lack acknowledged changes, and would make a
+    /// majority if they dared to vote.
+    async fn leave_only_the_ignorant(&mut self, victim: usize, others: &[usize]) -> Result<()> {
+        let (laggard, rest) = (others[0], &others[1..]);
+        let everyone = || rest.iter().chain([&victim]);
+        self.network.cut(everyone().flat_map(|&it| [(it, laggard), (laggard, it)]).collect());
+        sleep(Duration::from_secs(3)).await;
+        rest.iter().try_for_each(|&server| self.signal(server, Signal::STOP))?;
+        self.stop(&[victim], Signal::KILL).await?;
+        self.spoil_disk(Mishap::Wipe, victim)?;
+        self.start_server(victim)?;
+        self.network.cut(rest.iter().map(|&server| (server, laggard)).collect());
+        Ok(())
+    }
+
+    fn heal(&mut self) -> Result<()> {
+        self.network.cut(Vec::new());
+        if self.directory.is_none() {
+            self.start_directory()?;
+        }
+        let mut running = (0..self.servers.len()).filter(|&server| self.servers[server].is_some());
+        running.try_for_each(|server| self.signal(server, Signal::CONT))
+    }
+}

@@ -1,0 +1,259 @@
+//! A cluster on this machine, started by the commands of `docs/operations.md`.
+
+mod disk;
+mod faults;
+mod network;
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::{SeedableRng, rngs::StdRng};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::faults::Mishap;
+use self::network::Network;
+use crate::client::Access;
+use crate::record::{Fault, Record};
+use crate::workload::{self, Load};
+
+const DIRECTORY_PORT: usize = 17_399;
+const PEER_PORTS: usize = 16_400;
+const CLIENT_PORTS: usize = 17_400;
+const ADMIN_PORTS: usize = 18_400;
+const RECOVERY_LIMIT: Duration = Duration::from_secs(90);
+
+/// What to start, and what to do to it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Plan {
+    /// The `meridian` program
+    #[arg(long, env = "MERIDIAN_BIN")]
+    pub meridian: PathBuf,
+    /// How many servers, each in its own failure domain
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..100))]
+    pub servers: u8,
+    /// The world's config, but for its name
+    #[arg(long, default_value = "regions = [4, 3]\nregion_side_m = 256\nthreshold = 0.02")]
+    pub world: String,
+    /// Serve clients over TLS, and ask them for tokens
+    #[arg(long)]
+    pub tls: bool,
+    /// The faults to inject, one after another [default: one of each]
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<Mishap>,
+    /// How long each fault lasts. Over 5, the promises must be kept again while it does
+    #[arg(long, default_value_t = 7)]
+    pub fault_s: u64,
+    /// How long all is well before, between and after the faults
+    #[arg(long, default_value_t = 4)]
+    pub calm_s: u64,
+}
+
+/// Starts a cluster, and plays the load on it through the faults. Returns the servers' folder too,
+/// which has their logs.
+pub async fn run(plan: Plan, load: Load) -> Result<(Record, TempDir)> {
+    let mut cluster = Cluster::start(plan, load.seed).await?;
+    let mut record = workload::play(cluster.access().await?, load, cluster.suffer_plan()).await?;
+    cluster.note_crashes();
+    (record.faults, record.casualties) = (cluster.faults, cluster.casualties);
+    Ok((record, cluster.folder))
+}
+
+struct Cluster {
+    plan: Plan,
+    /// An address on loopback that is this cluster's alone, so that its ports are always free.
+    host: String,
+    directory: Option<Child>,
+    servers: Vec<Option<Child>>,
+    routes: Vec<Vec<String>>,
+    network: Network,
+    faults: Vec<Fault>,
+    casualties: Vec<String>,
+    rng: StdRng,
+    folder: TempDir,
+}
+
+impl Cluster {
+    async fn start(plan: Plan, seed: u64) -> Result<Self> {
+        let count = usize::from(plan.servers);
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        let mut cluster = Self {
+            plan: Plan { meridian: std::path::absolute(&plan.meridian)?, ..plan },
+            host: format!("127.{a}.{b}.{c}"),
+            directory: None,
+            servers: (0..count).map(|_| None).collect(),
+            routes: vec![Vec::new(); count],
+            network: Network::default(),
+            faults: Vec::new(),
+            casualties: Vec::new(),
+            rng: StdRng::seed_from_u64(seed),
+            folder: TempDir::with_prefix("meridian-audit-")?,
+        };
+        if cluster.plan.tls {
+            cluster.call("keys .").await?;
+        } else {
+            let secret = format!("{:032x}", rand::random::<u128>()).repeat(2);
+            fs::write(cluster.folder.path().join("secret"), secret)?;
+        }
+        cluster.start_directory()?;
+        for from in 0..count {
+            for to in (0..count).filter(|&to| to != from) {
+                let target = cluster.address(PEER_PORTS + to);
+                let proxy = cluster.network.add_link(&cluster.host, (from, to), target).await?;
+                cluster.routes[from].push(format!("--route={to}={proxy}"));
+            }
+            cluster.start_server(from)?;
+        }
+        let config = format!("name = \"audit\"\n{}\n", cluster.plan.world);
+        fs::write(cluster.folder.path().join("world.toml"), config)?;
+        cluster.await_directory().await;
+        cluster.call(&format!("create --config world.toml --servers {count}")).await?;
+        cluster.await_ready().await?;
+        Ok(cluster)
+    }
+
+    async fn access(&self) -> Result<Access> {
+        let scheme = if self.plan.tls { "wss" } else { "ws" };
+        let url = |server| format!("{scheme}://{}", self.address(CLIENT_PORTS + server));
+        let urls = (0..self.servers.len()).map(url).collect();
+        if !self.plan.tls {
+            return Access::new(urls, String::new(), None);
+        }
+        let token = self.call("token --token-key token.key --world audit service audit").await?;
+        Access::new(urls, token, Some(&self.folder.path().join("authority.pem")))
+    }
+
+    fn address(&self, port: usize) -> String {
+        format!("{}:{port}", self.host)
+    }
+
+    fn data(&self, server: usize) -> PathBuf {
+        self.folder.path().join(name(server))
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(&self.plan.meridian);
+        command.args(words.split(' ')).current_dir(self.folder.path()).kill_on_drop(true);
+        command.env("MERIDIAN_DIRECTORY", self.address(DIRECTORY_PORT));
+        command
+    }
+
+    async fn call(&self, words: &str) -> Result<String> {
+        let output = self.command(words).output().await;
+        let output = output.with_context(|| format!("running {}", self.plan.meridian.display()))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`meridian {words}` failed: {complaint}");
+        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    }
+
+    fn spawn(&self, name: &str, command: &mut Command) -> Result<Child> {
+        let path = self.folder.path().join(format!("{name}.log"));
+        let log = File::options().create(true).append(true).open(path)?;
+        Ok(command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    fn start_directory(&mut self) -> Result<()> {
+        let words = format!("directory --data directory --listen {}", self.address(DIRECTORY_PORT));
+        self.directory = Some(self.spawn("directory", &mut self.command(&words))?);
+        Ok(())
+    }
+
+    fn start_server(&mut self, server: usize) -> Result<()> {
+        let (name, host) = (name(server), &self.host);
+        let [peers, clients, admin] =
+            [PEER_PORTS, CLIENT_PORTS, ADMIN_PORTS].map(|first| self.address(first + server));
+        let mut command = self.command(&format!(
+            "serve --name {name} --domain {name} --data {name} --host {host} --peers {peers} \
+             --clients {clients} --admin {admin} --secret-file secret --threads 2 --exit-with-stdin"
+        ));
+        command.args(&self.routes[server]);
+        if self.plan.tls {
+            command.args(["--tls", "--token-key", "token.key"]);
+        }
+        self.servers[server] = Some(self.spawn(&name, &mut command)?);
+        Ok(())
+    }
+
+    fn signal(&self, server: usize, signal: Signal) -> Result<()> {
+        let id = self.servers[server].as_ref().and_then(Child::id);
+        let pid = id.and_then(|id| Pid::from_raw(id as i32)).context("the server isn't running")?;
+        Ok(kill_process(pid, signal)?)
+    }
+
+    /// Signals them all at once, and then waits for them to end.
+    async fn stop(&mut self, servers: &[usize], signal: Signal) -> Result<()> {
+        servers.iter().try_for_each(|&server| self.signal(server, signal))?;
+        for &server in servers {
+            if let Some(mut process) = self.servers[server].take() {
+                timeout(RECOVERY_LIMIT, process.wait()).await.context("a server won't stop")??;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes each server that has stopped unasked, with the end of its log.
+    fn note_crashes(&mut self) {
+        for (server, slot) in self.servers.iter_mut().enumerate() {
+            if let Some(Ok(Some(status))) = slot.as_mut().map(Child::try_wait) {
+                *slot = None;
+                let log = self.folder.path().join(format!("{}.log", name(server)));
+                let log = fs::read_to_string(log).unwrap_or_default();
+                let last_words: Vec<_> = log.lines().rev().take(4).collect();
+                self.casualties.push(format!("{} ended, {status}: {last_words:?}", name(server)));
+            }
+        }
+    }
+
+    async fn await_directory(&self) {
+        let give_up = Instant::now() + RECOVERY_LIMIT;
+        while TcpStream::connect(self.address(DIRECTORY_PORT)).await.is_err()
+            && Instant::now() < give_up
+        {
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// Starts whichever servers are down, and waits until all say that they are ready.
+    async fn await_ready(&mut self) -> Result<()> {
+        let give_up = Instant::now() + RECOVERY_LIMIT;
+        self.note_crashes();
+        for server in 0..self.servers.len() {
+            if self.servers[server].is_none() {
+                self.start_server(server)?;
+            }
+        }
+        for server in 0..self.servers.len() {
+            while !matches!(
+                timeout(Duration::from_secs(2), self.is_ready(server)).await,
+                Ok(Ok(true))
+            ) {
+                self.note_crashes();
+                if self.servers[server].is_none() || Instant::now() > give_up {
+                    bail!("{} did not become ready. {}", name(server), self.call("status").await?);
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_ready(&self, server: usize) -> Result<bool> {
+        let mut admin = TcpStream::connect(self.address(ADMIN_PORTS + server)).await?;
+        admin.write_all(b"GET /ready HTTP/1.1\r\nHost: audit\r\n\r\n").await?;
+        let mut status = [0; 12];
+        admin.read_exact(&mut status).await?;
+        Ok(status.ends_with(b"200"))
+    }
+}
+
+/// The founders of a world get their ids in the order of their names, which `--route` relies on.
+fn name(server: usize) -> String {
+    format!("s{server:02}")
+}

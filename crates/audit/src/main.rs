@@ -1,0 +1,100 @@
+//! The `meridian-audit` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use meridian_audit::check::{Scope, check};
+use meridian_audit::client::Access;
+use meridian_audit::cluster::{self, Plan};
+use meridian_audit::record::Record;
+use meridian_audit::workload::{self, Load};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Checks a Meridian cluster against its promises, from the outside
+#[derive(Parser)]
+enum Command {
+    /// Start a cluster on this machine, load it, inject faults, and check what the clients saw
+    Local {
+        #[command(flatten)]
+        plan: Plan,
+        #[command(flatten)]
+        load: Load,
+        #[command(flatten)]
+        scope: Scope,
+    },
+    /// Load a running cluster, whose world must be empty, and record what the clients see
+    Record {
+        /// Where to write the record
+        file: PathBuf,
+        /// The servers, as ws://HOST:PORT or wss://HOST:PORT
+        #[arg(long, required = true, value_delimiter = ',')]
+        urls: Vec<String>,
+        /// A service's login token, if the cluster asks for one
+        #[arg(long, env = "MERIDIAN_TOKEN", default_value = "", hide_env_values = true)]
+        token: String,
+        /// The certificate authority to trust for wss://
+        #[arg(long, value_name = "PEM")]
+        authority: Option<PathBuf>,
+        /// How long to write for. All faults must be healed by then
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+        #[command(flatten)]
+        load: Load,
+    },
+    /// Check a record against the promises
+    Check {
+        /// The record
+        file: PathBuf,
+        /// A file with a line for each fault: START END WHAT, in seconds since 1970
+        #[arg(long, value_name = "FILE")]
+        faults: Option<PathBuf>,
+        #[command(flatten)]
+        scope: Scope,
+    },
+}
+
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
+    // Every viewer has a socket of its own.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let has_passed = match Command::parse() {
+        Command::Local { plan, load, scope } => {
+            println!("{load:?} on {} servers", plan.servers);
+            let (record, folder) = cluster::run(plan, load).await?;
+            let has_passed = report(&record, scope);
+            if !has_passed {
+                let folder = folder.keep();
+                record.save(&folder.join("record"))?;
+                println!("The record and the servers' logs are in {}", folder.display());
+            }
+            has_passed
+        }
+        Command::Record { file, urls, token, authority, seconds, load } => {
+            println!("{load:?}");
+            let access = Access::new(urls, token, authority.as_deref())?;
+            let period = async { tokio::time::sleep(Duration::from_secs(seconds)).await };
+            workload::play(access, load, period).await?.save(&file)?;
+            true
+        }
+        Command::Check { file, faults, scope } => {
+            let mut record = Record::load(&file)?;
+            if let Some(path) = faults {
+                let lines = std::fs::read_to_string(path).context("reading the faults")?;
+                let lines = lines.lines().filter(|line| !line.trim().is_empty());
+                record.faults = lines.map(str::parse).collect::<Result<_>>()?;
+            }
+            report(&record, scope)
+        }
+    };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn report(record: &Record, scope: Scope) -> bool {
+    let report = check(record, scope);
+    println!("{report}");
+    report.has_passed()
+}

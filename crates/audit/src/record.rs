@@ -1,0 +1,115 @@
+//! All that the clients sent and received, byte for byte, and when the faults were.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::LazyLock;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::world::World;
+
+pub(crate) const MS: u64 = 1000;
+pub(crate) const SECOND: u64 = 1000 * MS;
+
+/// Microseconds since 1970, so that others can say when their faults were. It never jumps.
+pub(crate) fn now_us() -> u64 {
+    static START: LazyLock<(Instant, SystemTime)> =
+        LazyLock::new(|| (Instant::now(), SystemTime::now()));
+    let since_1970 = START.1.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    (since_1970 + START.0.elapsed()).as_micros() as u64
+}
+
+/// One run.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub(crate) world: World,
+    pub(crate) started_us: u64,
+    /// By now, writes and faults had stopped and the viewers had fallen quiet.
+    pub(crate) settled_us: u64,
+    pub(crate) sessions: Vec<Log>,
+    /// The faults, in order.
+    pub faults: Vec<Fault>,
+    /// Servers that stopped unasked, or never became ready again.
+    pub casualties: Vec<String>,
+}
+
+/// One session, over all its connections.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Log {
+    pub avatar: u64,
+    pub entries: Vec<(u64, Entry)>,
+    pub ending: Ending,
+    pub ended_us: u64,
+    pub ticks: u64,
+    /// Ticks that this program, and not the cluster, was over 20 ms late for.
+    pub late_ticks: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// A request that the workload made, connected or not. Deadlines run from here.
+    Scheduled(Bytes),
+    /// A server's answer to a Hello.
+    Greeted {
+        url: String,
+        message: Bytes,
+    },
+    Sent(Bytes),
+    Received(Bytes),
+    /// The connection broke, or fell silent.
+    Lost,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    /// A server closed it, or it was no longer needed.
+    #[default]
+    Left,
+    /// It went without a word, leaving its avatar to expire.
+    Vanished,
+    /// It stayed until the stored world had been read.
+    Stayed,
+    /// It gave up waiting for answers, long after the last fault.
+    Stuck,
+}
+
+/// A fault excuses lateness from its start until 5 s after its end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub(crate) start_us: u64,
+    /// When a majority was back. For a single machine, however long it stays away, the start.
+    pub(crate) end_us: u64,
+    pub(crate) what: String,
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> Result<Self> {
+        let mut words = line.split_whitespace();
+        let mut time_us = || Some((words.next()?.parse::<f64>().ok()? * 1e6) as u64);
+        let (start_us, end_us) = time_us()
+            .zip(time_us())
+            .with_context(|| format!("`{line}` is not `START END WHAT`, in seconds since 1970"))?;
+        Ok(Self { start_us, end_us, what: words.collect::<Vec<_>>().join(" ") })
+    }
+}
+
+impl Record {
+    /// Writes it to a file.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
+        Ok(postcard::to_io(self, BufWriter::new(file))?.flush()?)
+    }
+
+    /// Reads what [`Record::save`] wrote.
+    pub fn load(path: &Path) -> Result<Self> {
+        let bytes = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+        postcard::from_bytes(&bytes).with_context(|| format!("{} is no record", path.display()))
+    }
+}

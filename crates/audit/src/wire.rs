@@ -1,0 +1,31 @@
+//! The messages of `docs/protocol.md`.
+
+use bytes::Bytes;
+use prost::{DecodeError, Message};
+
+include!(concat!(env!("OUT_DIR"), "/meridian.v1.rs"));
+
+/// Splits a server's message into its notice and its frame, which may be empty.
+pub fn split(mut message: Bytes) -> Result<(Notice, Bytes), DecodeError> {
+    let notice = Notice::decode_length_delimited(&mut message)?;
+    Ok((notice, message))
+}
+
+/// A client's message.
+pub fn encode(kind: request::Kind) -> Bytes {
+    Request { kind: Some(kind) }.encode_to_vec().into()
+}
+
+impl Change {
+    /// A change with no fields set.
+    pub fn new(verb: change::Verb, id: u64) -> Self {
+        Self { id, verb: verb.into(), ..Self::default() }
+    }
+}
+
+impl Close {
+    /// Whether it ends the session, and not just the connection.
+    pub fn is_final(&self) -> bool {
+        self.reason < 20
+    }
+}

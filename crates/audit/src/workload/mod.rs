@@ -1,0 +1,188 @@
+//! The load: who connects, what they do, and how a run winds down.
+
+mod herder;
+mod rival;
+mod route;
+mod walker;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio::sync::Barrier;
+use tokio::task::JoinSet;
+
+use self::herder::Herd;
+use crate::client::{Access, Session};
+use crate::record::{Ending, Log, MS, Record, SECOND, now_us};
+use crate::wire::{Change, Place, Rotation, Scan, change::Verb, request::Kind};
+use crate::world::{MAX_DATA_BYTES, World};
+
+/// How long to wait for what must happen in the end. It is no timing goal.
+const PATIENCE_US: u64 = 90 * SECOND;
+/// About 3 s of a server that is alive and has nothing more to say.
+const QUIET_MESSAGES: u32 = 15;
+const HERD: usize = 250;
+/// More than the 8 writers that an object remembers for ever.
+const RIVALS: u64 = 12;
+const VANISHERS: u64 = 3;
+const FIRST_OBJECT: u64 = 1000;
+const FIRST_AVATAR: u64 = 1 << 40;
+
+/// How much load to make.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Load {
+    /// How many viewers, each moving ten times a second
+    #[arg(long, default_value_t = 300)]
+    pub viewers: u64,
+    /// How many objects, of which a third move five times a second
+    #[arg(long, default_value_t = 5000)]
+    pub objects: u64,
+    /// How many more stand in one crowd and move twenty times a second. 1,500 throttle a viewer
+    #[arg(long, default_value_t = 0)]
+    pub crowd: u64,
+    /// Chooses the routes, the changes and the faults' victims
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+}
+
+/// What all the players of a run share.
+struct Stage {
+    access: Access,
+    world: World,
+    load: Load,
+    is_stopping: AtomicBool,
+    /// All meet here three times: when answered, when quiet, and when the world has been read.
+    barrier: Barrier,
+}
+
+/// Plays the load on an empty world until `disturbance` is over, lets all settle, and reads the
+/// stored world back.
+pub async fn play(
+    access: Access,
+    load: Load,
+    disturbance: impl Future<Output = ()>,
+) -> Result<Record> {
+    let started_us = now_us();
+    let mut rng = StdRng::seed_from_u64(load.seed);
+    let mut clerk = Session::new(access.clone(), 0, fork(&mut rng));
+    wait_until(&mut clerk, PATIENCE_US, |clerk| clerk.world.is_some()).await;
+    let turned_away =
+        || format!("no server welcomed a client; the last word was {:?}", clerk.close);
+    let world = World::parse(clerk.world.as_ref().with_context(turned_away)?)?;
+
+    let herds = Herd::all(load);
+    let barrier = Barrier::new(herds.len() + (load.viewers + RIVALS + VANISHERS) as usize + 1);
+    let stage = Arc::new(Stage { access, world, load, is_stopping: false.into(), barrier });
+    let mut players = JoinSet::new();
+    for herd in herds {
+        players.spawn(herder::play(stage.clone(), herd, fork(&mut rng)));
+    }
+    for _ in 0..RIVALS {
+        players.spawn(rival::play(stage.clone(), fork(&mut rng)));
+    }
+    for avatar in FIRST_AVATAR..FIRST_AVATAR + load.viewers {
+        players.spawn(walker::play(stage.clone(), avatar, fork(&mut rng)));
+    }
+    for avatar in FIRST_AVATAR - VANISHERS..FIRST_AVATAR {
+        players.spawn(walker::vanish(stage.clone(), avatar, fork(&mut rng)));
+    }
+
+    attend(&mut clerk, disturbance).await;
+    stage.is_stopping.store(true, Ordering::Relaxed);
+    attend(&mut clerk, stage.barrier.wait()).await;
+    attend(&mut clerk, stage.barrier.wait()).await;
+    let settled_us = now_us();
+    for region in 0..world.regions() {
+        clerk.ask(|request| Kind::Scan(Scan { request, region }));
+        wait_until(&mut clerk, PATIENCE_US, Session::is_answered).await;
+    }
+    stage.barrier.wait().await;
+
+    let mut sessions = vec![clerk.end(Ending::Stayed)];
+    sessions.extend(players.join_all().await.into_iter().flatten());
+    Ok(Record { world, started_us, settled_us, sessions, faults: vec![], casualties: vec![] })
+}
+
+impl Stage {
+    fn session(&self, avatar: u64, rng: &mut StdRng) -> Session {
+        Session::new(self.access.clone(), avatar, fork(rng))
+    }
+
+    /// Waits for the session's next turn to act. False once it should act no more.
+    async fn tick(&self, session: &mut Session, period_us: u64, rng: &mut StdRng) -> bool {
+        if rng.random_bool(period_us as f64 / (20 * SECOND) as f64) {
+            session.mislay_answers();
+        }
+        session.run_for(period_us).await;
+        wait_until(session, PATIENCE_US, Session::has_room).await;
+        session.close.is_none() && !self.is_stopping()
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Keeps a player's last session going until the run is over.
+    async fn wind_down(&self, mut session: Session) -> Log {
+        let is_answered = wait_until(&mut session, PATIENCE_US, Session::is_answered).await;
+        attend(&mut session, self.barrier.wait()).await;
+        session.quiet_messages = 0;
+        wait_until(&mut session, PATIENCE_US, |it| it.quiet_messages >= QUIET_MESSAGES).await;
+        attend(&mut session, self.barrier.wait()).await;
+        attend(&mut session, self.barrier.wait()).await;
+        session.end(if is_answered { Ending::Stayed } else { Ending::Stuck })
+    }
+}
+
+/// Keeps a session going until something else has happened.
+async fn attend(session: &mut Session, event: impl Future) {
+    let keep_going = async {
+        wait_until(session, u64::MAX, |_| false).await;
+        std::future::pending().await
+    };
+    tokio::select! { _ = event => {}, () = keep_going => {} }
+}
+
+/// Keeps a session going until `is_done`, and says whether that came before its end or the limit.
+async fn wait_until(
+    session: &mut Session,
+    limit_us: u64,
+    is_done: impl Fn(&Session) -> bool,
+) -> bool {
+    let start_us = now_us();
+    while !is_done(session) && session.close.is_none() && now_us() - start_us < limit_us {
+        session.run_for(50 * MS).await;
+    }
+    is_done(session)
+}
+
+fn fork(rng: &mut StdRng) -> StdRng {
+    StdRng::seed_from_u64(rng.random())
+}
+
+/// A change that sets every field.
+fn whole(verb: Verb, id: u64, place: Place, size_mm: u32, rng: &mut StdRng) -> Change {
+    let (place, size_mm) = (Some(place), Some(size_mm));
+    let (rotation, data) = (Some(rotation(rng)), Some(data(rng)));
+    Change { place, size_mm, rotation, data, ..Change::new(verb, id) }
+}
+
+/// A move, which half of the time also turns.
+fn step(id: u64, place: Place, rng: &mut StdRng) -> Change {
+    let rotation = rng.random_bool(0.5).then(|| rotation(rng));
+    Change { place: Some(place), rotation, ..Change::new(Verb::Update, id) }
+}
+
+fn rotation(rng: &mut StdRng) -> Rotation {
+    let tilt = if rng.random_bool(0.02) { 65_535 } else { 0 };
+    let [yaw, pitch, roll] = [65_535, tilt, tilt].map(|most| rng.random_range(0..=most));
+    Rotation { yaw, pitch, roll }
+}
+
+fn data(rng: &mut StdRng) -> Bytes {
+    let length = if rng.random_bool(0.02) { MAX_DATA_BYTES } else { rng.random_range(0..24) };
+    (0..length).map(|_| rng.random::<u8>()).collect()
+}

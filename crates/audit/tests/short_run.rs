@@ -1,0 +1,45 @@
+//! The audit at a size that two busy cores can bear, with no timing goals.
+
+use std::path::PathBuf;
+
+use meridian_audit::check::{Scope, check};
+use meridian_audit::cluster::{self, Mishap, Plan};
+use meridian_audit::workload::Load;
+
+/// `cargo test --workspace` builds it, one folder above this test's own program.
+fn meridian() -> PathBuf {
+    let beside = || std::env::current_exe().unwrap().parent().unwrap().with_file_name("meridian");
+    let path = std::env::var_os("MERIDIAN_BIN").map_or_else(beside, PathBuf::from);
+    assert!(path.exists(), "{} is missing: run `cargo build -p meridian-cli`", path.display());
+    path
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
+    let plan = Plan {
+        meridian: meridian(),
+        servers: 4,
+        world: "regions = [3, 2]\nregion_side_m = 256\nthreshold = 0.02".into(),
+        tls: false,
+        faults: vec![
+            Mishap::Pause,
+            Mishap::Rollback,
+            Mishap::Isolate,
+            Mishap::Wipe,
+            Mishap::Blackout,
+        ],
+        fault_s: 2,
+        calm_s: 1,
+    };
+    let load = Load { viewers: 30, objects: 600, crowd: 0, seed: 1 };
+
+    let (record, _logs) = cluster::run(plan, load).await.unwrap();
+    let report = check(&record, Scope { safety_only: true, witnesses: 0 });
+
+    assert!(report.has_passed(), "{report}");
+    for what in
+        ["border crossings", "answers given twice", "enters, updates and leaves", "settled sets"]
+    {
+        assert!(report.count_of(what) > 0, "there were no {what}: {report}");
+    }
+}
