@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use meridian_audit::check::{Scope, check};
+use meridian_audit::check::{Scope, check, trace};
 use meridian_audit::client::Access;
 use meridian_audit::cluster::{self, Plan};
 use meridian_audit::record::Record;
@@ -54,6 +54,16 @@ enum Command {
         #[command(flatten)]
         scope: Scope,
     },
+    /// Show all that a record says of one object
+    Trace {
+        /// The record
+        file: PathBuf,
+        /// The object
+        id: u64,
+        /// Show too what this session was told of it
+        #[arg(long)]
+        session: Option<usize>,
+    },
 }
 
 #[tokio::main]
@@ -78,6 +88,10 @@ async fn main() -> Result<ExitCode> {
             let access = Access::new(urls, token, authority.as_deref())?;
             let period = async { tokio::time::sleep(Duration::from_secs(seconds)).await };
             workload::play(access, load, period).await?.save(&file)?;
+            true
+        }
+        Command::Trace { file, id, session } => {
+            println!("{}", trace(&Record::load(&file)?, id, session).join("\n"));
             true
         }
         Command::Check { file, faults, scope } => {

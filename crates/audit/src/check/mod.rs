@@ -9,14 +9,15 @@ mod history;
 mod report;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod transcript;
 mod truth;
 mod viewing;
 
 use rayon::prelude::*;
 
-pub use self::report::Report;
 use self::{answers::Answers, deadlines::Deadlines, report::Promise};
+pub use self::{report::Report, trace::trace};
 use self::{transcript::Transcript, truth::Truth, viewing::Viewing};
 use crate::record::Record;
 

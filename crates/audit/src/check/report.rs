@@ -151,7 +151,7 @@ impl Report {
             by_second.iter().map(|(s, it)| format!("{s}s×{}", it.2)).take(30).collect();
         writeln!(out, "  {name:12} BROKEN {count} times: {}", seconds.join(" "))?;
         for (at_us, evidence, _) in by_second.values().step_by(by_second.len().div_ceil(EXAMPLES)) {
-            writeln!(out, "    {:8.3} s  {evidence}", self.seconds(*at_us))?;
+            writeln!(out, "    {:8.3} s  {evidence:.400}", self.seconds(*at_us))?;
         }
         Ok(())
     }
