@@ -202,6 +202,15 @@ fn a_deleted_object_must_not_come_back_as_it_was() {
 }
 
 #[test]
+fn an_acknowledged_deletion_stands_even_in_a_fault() {
+    expect(&[Order], |it| {
+        (it.changes[2].1, it.changes[3].1) = (Verb::Delete, Verb::Create);
+        it.told.splice(3..3, [(4010, Told::Enter((2, 20_000))), (4020, Told::Leave)]);
+        it.faults.push(fault_at(2900));
+    });
+}
+
+#[test]
 fn an_object_enters_is_updated_and_leaves_in_that_order() {
     expect(&[Stream], |it| it.told[1].1 = Told::Enter((2, 20_000)));
     expect(&[Stream], |it| it.told[3].1 = Told::Update((4, 30_000)));

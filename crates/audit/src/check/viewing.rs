@@ -139,13 +139,21 @@ impl<'a> Viewing<'a> {
     }
 
     /// A leave has no version. But if the object stayed visible until it was deleted, the leave
-    /// can only have told of that deletion.
+    /// tells of that deletion, unless it is a flicker that a fault excuses. Once the deletion has been
+    /// acknowledged, not even that is an excuse.
     fn deletion_shown(&self, id: u64, held: &State, eye: Option<Place>, at_us: u64) -> Option<u64> {
         let (history, eye) = (self.truth.histories.get(&id)?, eye?);
         let since = history.span(held.version..=history.true_at(at_us));
         let seen = since.iter().map_while(|it| it.state());
         let seen = seen.take_while(|it| self.truth.world.is_visible(it, eye)).count();
-        (since.get(seen)?.content == Content::Absent).then_some(held.version + seen as u64)
+        let is_normal = self.report.is_undisturbed(at_us, at_us);
+        let Some(cause) = since.get(seen) else {
+            self.report.tally("leaves with no cause", 1);
+            return None;
+        };
+        let is_shown =
+            cause.content == Content::Absent && (is_normal || cause.acknowledged_us < at_us);
+        is_shown.then_some(held.version + seen as u64)
     }
 
     fn check_convergence(&self, set: &HashMap<u64, State>) {

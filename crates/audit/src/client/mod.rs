@@ -28,7 +28,7 @@ struct Connection {
     heard_us: u64,
     is_silent: bool,
     answers_read: u64,
-    /// From this moment it looks for another connection. Until it has one, it takes in no answers.
+    /// From this moment it looks for another connection. Until it has one, it mislays answers.
     forget_until_us: Option<u64>,
 }
 
@@ -269,11 +269,15 @@ impl Session {
     }
 
     fn take_answers(&mut self, notice: &Notice) {
-        let connection = self.connection.as_mut();
-        let Some(connection) = connection.filter(|it| it.forget_until_us.is_none()) else { return };
+        let Some(connection) = &mut self.connection else { return };
+        let is_mislaying = connection.forget_until_us.is_some();
         for (sequence, &outcome) in notice.answered.iter().zip(&notice.outcomes) {
-            connection.answers_read += 1;
-            if let Some(change) = self.changes.remove(sequence) {
+            connection.answers_read += u64::from(!is_mislaying);
+            // No region has heard of such a change, so to send it again would be to make it anew.
+            let is_unavailable = outcome == -(wire::Refusal::Unavailable as i64);
+            if (is_unavailable || !is_mislaying)
+                && let Some(change) = self.changes.remove(sequence)
+            {
                 self.outcomes.insert(change.id, outcome);
             }
         }
