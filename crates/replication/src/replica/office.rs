@@ -37,6 +37,7 @@ pub(super) struct Peer {
     pub id: ReplicaId,
     pub heard_at: Moment,
     pub beats_kept_up: u32,
+    has_answered_beat: bool,
     /// For a learner, where the log ended when it was enrolled. Once it holds that much, it holds
     /// all that an earlier replica on its server can have acknowledged.
     pub goal: Option<u64>,
@@ -44,7 +45,7 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn new(id: ReplicaId, now: Moment, goal: Option<u64>) -> Self {
-        Self { id, heard_at: now, beats_kept_up: 0, goal }
+        Self { id, heard_at: now, beats_kept_up: 0, has_answered_beat: false, goal }
     }
 
     fn is_gone(&self, cx: &Context) -> bool {
@@ -174,6 +175,13 @@ impl Replica {
         let mut peers = self.office.iter_mut().flat_map(|office| &mut office.peers);
         if let Some(peer) = peers.find(|peer| peer.id == from) {
             peer.heard_at = cx.now;
+            // The library sends a lagging follower up to a megabyte for each answer to a heartbeat,
+            // and one that has been paused answers a long queue of them all at once.
+            if message.msg_type == MessageType::MsgHeartbeatResponse
+                && mem::replace(&mut peer.has_answered_beat, true)
+            {
+                return;
+            }
         }
         let is_ack = message.msg_type == MessageType::MsgAppendResponse && !message.reject;
         if !is_ack {
@@ -227,6 +235,7 @@ impl Replica {
         for peer in &mut office.peers {
             let matched = self.raft.prs().get(peer.id.0).map_or(0, |progress| progress.matched);
             let keeps_up = matched >= mark && cx.now - peer.heard_at < cx.config.heartbeat * 2;
+            peer.has_answered_beat = false;
             peer.beats_kept_up = if keeps_up { peer.beats_kept_up.saturating_add(1) } else { 0 };
         }
         self.drop_learners(|replica, learner| {

@@ -41,6 +41,23 @@ impl Cluster {
 }
 
 #[test]
+fn a_server_that_wakes_to_fifty_heartbeats_is_not_sent_what_it_missed_fifty_times() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.servers[0].paused_until_ms = cluster.now_ms + 7_000;
+    let at_pause = cluster.network.sent_payload_bytes;
+    // The new leader's first probe is lost, and only its heartbeats queue up.
+    cluster.isolate(0);
+    cluster.run(1_500);
+    cluster.network.cuts.clear();
+    cluster.run(5_499);
+    let at_waking = cluster.network.sent_payload_bytes;
+    cluster.run(200);
+    let (missed, resent) = (at_waking - at_pause, cluster.network.sent_payload_bytes - at_waking);
+    assert!(resent < 3 * missed, "it missed {missed} bytes, and was sent {resent}");
+    cluster.converge(2_000);
+}
+
+#[test]
 fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(0);
