@@ -49,6 +49,8 @@ impl Scenario {
         let check =
             |history| meridian_checker::check(history).expect("the recorder keeps the format");
         verdict.report = verdict.history.as_ref().map(check);
+        let untraced = verdict.report.as_ref().map_or(0, |report| report.untraced_objects);
+        verdict.coverage.insert("objects that the checker could not trace", untraced);
         verdict
     }
 }

@@ -129,10 +129,11 @@ impl Track {
         &self.states[self.version_at(span.start)..=self.version_at(span.start.max(span.end - 1))]
     }
 
-    /// The states that `version` may be sent in: usually one, and none for a deletion.
+    /// The states that `version` may be sent in: usually one, and none if deleted or untraced.
     #[inline]
     pub fn possible(&self, version: u64) -> &[State] {
         match (self.alternatives.get(&version), self.states.get(version as usize)) {
+            _ if version >= self.untraced_from => &[],
             (Some(alternatives), _) => alternatives,
             (None, Some(state)) if state.is_present() => std::slice::from_ref(state),
             (None, _) => &[],

@@ -56,7 +56,7 @@ impl Seating {
         let (outgoing, peers, trusted, is_open, is_cut_off, covered, is_cover_new) =
             Default::default();
         let seats = vec![me; map.world.land.region_count()];
-        Self {
+        let mut seating = Self {
             me,
             map,
             outgoing,
@@ -67,7 +67,9 @@ impl Seating {
             seats,
             covered,
             is_cover_new,
-        }
+        };
+        seating.count_domains();
+        seating
     }
 
     pub fn set_map(&mut self, now: Moment, map: Arc<Map>) {

@@ -39,6 +39,10 @@ struct Client<'a> {
     /// For each read that is awaited, the oldest version that it may find.
     reads: BTreeMap<u64, Version>,
     budget: Option<u32>,
+    /// Its avatar, until its login is answered.
+    open_login: Option<ObjectId>,
+    /// An earlier login of its avatar was unanswered when it started, and so may take it over.
+    has_rival: bool,
     has_logged_out: bool,
     wakes_at: Option<Moment>,
 }
@@ -69,8 +73,11 @@ impl Simulation<'_> {
     fn start_client(&mut self, index: usize) {
         let mut urls: Vec<String> = (0..self.servers.len()).map(url).collect();
         urls.rotate_left(self.dice.index(self.servers.len()));
+        let avatar = self.clients.all[index].role.and_then(|role| role.avatar);
+        let login = avatar.map(|(id, _)| id);
+        let has_rival = self.clients.all.iter().any(|it| login.is_some() && it.open_login == login);
         let client = &mut self.clients.all[index];
-        let avatar = client.role.and_then(|role| role.avatar);
+        (client.open_login, client.has_rival) = (login, has_rival);
         let config = Config { avatar, patience: Duration::from_secs(3600), ..Config::new(urls) };
         client.session = Some(Session::new(config, self.dice.any(), self.agenda.now));
         client.sights = avatar.map(|(id, _)| self.recorder.witness(id, self.agenda.now));
@@ -221,6 +228,7 @@ impl Simulation<'_> {
     fn take_answer(&mut self, index: usize, sequence: u64, id: ObjectId, outcome: Outcome) {
         self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
         let client = &mut self.clients.all[index];
+        client.open_login.take_if(|_| sequence == 1);
         match outcome {
             Ok(version) => {
                 let newest = self.clients.newest.entry(id).or_default();
@@ -256,7 +264,7 @@ impl Simulation<'_> {
         match why {
             Error::Stopped => {}
             Error::Closed { reason: CloseReason::AvatarGone | CloseReason::Superseded, .. } => {
-                if !is_replaced && !client.has_logged_out {
+                if !is_replaced && !client.has_rival && !client.has_logged_out {
                     log.turned_away(index as u64, now, &why.to_string());
                 }
             }
