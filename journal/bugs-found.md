@@ -16,3 +16,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | Healing a partial partition caused a pause of 500 ms. Direct letters overtook relayed ones, which were dropped. | simulator, seeds 2613 and 3831 | Overtaken letters keep all but their feed messages (f3528b6) |
 | A server that woke from a 7 s pause showed a new login a world 6 s old. | simulator, `stale` in seed 672 | Newcomers are held to a floor after a stall (7c37953) |
 | One of two writers of a fast-moving object followed it through every region that it had been in, a round trip each. | simulator, `stale` in calm seeds 9860 and 11038 | The gateway takes the mirror's short cut (9c6d1af) |
+| The short cut needs the object in the mirror. Without it, a gateway stayed one region behind two other writers for nine round trips. | simulator, calm seed 19714, the only one of 35,000 | After three misses, regions pass the batch on behind the handoff. That seed's slowest answer fell from 197 to 129 ms |
+| A server in its first 100 ms, having heard no peer, welcomed clients that it couldn't serve. Counting domains, above, had brought this in. | simulator, seed 46998 | It starts out cut off |

@@ -41,7 +41,7 @@ bytes a version. The largest run that we aim at would need 13 GB for that (an es
 
 ## Wrong guesses
 
-The simulator's first runs showed five places where the checker, or the simulator's use of it, asked for
+The simulator showed seven places where the checker, or the simulator's use of it, asked for
 more than is promised. Each was changed, and each change makes a test easier to pass, so here they all are.
 
 1. **A leave was taken to show a deletion** as soon as the deletion was *scheduled*. During a fault an
@@ -58,3 +58,8 @@ more than is promised. Each was changed, and each change makes a test easier to 
 5. **A change whose session vanished before the answer** was held to its scheduled time once the stored
    world showed that it had happened. It may sit in a paused server's socket for as long as the pause (seed
    12150). Its content is still checked, but not its time. (9c6d1af)
+6. **An avatar with too many unanswered changes to trace** was still placed by the last guesses, which made
+   good frames look wrong (seed 30056). Its frames' visibility is now unchecked from there on. That is a
+   blind spot, and the report counts it: some object is untraced in about 1 simulated run in 40.
+7. **Only a later login was allowed to supersede a session.** An earlier one that a fault had held up can
+   too (seed 32263).

@@ -58,6 +58,16 @@ pub enum Command {
     Report,
     /// Count one more round of silence against each avatar, and remove those past their grace.
     Sweep,
+    /// Serve a batch that is about one object, or send it on after the object.
+    ///
+    /// A gateway that follows pointers by itself can stay one step behind another writer for ever.
+    /// This travels as fast as a handoff does.
+    Pursue {
+        /// The requests.
+        batch: Batch,
+        /// How many more times it may be sent on.
+        hops_left: u8,
+    },
 }
 
 impl Command {

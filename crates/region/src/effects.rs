@@ -3,7 +3,7 @@
 use meridian_world::{Data, ObjectId, Pose, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Answer};
+use crate::{Admission, Answer, Command};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -14,6 +14,8 @@ pub trait Effects {
     fn changed(&mut self, transition: Transition<'_>);
     /// A gateway's batch was served, with one answer for each request.
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
+    /// `command` is for `region`. Like any command, it may be dropped.
+    fn passed_on(&mut self, _region: RegionId, _command: Command) {}
     /// A shipment came from `source`.
     fn received(&mut self, source: RegionId, admission: Admission);
 }

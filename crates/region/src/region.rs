@@ -75,6 +75,7 @@ impl Region {
                 Command::Confirm { target, admitted } => self.confirm(target, admitted),
                 Command::Report => self.report(),
                 Command::Sweep => self.sweep(effects),
+                Command::Pursue { batch, hops_left } => self.pursue(batch, hops_left, effects),
             }
         }
     }
@@ -100,6 +101,18 @@ impl Region {
         effects.answered(batch.gateway, batch.number, answers);
     }
 
+    fn pursue(&mut self, batch: Batch, hops_left: u8, effects: &mut impl Effects) {
+        let id = batch.requests.first().and_then(|request| request.errand.object());
+        let missing = id.filter(|id| !self.records.contains_key(id));
+        let next = missing.map(|id| self.whereabouts.next_stop(id, &self.land));
+        match (next.filter(|&next| next != self.id), hops_left.checked_sub(1)) {
+            (Some(next), Some(hops_left)) => {
+                effects.passed_on(next, Command::Pursue { batch, hops_left })
+            }
+            _ => self.serve(batch, effects),
+        }
+    }
+
     fn answer(
         &mut self,
         request: Request,
@@ -110,7 +123,7 @@ impl Region {
         let Some(id) = errand.object() else { return Answer::Scanned(Box::new(self.contents())) };
         let record = self.records.get_mut(&id);
         if record.is_none() {
-            let next = self.whereabouts.of(id).unwrap_or_else(|| self.land.home_of(id));
+            let next = self.whereabouts.next_stop(id, &self.land);
             if next != self.id {
                 return Answer::Elsewhere(next);
             }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{HashMap, ObjectId, RegionId, Version};
+use meridian_world::{HashMap, Land, ObjectId, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
 /// The record went to `region`, at `version`.
@@ -24,8 +24,9 @@ pub(crate) struct Whereabouts {
 }
 
 impl Whereabouts {
-    pub fn of(&self, id: ObjectId) -> Option<RegionId> {
-        self.away.get(&id).map(|hint| hint.region)
+    /// Where to look for a record that isn't here.
+    pub fn next_stop(&self, id: ObjectId, land: &Land) -> RegionId {
+        self.away.get(&id).map_or_else(|| land.home_of(id), |hint| hint.region)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = ObjectId> {

@@ -82,6 +82,17 @@ fn an_object_that_leaves_and_returns_within_one_batch_is_not_handed_off() {
 }
 
 #[test]
+fn a_pursuit_follows_the_object_while_it_has_hops_left() {
+    let world = &mut regions();
+    outcome(world, 1, change(1, create_in(A))).unwrap();
+    let Command::Serve(batch) = batch(2, [change(1, move_to(A))]) else { unreachable!() };
+    let pursuit = |hops_left| Command::Pursue { batch: batch.clone(), hops_left };
+    assert_eq!(commit(&mut world[HOME.index()], &pursuit(0)).answers, [Answer::Elsewhere(A)]);
+    assert_eq!(commit(&mut world[HOME.index()], &pursuit(2)).passed_on, [(A, pursuit(1))]);
+    assert_eq!(commit(&mut world[A.index()], &pursuit(1)).made, [Version(2)]);
+}
+
+#[test]
 fn an_object_that_returns_mid_handoff_keeps_one_owner() {
     let world = &mut regions();
     outcome(world, 1, change(1, create_in(A))).unwrap();

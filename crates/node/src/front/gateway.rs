@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::{Answer, Batch, Errand, WriterId};
-use meridian_world::{Edit, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version};
+use meridian_region::{Answer, Batch, Command, Errand, WriterId};
+use meridian_world::{
+    Edit, HashMap, HashSet, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version,
+};
 
 use super::{
     ConnectionId,
@@ -11,6 +13,9 @@ use super::{
 };
 
 const MAX_BATCH_REQUESTS: usize = 8192;
+/// A first guess and the home may both be wrong. A third miss means that the object is on the move.
+const MISSES_BEFORE_PURSUIT: u8 = 3;
+const PURSUIT_HOPS: u8 = 16;
 /// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
 const FIRST_PATIENCE: Duration = Duration::from_millis(400);
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
@@ -42,6 +47,8 @@ pub(super) struct Gateway {
     /// Each track with errands is either ready, or in exactly one flight.
     ready: BTreeMap<RegionId, Vec<TrackId>>,
     flights: BTreeMap<u64, Flight>,
+    /// The ready tracks whose object keeps getting away from them.
+    outrun: HashSet<TrackId>,
     routes: Vec<Route>,
     next_batch: u64,
     pub waiting: usize,
@@ -74,9 +81,21 @@ const HEALTHY: Route = Route { patience: FIRST_PATIENCE, ownerless_since: None }
 
 impl Gateway {
     pub fn new(me: ServerId, land: Land, seed: u64) -> Self {
-        let (writers, ready, flights, waiting, retries, misses) = Default::default();
+        let (writers, ready, flights, outrun, waiting, retries, misses) = Default::default();
         let (routes, next_batch) = (vec![HEALTHY; land.region_count()], seed >> 1);
-        Self { me, land, writers, ready, flights, routes, next_batch, waiting, retries, misses }
+        Self {
+            me,
+            land,
+            writers,
+            ready,
+            flights,
+            outrun,
+            routes,
+            next_batch,
+            waiting,
+            retries,
+            misses,
+        }
     }
 
     pub fn open(&mut self, connection: ConnectionId, id: WriterId) {
@@ -132,13 +151,13 @@ impl Gateway {
         self.waiting += 1;
     }
 
-    /// The batches to send now, each with its region and that region's owner.
+    /// The commands to send now, each with its region and that region's owner.
     pub fn flush(
         &mut self,
         (now, clock): (Moment, Stamp),
         owner_of: impl Fn(RegionId) -> Option<ServerId>,
         clients: &mut impl Clients,
-    ) -> Vec<(ServerId, RegionId, Batch)> {
+    ) -> Vec<(ServerId, RegionId, Command)> {
         let overdue = self.recall(|flight| now >= flight.give_up_at);
         for region in overdue {
             let patience = &mut self.routes[region.index()].patience;
@@ -150,15 +169,25 @@ impl Gateway {
                 self.hold(now, region, tracks, clients);
                 continue;
             };
+            for id in self.take_outrun(&mut tracks) {
+                let batch = self.launch((now, clock), region, owner, &mut vec![id]);
+                batches.push((owner, region, Command::Pursue { batch, hops_left: PURSUIT_HOPS }));
+            }
             while !tracks.is_empty() {
-                batches.push((
-                    owner,
-                    region,
-                    self.launch((now, clock), region, owner, &mut tracks),
-                ));
+                let batch = self.launch((now, clock), region, owner, &mut tracks);
+                batches.push((owner, region, Command::Serve(batch)));
             }
         }
+        self.outrun.clear();
         batches
+    }
+
+    /// Removes and returns the tracks that have missed their object too often.
+    fn take_outrun(&mut self, tracks: &mut Vec<TrackId>) -> Vec<TrackId> {
+        if self.outrun.is_empty() {
+            return Vec::new();
+        }
+        tracks.extract_if(.., |id| self.outrun.remove(id)).collect()
     }
 
     fn launch(
@@ -250,9 +279,14 @@ impl Gateway {
                 track.region =
                     if is_expected && *next == self.land.home_of(id) { asked } else { *next };
                 track.chase(sighting.filter(|(region, _)| *region != asked));
+                track.misses = track.misses.saturating_add(1);
+                if track.misses >= MISSES_BEFORE_PURSUIT {
+                    self.outrun.insert((connection, subject));
+                }
                 self.misses += 1;
                 break;
             }
+            track.misses = 0;
             let is_change = matches!(answer, Answer::Changed(..));
             if let Answer::Changed(outcome, region) = answer {
                 track.region = region;

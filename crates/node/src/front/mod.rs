@@ -15,7 +15,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use meridian_feed::Mirror;
 use meridian_placement::Map;
 use meridian_protocol::wire;
-use meridian_region::{Answer, Command, Errand};
+use meridian_region::{Answer, Errand};
 use meridian_view::{Key, View};
 use meridian_world::{Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, World};
 
@@ -257,8 +257,8 @@ impl<O: Outlet> Front<O> {
         let (connections, world) = (&mut self.connections, &self.map.world);
         let mut clients = Recipients { now, connections, view: &self.view, world };
         let batches = self.gateway.flush((now, self.clock), |r| self.mirror.owner(r), &mut clients);
-        for (owner, region, batch) in batches {
-            let command = Command::Serve(batch).encode().into();
+        for (owner, region, command) in batches {
+            let command = command.encode().into();
             self.tell_host(HostErrand::Send(owner, ForHost::Propose(region, command)));
         }
     }

@@ -73,13 +73,14 @@ impl Host {
             edition: ownership.is_open.then(|| self.publisher.edition(id)),
             answers: Vec::new(),
             sources: Vec::new(),
+            pursuits: Vec::new(),
             counters: &mut self.counters,
         };
         region.apply(entry, &mut consequences);
         // Whatever follows from this entry, in any region, is stamped after it.
         self.clock = self.clock.max(region.stamp());
 
-        let Consequences { edition, answers, sources, .. } = consequences;
+        let Consequences { edition, answers, sources, pursuits, .. } = consequences;
         match edition.map(|edition| edition.finish()) {
             Some(reached) => self.publisher.publish(region, reached),
             None => self.publisher.open(region),
@@ -88,6 +89,8 @@ impl Host {
         answers.iter().for_each(|(_, _, answers)| ownership.count_work(answers));
         self.counters.entries += 1;
         self.dispatch_parcels(id);
+        // After the parcels, so that each arrives behind the object that it is after.
+        pursuits.into_iter().for_each(|(region, command)| self.command(region, &command));
         for source in sources {
             let admitted = self.regions[&id].admitted(source);
             self.command(source, &Command::Confirm { target: id, admitted });

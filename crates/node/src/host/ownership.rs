@@ -81,6 +81,7 @@ pub(super) struct Consequences<'a> {
     pub edition: Option<Edition<'a>>,
     pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
     pub sources: Vec<RegionId>,
+    pub pursuits: Vec<(RegionId, Command)>,
     pub counters: &'a mut HostCounters,
 }
 
@@ -95,6 +96,10 @@ impl Effects for Consequences<'_> {
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {
         self.counters.requests += answers.len() as u64;
         self.answers.push((gateway, batch, answers));
+    }
+
+    fn passed_on(&mut self, region: RegionId, command: Command) {
+        self.pursuits.push((region, command));
     }
 
     fn received(&mut self, source: RegionId, admission: Admission) {

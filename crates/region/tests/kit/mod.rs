@@ -23,6 +23,7 @@ pub struct Heard {
     /// Versions made here, as against admitted.
     pub made: Vec<Version>,
     pub answers: Vec<Answer>,
+    pub passed_on: Vec<(RegionId, Command)>,
     pub admissions: Vec<(RegionId, Admission)>,
 }
 
@@ -33,6 +34,10 @@ impl Effects for Heard {
 
     fn answered(&mut self, _: ServerId, _: u64, answers: Vec<Answer>) {
         self.answers = answers;
+    }
+
+    fn passed_on(&mut self, region: RegionId, command: Command) {
+        self.passed_on.push((region, command));
     }
 
     fn received(&mut self, source: RegionId, admission: Admission) {
