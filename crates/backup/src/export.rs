@@ -11,7 +11,7 @@ use meridian_world::{HashMap, HashSet, Object, ObjectId, Place, Refusal, RegionI
 
 use crate::{Backup, Item, patiently};
 
-const SCANS_AT_ONCE: usize = 4;
+const SCANS_AT_ONCE: usize = 16;
 const READS_AT_ONCE: usize = 64;
 /// An object that slips away from this many scans in a row is taken not to be an avatar.
 const PURSUITS: usize = 8;

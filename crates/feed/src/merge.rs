@@ -11,7 +11,9 @@ use std::{
 };
 
 use meridian_region::Departure;
-use meridian_world::{Data, HashMap, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{
+    Data, HashMap, HashSet, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
+};
 
 use crate::{
     Ask,
@@ -79,8 +81,8 @@ struct Mirrored<K> {
 struct Progress {
     passed: Stamp,
     snapshots: u32,
-    /// Spares a search for what a snapshot left out, where there can be nothing.
-    has_told: bool,
+    /// The objects whose teller it is, so that a snapshot costs its own size and not the mirror's.
+    told: HashSet<ObjectId>,
 }
 
 impl<K: Copy> Merge<K> {
@@ -107,14 +109,11 @@ impl<K: Copy> Merge<K> {
     ) -> postcard::Result<()> {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = page.kind == PageKind::Snapshot;
-        let progress = &mut self.regions[page.region.index()];
-        let had_told = progress.has_told;
-        progress.has_told |= !page.events.is_empty();
-        progress.snapshots += u32::from(is_snapshot);
+        self.regions[page.region.index()].snapshots += u32::from(is_snapshot);
         for event in page.events() {
             self.take_event(now, page, event?, scene);
         }
-        if is_snapshot && had_told {
+        if is_snapshot {
             self.drop_what_was_left_out(page, scene);
         }
         self.drop_what_was_admitted_unseen(page, scene);
@@ -154,6 +153,10 @@ impl<K: Copy> Merge<K> {
             if known.is_departing {
                 self.handoffs.remove(&id);
             }
+            if known.teller != page.region {
+                self.regions[known.teller.index()].told.remove(&id);
+                self.regions[page.region.index()].told.insert(id);
+            }
             *known = Mirrored { key: known.key, ..told };
         } else {
             let Some(data) = data else { return };
@@ -167,6 +170,7 @@ impl<K: Copy> Merge<K> {
                 self.withheld.insert(id, (object, self.floor));
             }
             self.objects.insert(id, told);
+            self.regions[page.region.index()].told.insert(id);
         }
         if let Some(departure) = departure {
             self.handoffs.insert(id, (departure, now));
@@ -182,11 +186,9 @@ impl<K: Copy> Merge<K> {
     }
 
     fn drop_what_was_left_out(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
-        let snapshot = self.regions[page.region.index()].snapshots;
-        let left_out = self.objects.iter().filter(|(_, known)| {
-            known.teller == page.region && known.snapshot != snapshot && !known.is_departing
-        });
-        let ids = left_out.map(|(id, _)| *id).collect();
+        let Progress { snapshots, told, .. } = &self.regions[page.region.index()];
+        let is_left_out = |known: &Mirrored<K>| known.snapshot != *snapshots && !known.is_departing;
+        let ids = told.iter().copied().filter(|id| is_left_out(&self.objects[id])).collect();
         self.forget(ids, page.stamp, scene);
     }
 
@@ -216,7 +218,9 @@ impl<K: Copy> Merge<K> {
     fn remove(&mut self, id: ObjectId, scene: &mut impl Scene<Key = K>) {
         self.withheld.remove(&id);
         self.handoffs.remove(&id);
-        if let Some(key) = self.objects.remove(&id).and_then(|known| known.key) {
+        let Some(known) = self.objects.remove(&id) else { return };
+        self.regions[known.teller.index()].told.remove(&id);
+        if let Some(key) = known.key {
             scene.remove(key);
         }
     }
