@@ -53,7 +53,7 @@ fn a_server_that_wakes_to_fifty_heartbeats_is_not_sent_what_it_missed_fifty_time
     let at_waking = cluster.network.sent_payload_bytes;
     cluster.run(200);
     let (missed, resent) = (at_waking - at_pause, cluster.network.sent_payload_bytes - at_waking);
-    assert!(resent < 3 * missed, "it missed {missed} bytes, and was sent {resent}");
+    assert!(resent < missed, "it missed {missed} bytes, and was sent {resent}");
     cluster.converge(2_000);
 }
 
