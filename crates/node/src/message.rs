@@ -39,7 +39,16 @@ pub(crate) enum ForFront {
 pub(crate) struct Presence {
     /// Whether it is ready for viewers.
     pub is_open: bool,
+    /// The work of all its viewers.
+    pub load: Work,
+    /// Other servers' crowded regions whose viewers it takes.
+    pub helping: Vec<RegionId>,
+    /// Whom it asks to help with which region.
+    pub invitations: Vec<(RegionId, ServerId)>,
 }
+
+/// What serving viewers costs each tick: their frames' bytes, and an allowance for each write.
+pub(crate) type Work = u64;
 
 /// From a server's front to its host. Any one may be dropped.
 #[derive(Debug)]

@@ -20,6 +20,9 @@ pub struct Settings {
     pub caps: Caps,
     /// The least time between two log entries of a region.
     pub slot: Duration,
+    /// A server asks others for help with a crowd only above this load. A viewer's load is the
+    /// bytes of its frame, and 8 kB for the write. The default is about a third of a core.
+    pub comfortable_load_bytes: u64,
     /// How Raft is timed.
     pub replication: meridian_replication::Config,
     /// How viewers are served.
@@ -49,6 +52,7 @@ impl Settings {
             token_keys: Vec::new(),
             caps: Caps::default(),
             slot: Duration::from_millis(10),
+            comfortable_load_bytes: 24 << 20,
             replication: meridian_replication::Config::new(me, incarnation),
             view: meridian_view::Config::default(),
             #[cfg(feature = "planted-bugs")]

@@ -5,9 +5,10 @@ use std::ops::{Index, IndexMut};
 use meridian_protocol::wire::{self, Notice, close::Reason};
 use meridian_region::{Answer, Contents, Errand};
 use meridian_view::Viewer;
-use meridian_world::{Edit, Moment, Object, ObjectId, Outcome, Place, Refusal, RegionId, ServerId};
+use meridian_world::{Edit, Moment, Object, ObjectId, Outcome, Place, Refusal, RegionId};
 
 use super::{seal::Ticket, track::Pending, warden::Badge};
+use crate::message::Work;
 
 /// The way to one client.
 pub trait Outlet: Send {
@@ -65,11 +66,15 @@ pub(super) struct Session {
     pub changes_taken: u64,
     pub answers_given: u64,
     pub reads_waiting: usize,
-    /// The last redirect: when, and where to.
-    pub redirect: Option<(Moment, ServerId)>,
+    /// When it was last redirected, while it belongs elsewhere.
+    pub redirected_at: Option<Moment>,
     /// The client has failed to reach better servers, and is left in peace until then.
     pub stays_until: Moment,
     pub warned_of: Vec<RegionId>,
+    /// The budget that the client asked for, or 0.
+    pub budget_bytes_per_s: u32,
+    /// The work of its recent frames, smoothed.
+    pub work: Work,
     pub is_throttled: bool,
     pub is_pushed_back: bool,
     pub avatar: Option<Avatar>,
@@ -167,6 +172,13 @@ impl<O> Connection<O> {
 
 fn code(refusal: Option<Refusal>) -> i32 {
     refusal.map_or(wire::Refusal::None, Into::into).into()
+}
+
+impl Session {
+    /// Where its viewer stands, or is about to.
+    pub fn place(&self) -> Option<Place> {
+        self.avatar.as_ref()?.place.map(|(place, _)| place)
+    }
 }
 
 impl Avatar {

@@ -15,7 +15,7 @@ const MAX_BACKLOG_BYTES: usize = 32 << 10;
 /// A guess at the frame that fills a set.
 pub(super) const FIRST_FRAME_BYTES: usize = 64 << 10;
 /// Writing to a socket at all costs about as much as this many bytes of frame.
-const WRITE_WORK_BYTES: usize = 8 << 10;
+pub(super) const WRITE_WORK_BYTES: usize = 8 << 10;
 /// About 5 ms. Less work than this isn't worth waking another thread for.
 const JOB_WORK_BYTES: usize = 4 << 20;
 const MAX_JOBS: usize = 32;
@@ -85,11 +85,7 @@ impl<O: Outlet> Connection<O> {
 
     fn write_frame(&mut self, now: Moment, view: &View, floor: &[u8], bench: &mut Bench) {
         let has_news = self.has_news(now);
-        let (Some(viewer), Some(session)) = (&mut self.viewer, &mut self.session) else { return };
-        let is_throttled = viewer.is_throttled();
-        if std::mem::replace(&mut session.is_throttled, is_throttled) != is_throttled {
-            self.notice.throttled = Some(is_throttled);
-        }
+        let Some(viewer) = &mut self.viewer else { return };
         floor.clone_into(&mut self.notice.floor);
         bench.message.clear();
         join_notice(&self.notice, &mut bench.message);

@@ -1,12 +1,14 @@
 //! The half of a server that faces clients.
 
 mod connection;
+mod crowds;
 mod frames;
 mod gateway;
 mod requests;
 mod review;
 mod seal;
 mod seating;
+mod strain;
 mod track;
 mod warden;
 
@@ -22,6 +24,7 @@ use meridian_world::{Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp,
 pub use self::{
     connection::{ConnectionId, Outlet},
     frames::Workers,
+    strain::Relief,
 };
 use self::{
     connection::{Connections, Farewell},
@@ -29,6 +32,7 @@ use self::{
     gateway::{Clients, Gateway, Sighting},
     seal::Seal,
     seating::Seating,
+    strain::Strain,
     track::Pending,
     warden::Warden,
 };
@@ -41,9 +45,13 @@ use crate::{
 const STEPS_PER_REVIEW: usize = 5;
 const STEPS_PER_TIDY: usize = 100;
 const MAX_MISSED_STEPS: u128 = 100;
+/// About as long as a server takes to get over an overload that has ended.
+const RETRY_AFTER_MS: u32 = 2000;
 const REDIRECTS_PER_STEP: usize = 10;
-/// With more errands than this waiting for regions, the heavier writers are no longer read.
-const MAX_WAITING_ERRANDS: usize = 1 << 20;
+/// So many errands waiting for regions are a strain, and so many more are the limit.
+const BACKLOG_ERRANDS: usize = 1 << 17;
+const MAX_WAITING_ERRANDS: usize = 1 << 19;
+/// A writer with fewer than this waiting is never pushed back.
 const LIGHT_WRITER_ERRANDS: usize = 64;
 /// A region that has no owner by then doesn't keep a new server from opening.
 const OPENING_PATIENCE: Duration = Duration::from_secs(5);
@@ -71,6 +79,7 @@ pub struct Front<O> {
     arrivals: Vec<ConnectionId>,
     gateway: Gateway,
     seating: Seating,
+    strain: Strain,
     spare_redirects: usize,
     mirror: Mirror<Key>,
     view: View,
@@ -101,6 +110,10 @@ pub struct FrontCounters {
     pub feed_gaps: u64,
     /// Bytes of frames sent.
     pub frame_bytes: u64,
+    /// Logins refused for overload.
+    pub refused_logins: u64,
+    /// What is giving way now.
+    pub relief: Relief,
     /// Connections open now.
     pub connections: usize,
     /// Those of them that are viewers.
@@ -129,7 +142,8 @@ impl<O: Outlet> Front<O> {
             connections: Connections::new(),
             arrivals: Vec::new(),
             gateway: Gateway::new(settings.me, map.world.land, settings.incarnation),
-            seating: Seating::new(settings.me, map.clone()),
+            seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
+            strain: Strain::default(),
             spare_redirects: 0,
             mirror,
             view: View::new(&map.world, settings.view),
@@ -149,8 +163,7 @@ impl<O: Outlet> Front<O> {
         if std::mem::replace(&mut self.map, map).members != self.map.members {
             for connection in self.connections.iter_mut() {
                 let Some(session) = &connection.session else { continue };
-                let place = session.avatar.as_ref().and_then(|avatar| avatar.place);
-                connection.notice.servers = self.seating.fallbacks(place.map(|(place, _)| place));
+                connection.notice.servers = self.seating.fallbacks(session.place());
             }
         }
     }
@@ -170,7 +183,7 @@ impl<O: Outlet> Front<O> {
             News::Peers(peers) => {
                 let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
                 self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
-                self.seating.set_peers(now, &peers);
+                self.seating.set_peers(now, peers);
             }
         }
     }
@@ -218,7 +231,8 @@ impl<O: Outlet> Front<O> {
     /// Whether to read from this client. Not reading is how writers are pushed back.
     pub fn wants_input(&self, id: ConnectionId) -> bool {
         let session = self.connections.get(id).and_then(|open| open.session.as_ref());
-        let has_room = self.gateway.waiting < MAX_WAITING_ERRANDS
+        let is_coping = self.strain.relief() < Relief::PushingBack;
+        let has_room = (is_coping && self.gateway.waiting < MAX_WAITING_ERRANDS)
             || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS;
         has_room
             && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
@@ -235,6 +249,8 @@ impl<O: Outlet> Front<O> {
         self.forward(now);
         self.steps += 1;
         let step = Duration::from_millis(self.settings.view.step_ms.into());
+        let tick = step * self.settings.view.steps_per_tick;
+        self.strain.note_step(now, tick, self.gateway.waiting > BACKLOG_ERRANDS);
         self.next_step = self.next_step + step;
         // Steps are the view's clock, so those that were missed must still be counted.
         let missed = (now - self.next_step).as_micros() / step.as_micros();
@@ -294,6 +310,7 @@ impl<O: Outlet> Front<O> {
             retried_batches: self.gateway.retries,
             misses: self.gateway.misses,
             feed_gaps: self.mirror.gaps(),
+            relief: self.strain.relief(),
             connections: self.connections.len(),
             waiting_errands: self.gateway.waiting,
             mirrored_objects: self.mirror.object_count(),
@@ -316,7 +333,11 @@ impl<O: Outlet> Front<O> {
             let has_owners = self.seating.is_open()
                 || now - self.started_at > OPENING_PATIENCE
                 || self.owners().count() == self.map.world.land.region_count();
-            self.seating.review(now, has_owners && self.mirror.is_complete());
+            self.seating.review(
+                now,
+                has_owners && self.mirror.is_complete(),
+                self.mirror.delivered_revision(),
+            );
             self.tell_host(HostErrand::Announce(self.seating.presence()));
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
@@ -349,7 +370,9 @@ impl<O: Outlet> Front<O> {
         if let Some(Farewell(reason, message)) = farewell {
             tracing::debug!(?reason, message, "closed a connection");
             let connection = &mut self.connections[id];
-            let close = wire::Close { reason: reason.into(), message, retry_after_ms: 0 };
+            let retry_after_ms =
+                if reason == wire::close::Reason::Busy { RETRY_AFTER_MS } else { 0 };
+            let close = wire::Close { reason: reason.into(), message, retry_after_ms };
             connection.notice.close = Some(close);
             connection.speak(now, &mut Vec::new());
         }

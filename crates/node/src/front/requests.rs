@@ -11,7 +11,7 @@ use meridian_world::{Change, Edit, Moment, ObjectId, Place, Refusal, RegionId, S
 use prost::Message;
 
 use super::{
-    ConnectionId, Front, Outlet,
+    ConnectionId, Front, Outlet, Relief,
     connection::{Avatar, Connection, Farewell, Session},
     locate,
     seal::Ticket,
@@ -84,10 +84,8 @@ impl<O: Outlet> Front<O> {
             (Some(Kind::Read(read)), Some(true)) => self.read(now, id, read),
             (Some(Kind::Scan(scan)), Some(true)) => self.scan(now, id, scan),
             (Some(Kind::SetBudget(budget)), Some(true)) => {
-                self.connections[id]
-                    .viewer
-                    .iter_mut()
-                    .for_each(|v| v.set_budget(budget.bytes_per_s));
+                let session = self.connections[id].session.as_mut().expect("it is watching");
+                session.budget_bytes_per_s = budget.bytes_per_s;
                 Ok(())
             }
             (None, _) => Err(malformed("a request is empty, or of an unknown kind")),
@@ -110,7 +108,7 @@ impl<O: Outlet> Front<O> {
         let near = hello.near.map(Place::from).filter(|_| ticket.avatar.is_some());
         let near = near.filter(|&place| self.map.world.land.contains(place));
         let insists = hello.detours >= MAX_DETOURS;
-        let lot = ticket.writer.0.wrapping_add(hello.detours.into());
+        let lot = ticket.lot(hello.detours.into());
         // Someone else may have moved the avatar. Going by `near` would send such a client back
         // to the server that has just sent it here.
         let is_here = |place: &Place| self.seating.better_server(Some(*place), lot).is_none();
@@ -124,6 +122,14 @@ impl<O: Outlet> Front<O> {
             self.redirect(now, id, server);
             self.end(now, id, None);
             return Ok(());
+        }
+        let is_login = hello.ticket.is_empty() && ticket.avatar.is_some();
+        if is_login && self.strain.relief() >= Relief::RefusingLogins {
+            self.counters.refused_logins += 1;
+            return Err(Farewell(
+                Reason::Busy,
+                "the server is overloaded; try again shortly".into(),
+            ));
         }
         if let Some(place) = near {
             self.seating.accommodate(now, place, true);
@@ -197,6 +203,7 @@ impl<O: Outlet> Front<O> {
             let ids = watch.held_ids.into_iter().map(ObjectId);
             let held = ids.zip(watch.held_versions.into_iter().map(Version)).collect();
             let budget = watch.budget_bytes_per_s;
+            session.budget_bytes_per_s = budget;
             connection.viewer = Some(self.view.add_viewer(avatar.id, floor, held, budget));
             self.counters.viewers += 1;
             connection.frame_bytes = super::frames::FIRST_FRAME_BYTES;
@@ -350,9 +357,11 @@ impl Session {
             changes_taken: 0,
             answers_given: 0,
             reads_waiting: 0,
-            redirect: None,
+            redirected_at: None,
             stays_until,
             warned_of: Vec::new(),
+            budget_bytes_per_s: 0,
+            work: 0,
             is_throttled: false,
             is_pushed_back: false,
             avatar,

@@ -6,7 +6,13 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
-use super::{ConnectionId, Front, Outlet, connection::Farewell, track::Subject};
+use super::{
+    ConnectionId, Front, Outlet, Relief,
+    connection::{Connection, Farewell},
+    frames::WRITE_WORK_BYTES,
+    track::Subject,
+};
+use crate::message::Work;
 
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
@@ -22,6 +28,12 @@ const MAX_TOUCH_INTERVAL: Duration = Duration::from_secs(2);
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// How long a session that has lost its avatar may wait for its last answers.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
+/// A viewer that has just arrived is not shed again.
+const SETTLING_IN: Duration = Duration::from_secs(1);
+/// A larger frame is a set being filled, which says nothing of the frames to come.
+const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
+/// Enough for a crowded viewer's nearest objects.
+const STRAINED_BUDGET_BYTES_PER_S: u32 = 40_000;
 const MAX_BACKED_UP: Duration = Duration::from_secs(15);
 
 impl<O: Outlet> Front<O> {
@@ -52,6 +64,7 @@ impl<O: Outlet> Front<O> {
         }
         self.mind_avatar(now, id)?;
         self.usher(now, id);
+        self.weigh(now, id);
         Ok(())
     }
 
@@ -64,6 +77,38 @@ impl<O: Outlet> Front<O> {
             (avatar.lost.is_some() || !is_mirrored).then_some(connection.id)
         });
         adrift.collect()
+    }
+
+    /// Sets a viewer's budget, counts its work, and sheds it if others of its crowd have less.
+    fn weigh(&mut self, now: Moment, id: ConnectionId) {
+        let Connection {
+            session: Some(session), viewer: Some(viewer), frame_bytes, notice, ..
+        } = &mut self.connections[id]
+        else {
+            return;
+        };
+        let is_strained = self.strain.relief() >= Relief::Rationing;
+        viewer.set_budget(match session.budget_bytes_per_s {
+            0 | STRAINED_BUDGET_BYTES_PER_S.. if is_strained => STRAINED_BUDGET_BYTES_PER_S,
+            asked => asked,
+        });
+        let is_throttled = is_strained || viewer.is_throttled();
+        if std::mem::replace(&mut session.is_throttled, is_throttled) != is_throttled {
+            notice.throttled = Some(is_throttled);
+        }
+
+        let work = (WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(*frame_bytes)) as Work;
+        session.work = if session.work == 0 { work } else { (7 * session.work + work) / 8 };
+        let Some(place) = session.place() else { return };
+        self.seating.count(place, session.work);
+        let has_settled = session.watching_since.is_some_and(|then| now - then > SETTLING_IN);
+        if has_settled
+            && now >= session.stays_until
+            && session.redirected_at.is_none()
+            && let Some(server) = self.seating.shed(place, session.work, session.ticket.lot(now.0))
+        {
+            self.redirect(now, id, server);
+        }
     }
 
     /// Keeps the avatar alive and its place known, and ends a session that has lost it.
@@ -111,24 +156,23 @@ impl<O: Outlet> Front<O> {
     /// Sends a client to the server where it belongs, and makes room for it here meanwhile.
     pub(super) fn usher(&mut self, now: Moment, id: ConnectionId) {
         let Some(session) = &mut self.connections[id].session else { return };
-        let place = session.avatar.as_ref().and_then(|avatar| avatar.place).map(|(place, _)| place);
-        let lot = session.ticket.writer.0.wrapping_add(now.0 >> 20);
+        let (place, lot) = (session.place(), session.ticket.lot(now.0));
         let may_move = now >= session.stays_until || self.seating.is_cut_off();
         let better = self.seating.better_server(place, lot).filter(|_| may_move);
         if better.is_none() {
-            session.redirect = None;
+            session.redirected_at = None;
         }
-        let has_stayed = session.redirect.is_some_and(|(then, _)| now - then > REDIRECT_GRACE);
+        let has_stayed = session.redirected_at.is_some_and(|then| now - then > REDIRECT_GRACE);
         let insist = better.is_none() || has_stayed;
         let is_served = place.is_none_or(|place| self.seating.accommodate(now, place, insist));
 
         let Some(server) = better else { return };
-        let is_told = |(then, to): (Moment, ServerId)| to == server && now - then < REDIRECT_AGAIN;
+        let is_told = session.redirected_at.is_some_and(|then| now - then < REDIRECT_AGAIN);
         // Viewers who are well served here can go a few at a time.
         let is_urgent = !is_served || self.seating.is_cut_off();
-        if !session.redirect.is_some_and(is_told) && (is_urgent || self.spare_redirects > 0) {
+        if !is_told && (is_urgent || self.spare_redirects > 0) {
             self.spare_redirects = self.spare_redirects.saturating_sub(1);
-            session.redirect = Some((now, server));
+            session.redirected_at = Some(now);
             self.redirect(now, id, server);
         }
     }

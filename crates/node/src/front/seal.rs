@@ -19,6 +19,13 @@ pub(super) struct Ticket {
     pub bearer: [u8; 16],
 }
 
+impl Ticket {
+    /// A number that looks random, for choosing among servers. Each `draw` gives another.
+    pub fn lot(&self, draw: u64) -> u64 {
+        (self.writer.0 ^ draw).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 16
+    }
+}
+
 /// Something that is signed. Each kind has its own label, so one can't pass for another.
 pub(super) trait Sealed: Serialize + DeserializeOwned {
     const LABEL: u8;

@@ -13,7 +13,8 @@ use meridian_feed::Interest;
 use meridian_placement::{Map, Standing};
 use meridian_world::{Area, Land, Moment, Place, RegionId, ServerId};
 
-use crate::message::Presence;
+use super::crowds::Crowds;
+use crate::message::{Presence, Work};
 
 /// A viewer stays with its server this far past the border, so that pacing along one costs nothing.
 const KEEP_MM: u32 = 24_000;
@@ -32,14 +33,15 @@ pub(super) struct Seating {
     map: Arc<Map>,
     /// Earlier maps, oldest first, each with the moment until which the seats go by it.
     outgoing: VecDeque<(Moment, Arc<Map>)>,
-    /// Each reachable peer, and since when it has been open.
-    peers: BTreeMap<ServerId, Option<Moment>>,
+    /// Each reachable peer: since when it has been open, and what it last said.
+    peers: BTreeMap<ServerId, (Option<Moment>, Presence)>,
     /// Peers that have served their probation.
     trusted: Vec<ServerId>,
     is_open: bool,
     is_cut_off: bool,
     /// For each region, the server for its viewers.
     seats: Vec<ServerId>,
+    crowds: Crowds,
     covered: BTreeMap<RegionId, Cover>,
     /// Whether `covered` has changed since the interest was last drawn.
     is_cover_new: bool,
@@ -52,7 +54,7 @@ struct Cover {
 }
 
 impl Seating {
-    pub fn new(me: ServerId, map: Arc<Map>) -> Self {
+    pub fn new(me: ServerId, map: Arc<Map>, comfort: Work) -> Self {
         let (outgoing, peers, trusted, is_open, is_cut_off, covered, is_cover_new) =
             Default::default();
         let seats = vec![me; map.world.land.region_count()];
@@ -65,6 +67,7 @@ impl Seating {
             is_open,
             is_cut_off,
             seats,
+            crowds: Crowds::new(me, comfort),
             covered,
             is_cover_new,
         };
@@ -76,20 +79,23 @@ impl Seating {
         self.outgoing.push_back((now + NOTICE, std::mem::replace(&mut self.map, map)));
     }
 
-    pub fn set_peers(&mut self, now: Moment, peers: &[(ServerId, Presence)]) {
-        let since = |id| self.peers.get(id).copied().flatten().unwrap_or(now);
-        self.peers =
-            peers.iter().map(|(id, said)| (*id, said.is_open.then(|| since(id)))).collect();
+    pub fn set_peers(&mut self, now: Moment, peers: Vec<(ServerId, Presence)>) {
+        let since = |id| self.peers.get(&id).and_then(|(since, _)| *since).unwrap_or(now);
+        let peers =
+            peers.into_iter().map(|(id, said)| (id, (said.is_open.then(|| since(id)), said)));
+        self.peers = peers.collect();
         self.count_domains();
     }
 
-    /// Works the seats out again. `is_fed` says whether the mirror has all that it asked for.
-    pub fn review(&mut self, now: Moment, is_fed: bool) {
+    /// Works the seats out again. `is_fed` says whether the mirror has all that it asked for,
+    /// and `delivered` is the newest revision of the interest that it has in full.
+    pub fn review(&mut self, now: Moment, is_fed: bool, delivered: Option<u64>) {
         self.outgoing.retain(|(until, _)| now < *until);
         let is_willing = self.is_serving(self.me) && !self.is_cut_off();
         self.is_open = is_willing && (self.is_open || is_fed);
         let is_proven = |since: &Option<Moment>| since.is_some_and(|then| now - then >= PROBATION);
-        let proven = self.peers.iter().filter(|(_, since)| is_proven(since)).map(|(id, _)| *id);
+        let proven =
+            self.peers.iter().filter(|(_, (since, _))| is_proven(since)).map(|(id, _)| *id);
         self.trusted = proven.filter(|&id| self.is_serving(id)).collect();
 
         for region in self.land().regions() {
@@ -106,14 +112,38 @@ impl Seating {
                 self.cover(now, region);
             }
         }
+        self.review_crowds(now, delivered);
         let before = self.covered.len();
         self.covered.retain(|_, cover| now - cover.needed_at < COVER_LIFE);
         self.is_cover_new |= self.covered.len() < before;
     }
 
+    fn review_crowds(&mut self, now: Moment, delivered: Option<u64>) {
+        let peers: Vec<_> = self.trusted.iter().map(|id| (*id, &self.peers[id].1)).collect();
+        let revision = |region| self.covered.get(&region).and_then(|cover| cover.revision);
+        let is_mirrored = |region| revision(region).is_some_and(|first| Some(first) <= delivered);
+        self.crowds.review(now, &peers, &self.seats, is_mirrored);
+        if !self.is_open {
+            self.crowds.withdraw();
+        }
+        for region in self.crowds.helped_regions().collect::<Vec<_>>() {
+            self.cover(now, region);
+        }
+    }
+
+    /// Counts a viewer's work, once between two reviews.
+    pub fn count(&mut self, place: Place, work: Work) {
+        self.crowds.count(self.region_for(place), work);
+    }
+
+    /// A less loaded server for a viewer who is in the right place here, if it should go there.
+    pub fn shed(&mut self, place: Place, work: Work, lot: u64) -> Option<ServerId> {
+        self.crowds.shed(self.region_for(place), work, lot)
+    }
+
     /// What to tell the other servers.
     pub fn presence(&self) -> Presence {
-        Presence { is_open: self.is_open }
+        self.crowds.presence(self.is_open)
     }
 
     pub fn is_open(&self) -> bool {
@@ -139,14 +169,15 @@ impl Seating {
         let Some(place) = place else {
             return self.any_trusted(lot).filter(|_| !self.is_serving(self.me));
         };
-        let seat = self.seats[self.land().region_at(place).index()];
-        (seat != self.me && self.seat_near(place).is_none()).then_some(seat)
+        let region =
+            Some(self.land().region_at(place)).filter(|_| self.seat_near(place).is_none())?;
+        self.crowds.server_for(region, lot).or(Some(self.seats[region.index()]))
     }
 
     /// Keeps the mirror wide enough for a viewer at `place`, widening it only if `insist`.
     /// Returns whether it is wide enough.
     pub fn accommodate(&mut self, now: Moment, place: Place, insist: bool) -> bool {
-        let region = self.seat_near(place).unwrap_or(self.land().region_at(place));
+        let region = self.region_for(place);
         let is_accommodated = insist || self.covered.contains_key(&region);
         if is_accommodated {
             self.cover(now, region);
@@ -216,9 +247,15 @@ impl Seating {
         self.is_cover_new |= cover.revision.is_none();
     }
 
-    /// A region seated here that is close enough to `place` to keep a viewer.
+    /// The region on whose account a viewer at `place` is here.
+    fn region_for(&self, place: Place) -> RegionId {
+        self.seat_near(place).unwrap_or(self.land().region_at(place))
+    }
+
+    /// A region seated or helped here that is close enough to `place` to keep a viewer.
     fn seat_near(&self, place: Place) -> Option<RegionId> {
-        self.regions_near(place).find(|region| self.seats[region.index()] == self.me)
+        self.regions_near(place)
+            .find(|&region| self.seats[region.index()] == self.me || self.crowds.is_helping(region))
     }
 
     /// The region under `place`, then those under the corners of the square that is kept around it.
@@ -270,13 +307,13 @@ mod tests {
 
     fn review(seating: &mut Seating, at_ms: u64) {
         let (now, other) = (Moment(at_ms * 1000), ServerId(1 - seating.me.0));
-        seating.set_peers(now, &[(other, Presence { is_open: true })]);
-        seating.review(now, true);
+        seating.set_peers(now, vec![(other, Presence { is_open: true, ..Presence::default() })]);
+        seating.review(now, true, None);
     }
 
     #[test]
     fn viewers_move_only_after_their_next_server_has_had_time_to_mirror_their_region() {
-        let [mut old, mut new] = [0, 1].map(|me| Seating::new(ServerId(me), map(2, 0)));
+        let [mut old, mut new] = [0, 1].map(|me| Seating::new(ServerId(me), map(2, 0), 1 << 20));
         for seating in [&mut old, &mut new] {
             [0, 2000, 5000].into_iter().for_each(|at_ms| review(seating, at_ms));
             seating.set_map(Moment(5_000_000), map(2, 1));
@@ -291,7 +328,7 @@ mod tests {
     #[test]
     fn servers_that_were_drained_are_not_missed() {
         for (serving, is_cut_off) in [(2, false), (5, true)] {
-            let mut seating = Seating::new(ServerId(0), map(serving, 0));
+            let mut seating = Seating::new(ServerId(0), map(serving, 0), 1 << 20);
             review(&mut seating, 0);
             assert_eq!(seating.is_cut_off(), is_cut_off);
         }

@@ -1,0 +1,324 @@
+//! Spreading a crowd over other servers, and gathering it again.
+//!
+//! The servers of a crowded region's viewers are its *team*: its usual server, and any helpers.
+//! Nobody is in charge, so nothing needs taking over when a server dies, and the directory isn't
+//! needed. Each server knows the others' loads from heartbeats, and follows three rules:
+//!
+//! - if its team is overloaded, it invites the least loaded outsiders;
+//! - if it has more than its team's mean, it sheds viewers to those with less;
+//! - if it is a helper that the team could comfortably do without, it retires.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_world::{Moment, RegionId, ServerId};
+
+use crate::message::{Presence, Work};
+
+/// A helper retires only after this long without being needed, and one at a time.
+const CALM: Duration = Duration::from_secs(3);
+
+/// Shares of a load, in percent. The gaps between them are what prevents oscillation.
+const INVITE_ABOVE_MEAN: Work = 120;
+const RETIRE_BELOW_MEAN: Work = 105;
+const RETIRE_BELOW_COMFORT: Work = 60;
+const SHED_ABOVE_TEAM: Work = 115;
+
+pub(super) struct Crowds {
+    me: ServerId,
+    /// A server with less load than this never asks for help.
+    comfort: Work,
+    /// The work of this server's viewers in each region: as last counted, and being counted.
+    carried: BTreeMap<RegionId, Work>,
+    tally: BTreeMap<RegionId, Work>,
+    helping: BTreeMap<RegionId, Help>,
+    teams: BTreeMap<RegionId, Team>,
+    invitations: Vec<(RegionId, ServerId)>,
+    /// How much may be shed before the next count.
+    surplus: Work,
+}
+
+struct Help {
+    /// Whether the mirror has the region yet. Only then is the help announced.
+    is_ready: bool,
+    needed_at: Moment,
+    team_size: usize,
+}
+
+/// Each member with its load: the usual server first, and then the helpers by id.
+#[derive(Default)]
+struct Team(Vec<(ServerId, Work)>);
+
+impl Team {
+    fn total(&self) -> Work {
+        self.0.iter().map(|(_, load)| load).sum()
+    }
+
+    fn mean(&self) -> Work {
+        self.total() / self.0.len().max(1) as Work
+    }
+
+    fn has(&self, server: ServerId) -> bool {
+        self.0.iter().any(|(member, _)| *member == server)
+    }
+
+    /// Draws a member, with odds in proportion to how far it is below `ceiling`.
+    fn draw(&self, ceiling: Work, lot: u64) -> Option<ServerId> {
+        let room = |load: &Work| ceiling.saturating_sub(*load);
+        let mut ticket = lot.checked_rem(self.0.iter().map(|(_, load)| room(load)).sum())?;
+        let holds_ticket = |(_, load): &&(_, Work)| {
+            let is_it = ticket < room(load);
+            ticket = ticket.saturating_sub(room(load));
+            is_it
+        };
+        self.0.iter().find(holds_ticket).map(|(server, _)| *server)
+    }
+}
+
+fn percent(share: Work, of: Work) -> Work {
+    of * share / 100
+}
+
+impl Crowds {
+    pub fn new(me: ServerId, comfort: Work) -> Self {
+        let (carried, tally, helping, teams, invitations, surplus) = Default::default();
+        Self { me, comfort, carried, tally, helping, teams, invitations, surplus }
+    }
+
+    /// Counts one viewer. Each is counted once between two reviews.
+    pub fn count(&mut self, region: RegionId, work: Work) {
+        *self.tally.entry(region).or_default() += work;
+    }
+
+    /// `peers` are the other servers that take viewers, and `seats` each region's usual server.
+    pub fn review(
+        &mut self,
+        now: Moment,
+        peers: &[(ServerId, &Presence)],
+        seats: &[ServerId],
+        is_mirrored: impl Fn(RegionId) -> bool,
+    ) {
+        self.carried = std::mem::take(&mut self.tally);
+        let invitations = peers.iter().flat_map(|(_, said)| &said.invitations);
+        for &(region, _) in invitations.filter(|(_, guest)| *guest == self.me) {
+            let help = Help { is_ready: false, needed_at: now, team_size: 0 };
+            self.helping.entry(region).or_insert(help).needed_at = now;
+        }
+        self.helping.retain(|&region, help| {
+            help.is_ready |= is_mirrored(region);
+            seats.get(region.index()).is_some_and(|&seat| seat != self.me)
+        });
+
+        let mine = self.presence(true);
+        let mut servers: Vec<_> = peers.iter().copied().chain([(self.me, &mine)]).collect();
+        servers.sort_unstable_by_key(|(server, _)| *server);
+        self.form_teams(&servers, seats);
+        let everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
+        self.invite(&everyone, seats);
+        self.retire(now, everyone.mean());
+
+        let mine = self.teams.values().filter(|team| team.has(self.me));
+        let lightest = mine.map(Team::mean).min().unwrap_or(Work::MAX / 1000);
+        let is_heavy = self.load() > percent(SHED_ABOVE_TEAM, lightest).max(self.comfort / 2);
+        // A part at a time, since the others' loads are known only a heartbeat late.
+        self.surplus = if is_heavy { (self.load() - lightest) / 8 } else { 0 };
+    }
+
+    fn form_teams(&mut self, servers: &[(ServerId, &Presence)], seats: &[ServerId]) {
+        self.teams.clear();
+        for &(helper, said) in servers {
+            for &region in &said.helping {
+                let seat = seats.get(region.index());
+                let usual = servers.iter().filter(|(server, _)| Some(server) == seat);
+                let usual = || Team(usual.map(|(server, said)| (*server, said.load)).collect());
+                let team = self.teams.entry(region).or_insert_with(usual);
+                if !team.has(helper) {
+                    team.0.push((helper, said.load));
+                }
+            }
+        }
+    }
+
+    /// Asks for help with the regions that make up the heavier half of this server's load.
+    fn invite(&mut self, everyone: &Team, seats: &[ServerId]) {
+        self.invitations.clear();
+        let bearable = self.comfort.max(percent(INVITE_ABOVE_MEAN, everyone.mean()));
+        if self.load() <= bearable {
+            return;
+        }
+        let mut lightest_first = everyone.0.clone();
+        lightest_first.sort_unstable_by_key(|&(server, load)| (load, server));
+        let mut heaviest_first: Vec<_> = self.carried.iter().map(|(r, work)| (*work, *r)).collect();
+        heaviest_first.sort_unstable_by(|a, b| b.cmp(a));
+
+        let mut unhelped = self.load();
+        for (work, region) in heaviest_first {
+            if unhelped <= self.load() / 2 {
+                break;
+            }
+            unhelped -= work;
+            let mut team = match self.teams.get(&region) {
+                Some(team) => Team(team.0.clone()),
+                None if seats[region.index()] == self.me => Team(vec![(self.me, self.load())]),
+                None => continue,
+            };
+            for &(outsider, load) in &lightest_first {
+                if !team.has(outsider) && team.mean() > bearable {
+                    team.0.push((outsider, load));
+                    self.invitations.push((region, outsider));
+                }
+            }
+        }
+    }
+
+    fn retire(&mut self, now: Moment, mean: Work) {
+        let easy =
+            percent(RETIRE_BELOW_COMFORT, self.comfort).max(percent(RETIRE_BELOW_MEAN, mean));
+        let load = self.load();
+        self.helping.retain(|region, help| {
+            let Some(team) = self.teams.get(region).filter(|_| help.is_ready) else { return true };
+            let work = self.carried.get(region).copied().unwrap_or(0);
+            let others = team.0.len() as Work - 1;
+            let is_spare = team.total() - (load - work) < easy * others
+                && team.0.last().is_some_and(|(newest, _)| *newest == self.me)
+                && help.team_size == team.0.len();
+            if work > 0 && !is_spare {
+                help.needed_at = now;
+            }
+            help.team_size = team.0.len();
+            now - help.needed_at < CALM
+        });
+    }
+
+    /// This server is no longer fit to help anyone.
+    pub fn withdraw(&mut self) {
+        self.helping.clear();
+        self.invitations.clear();
+    }
+
+    pub fn presence(&self, is_open: bool) -> Presence {
+        let helping = self.helped_regions().filter(|&region| self.is_helping(region)).collect();
+        Presence { is_open, load: self.load(), helping, invitations: self.invitations.clone() }
+    }
+
+    /// The regions that must be mirrored for the sake of helping.
+    pub fn helped_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.helping.keys().copied()
+    }
+
+    pub fn is_helping(&self, region: RegionId) -> bool {
+        self.helping.get(&region).is_some_and(|help| help.is_ready)
+    }
+
+    /// The server for a newcomer to `region`, if that has a team.
+    pub fn server_for(&self, region: RegionId, lot: u64) -> Option<ServerId> {
+        let team = self.teams.get(&region)?;
+        let heaviest = team.0.iter().map(|(_, load)| *load).max()?;
+        team.draw(heaviest + self.comfort / 8 + 1, lot).filter(|&server| server != self.me)
+    }
+
+    /// A lighter server for one of this server's viewers, if it should go.
+    pub fn shed(&mut self, region: RegionId, work: Work, lot: u64) -> Option<ServerId> {
+        let team = self.teams.get(&region).filter(|_| self.surplus >= work)?;
+        let lighter = team.draw(team.mean().min(self.load().saturating_sub(2 * work)), lot)?;
+        self.surplus -= work;
+        Some(lighter)
+    }
+
+    fn load(&self) -> Work {
+        self.carried.values().sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COMFORT: Work = 1000;
+
+    /// Eight servers, each the usual one for its own region, with viewers of one unit of work each.
+    struct Cluster {
+        servers: Vec<Crowds>,
+        said: Vec<Presence>,
+        /// Each viewer's region and server.
+        viewers: Vec<(RegionId, ServerId)>,
+        now: Moment,
+        moves: usize,
+    }
+
+    impl Cluster {
+        fn new() -> Self {
+            let servers = (0..8).map(|id| Crowds::new(ServerId(id), COMFORT)).collect();
+            let (said, viewers) = (vec![Presence::default(); 8], Vec::new());
+            let mut cluster = Self { servers, said, viewers, now: Moment(0), moves: 0 };
+            (0..8).for_each(|region| cluster.arrive(region, 300));
+            cluster
+        }
+
+        fn arrive(&mut self, region: u32, count: u64) {
+            for lot in (1..=count).map(|n| n.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 8) {
+                let helper = self.servers[region as usize].server_for(RegionId(region), lot);
+                self.viewers.push((RegionId(region), helper.unwrap_or(ServerId(region))));
+            }
+        }
+
+        fn run(&mut self, reviews: usize) {
+            let seats: Vec<_> = (0..8).map(ServerId).collect();
+            for _ in 0..reviews {
+                self.now = self.now + Duration::from_millis(100);
+                for (n, (region, server)) in self.viewers.iter_mut().enumerate() {
+                    let lot = (self.now.0 + n as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 8;
+                    let crowds = &mut self.servers[server.0 as usize];
+                    crowds.count(*region, 1);
+                    let to = if server.0 == region.0 || crowds.is_helping(*region) {
+                        crowds.shed(*region, 1, lot)
+                    } else {
+                        crowds.server_for(*region, lot).or(Some(ServerId(region.0)))
+                    };
+                    self.moves += usize::from(to.is_some());
+                    *server = to.unwrap_or(*server);
+                }
+                for crowds in &mut self.servers {
+                    let peers = seats.iter().copied().zip(&self.said);
+                    let peers: Vec<_> = peers.filter(|(id, _)| *id != crowds.me).collect();
+                    crowds.review(self.now, &peers, &seats, |_| true);
+                }
+                self.said = self.servers.iter().map(|crowds| crowds.presence(true)).collect();
+            }
+        }
+
+        fn heaviest(&self) -> Work {
+            self.said.iter().map(|said| said.load).max().unwrap()
+        }
+    }
+
+    /// Crowds form over ten seconds. They must end up spread, stay put, and gather when they go.
+    fn check(crowds: &[(u32, u64)]) {
+        let mut cluster = Cluster::new();
+        for _ in 0..100 {
+            crowds.iter().for_each(|&(region, size)| cluster.arrive(region, size / 100));
+            cluster.run(1);
+        }
+        cluster.run(200);
+        let mean = cluster.viewers.len() as Work / 8;
+        assert!(cluster.heaviest() <= COMFORT.max(mean) * 3 / 2, "{:?}", cluster.said);
+        assert!(cluster.moves < cluster.viewers.len(), "{} moves", cluster.moves);
+
+        let moves = cluster.moves;
+        cluster.run(600);
+        assert_eq!(cluster.moves, moves, "a steady crowd keeps moving");
+
+        let ordinary = cluster.viewers.drain(..8 * 300).collect();
+        cluster.viewers = ordinary;
+        cluster.run(400);
+        assert!(cluster.said.iter().all(|said| said.helping.is_empty() && said.load == 300));
+    }
+
+    #[test]
+    fn crowds_spread_stay_put_and_gather_again() {
+        check(&[(3, 1500)]);
+        check(&[(3, 4000)]);
+        check(&[(3, 20_000)]);
+        check(&[(0, 5000), (1, 5000), (2, 5000), (3, 5000)]);
+        check(&[(0, 12_000), (5, 3000), (7, 800)]);
+    }
+}
