@@ -174,7 +174,9 @@ impl Session {
             detours: self.search.detours,
             next_sequence: self.next_unsent,
         }));
-        self.search.attempt(url, hello);
+        // A login must reach other viewers in 250 ms, even if the first server tried is hung.
+        let is_first_try = self.ticket.is_empty() && self.search.detours == 0;
+        self.search.attempt(url, hello, if is_first_try { 50 * MS } else { 300 * MS });
     }
 
     fn handle_greeting(&mut self, url: String, greeting: Result<(Link, Bytes)>) {

@@ -39,8 +39,8 @@ impl Search {
         choice.map(|url| url.to_string()).unwrap_or_default()
     }
 
-    pub fn attempt(&mut self, url: String, hello: Bytes) {
-        self.next_us = now_us() + self.rng.random_range(300..350) * MS;
+    pub fn attempt(&mut self, url: String, hello: Bytes, patience_us: u64) {
+        self.next_us = now_us() + self.rng.random_range(patience_us..patience_us * 7 / 6);
         self.latest.clone_from(&url);
         let access = self.access.clone();
         self.attempts.spawn(async move {
