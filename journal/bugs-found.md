@@ -18,3 +18,4 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | One of two writers of a fast-moving object followed it through every region that it had been in, a round trip each. | simulator, `stale` in calm seeds 9860 and 11038 | The gateway takes the mirror's short cut (9c6d1af) |
 | The short cut needs the object in the mirror. Without it, a gateway stayed one region behind two other writers for nine round trips. | simulator, calm seed 19714, the only one of 35,000 | After three misses, regions pass the batch on behind the handoff. That seed's slowest answer fell from 197 to 129 ms |
 | A server in its first 100 ms, having heard no peer, welcomed clients that it couldn't serve. Counting domains, above, had brought this in. | simulator, seed 46998 | It starts out cut off |
+| With a million objects a server, one lost link froze every front for minutes. For each region's snapshot, the mirror searched all its objects for those left out. | importing 4 million objects into four servers | It keeps each region's ids (9c30706) |
