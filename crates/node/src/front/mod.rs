@@ -209,6 +209,7 @@ impl<O: Outlet> Front<O> {
 
     /// A client has gone. Its avatar stays for the grace period.
     pub fn handle_disconnect(&mut self, id: ConnectionId) -> Option<O> {
+        self.touch_on_parting(id);
         let connection = self.connections.remove(id)?;
         self.gateway.close(self.next_step, id);
         connection.session.iter().for_each(|session| self.warden.leave(&session.badge));

@@ -28,6 +28,9 @@ const MAX_READS_WAITING: usize = 256;
 /// After this many detours a client is kept, and not sent on again for [`PEACE`].
 const MAX_DETOURS: u32 = 3;
 const PEACE: Duration = Duration::from_secs(5);
+/// A client that was sent on twice may be back where it started, because its Hello names its newest
+/// place and its backlog older ones. Sent on again at once, it would never read an answer.
+const BREATHER: Duration = Duration::from_millis(500);
 
 fn malformed(problem: &str) -> Farewell {
     Malformed::from(problem).into()
@@ -143,7 +146,11 @@ impl<O: Outlet> Front<O> {
             window: badge.window(),
             copies: self.map.copies() as u32,
         });
-        let stays_until = if insists { now + PEACE } else { now };
+        let stays_until = match hello.detours {
+            0 | 1 => now,
+            _ if insists => now + PEACE,
+            _ => now + BREATHER,
+        };
         self.warden.enter(&badge);
         connection.session =
             Some(Session::new(now, ticket, badge, near, hello.next_sequence, stays_until));
@@ -190,7 +197,9 @@ impl<O: Outlet> Front<O> {
         let floor = if self.settings.bug == Some(crate::Bug::DropFloor) { Stamp(0) } else { floor };
         self.counters.resumes += u64::from(floor > Stamp(0));
         self.notice_stall(now);
-        let floor = floor.max(self.least_floor);
+        // Just after a partition, part of the mirror may still be from before it.
+        let floor =
+            floor.max(if self.seating.is_settled() { self.least_floor } else { self.clock });
         self.floor = self.floor.max(floor);
         self.clock = self.clock.max(floor);
 

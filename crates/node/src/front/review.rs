@@ -23,6 +23,8 @@ const PLACE_LIFE: Duration = Duration::from_millis(500);
 const ARRIVAL: Duration = Duration::from_millis(40);
 /// How often a region is asked where an avatar is that the mirror lacks.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A touch this recent needn't be repeated, so a moving viewer's change of server costs none.
+const FRESH_TOUCH: Duration = Duration::from_millis(200);
 const MAX_TOUCH_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a client has to follow its Hello with a Watch, and its Watch with a login.
 const HANDSHAKE: Duration = Duration::from_secs(10);
@@ -151,6 +153,18 @@ impl<O: Outlet> Front<O> {
             self.ask(now, (id, Subject::Object(avatar)), 0, Errand::Touch(avatar));
         }
         Ok(())
+    }
+
+    /// An avatar's grace runs from when its client went, which may be long after the last touch.
+    pub(super) fn touch_on_parting(&mut self, id: ConnectionId) {
+        let session = self.connections.get(id).and_then(|open| open.session.as_ref());
+        let avatar = session.and_then(|session| session.avatar.as_ref());
+        let now = self.next_step;
+        if let Some(avatar) =
+            avatar.filter(|it| it.lost.is_none() && now - it.touched_at > FRESH_TOUCH)
+        {
+            self.ask(now, (id, Subject::Object(avatar.id)), 0, Errand::Touch(avatar.id));
+        }
     }
 
     /// Sends a client to the server where it belongs, and makes room for it here meanwhile.
