@@ -46,13 +46,15 @@ struct Snapshot {
 
 impl Admin {
     /// Starts to answer at `listener`, which it can before the server has joined a world.
-    pub fn start(listener: TcpListener, profile: Profile) -> io::Result<Self> {
+    /// It serves the `inspector`'s routes beside its own.
+    pub fn start(listener: TcpListener, profile: Profile, inspector: Router) -> io::Result<Self> {
         let (sender, latest) = watch::channel(None);
         let routes = Router::new()
             .route("/ready", get(ready))
             .route("/status", get(status))
             .route("/map", get(map))
-            .with_state(Context { profile: Arc::new(profile), latest });
+            .with_state(Context { profile: Arc::new(profile), latest })
+            .merge(inspector);
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         listener.set_nonblocking(true)?;

@@ -24,10 +24,11 @@ impl Monitor {
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
     pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Health> {
-        let (replicas, work) = server.with_host(|host| {
+        let (replicas, work) = server.probe().with_host(|host| {
             (Vec::from_iter(host.replicas().status()), HashMap::from_iter(host.work_by_region()))
         })?;
         let (front, regions_heard, is_open) = server
+            .probe()
             .with_front(|front| (front.counters(), front.owners().count(), front.is_ready()))?;
 
         let span_s =

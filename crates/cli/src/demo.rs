@@ -22,6 +22,9 @@ pub struct Args {
     /// Multiplies the population. The default suits a laptop.
     #[arg(long, value_name = "F", default_value_t = 0.1)]
     scale: f64,
+    /// The avatars in a concert or crowd [default: 20,000 times the scale]
+    #[arg(long, value_name = "N")]
+    fans: Option<u32>,
     /// How many server processes.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=64))]
     servers: u16,
@@ -30,10 +33,9 @@ pub struct Args {
     port: u16,
 }
 
-pub fn run(Args { workload, scale, servers, port }: Args) -> Result<()> {
+pub fn run(Args { workload, scale, fans, servers, port }: Args) -> Result<()> {
     let (seed, seconds) = (rand::random(), Some(ROUND_S));
-    let script =
-        Recipe { side: Some(4), scale, seed, seconds, ..Recipe::new(workload) }.generate()?;
+    let script = Recipe { side: Some(4), scale, seed, seconds, fans, workload }.generate()?;
     let (binary, stop) = (env::current_exe()?, StopRequest::listen()?);
     let data = tempfile::Builder::new().prefix("meridian-demo-").tempdir()?;
     let mut plan = ClusterPlan::new(&binary, data.path(), script.world.clone(), servers.into());

@@ -19,6 +19,9 @@ pub struct Security {
     /// repeated.
     #[arg(long, env = "MERIDIAN_TOKEN_KEY", value_name = "FILE", value_delimiter = ',')]
     token_key: Vec<PathBuf>,
+    /// Let operators' tokens that are signed with this open the inspector [default: --token-key]
+    #[arg(long, env = "MERIDIAN_INSPECTOR_KEY", value_name = "FILE", value_delimiter = ',')]
+    inspector_key: Vec<PathBuf>,
     /// Serve clients over TLS with this chain of certificates.
     #[arg(long, env = "MERIDIAN_TLS_CERT", value_name = "PEM", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -71,6 +74,13 @@ impl Security {
             }
         }
         self.token_key.iter().map(|file| read_token_key(file)).collect()
+    }
+
+    /// The keys that let operators into the inspector. With none, it refuses everyone.
+    pub fn inspector_keys(&self) -> Result<Vec<TokenKey>> {
+        let files =
+            if self.inspector_key.is_empty() { &self.token_key } else { &self.inspector_key };
+        files.iter().map(|file| read_token_key(file)).collect()
     }
 
     /// How the server proves to clients that it is `host`, if it does.

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridian_admin::{Admin, Monitor};
 use meridian_directory::{Health, Membership, Profile, lock_folder};
+use meridian_inspector::Inspector;
 use meridian_placement::{Map, Standing};
 use meridian_server::{Config, Server};
 use meridian_world::ServerId;
@@ -41,7 +42,7 @@ pub struct Args {
     /// Where to listen for clients.
     #[arg(long, default_value = "7400", value_name = "ADDRESS")]
     clients: String,
-    /// Where to show health and metrics, which asks for no token.
+    /// Where to show health and metrics, which ask for no token, and the inspector, which does.
     #[arg(long, default_value = "127.0.0.1:8400", value_name = "ADDRESS")]
     admin: String,
     /// The address to give clients, if they come another way [default: ws[s]://HOST:PORT]
@@ -76,7 +77,8 @@ pub fn run(args: Args) -> Result<()> {
     let client_tls = args.security.client_tls(&secret, &args.host)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
     let profile = args.profile(&peers, (scheme, &clients), &admin)?;
-    let admin = Admin::start(admin, profile.clone())?;
+    let inspector = Inspector::new(args.security.inspector_keys()?, !token_keys.is_empty());
+    let admin = Admin::start(admin, profile.clone(), inspector.routes())?;
 
     let incarnation = rand::random();
     let membership = Membership::join(args.directory.open()?, &args.data, profile, incarnation)?;
@@ -89,7 +91,8 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     let server = Server::start(config, map.clone())?;
-    Running { id, map, server, membership, admin, monitor: Monitor::new(id) }.serve()
+    inspector.attach(id, map.world.clone(), server.probe().clone());
+    Running { id, map, server, membership, admin, inspector, monitor: Monitor::new(id) }.serve()
 }
 
 fn exit_with_stdin() -> Result<()> {
@@ -119,6 +122,7 @@ struct Running {
     server: Server,
     membership: Membership,
     admin: Admin,
+    inspector: Inspector,
     monitor: Monitor,
 }
 
@@ -143,9 +147,12 @@ impl Running {
         let Some(health) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
         self.membership.set_health(health.clone());
         self.admin.publish(self.id, self.map.clone(), health.clone());
+        self.inspector.publish(self.membership.seats(), health.clone());
         for region in self.membership.recoveries() {
-            let forced =
-                self.server.with_host(move |host| host.replicas_mut().force_recovery(region));
+            let forced = self
+                .server
+                .probe()
+                .with_host(move |host| host.replicas_mut().force_recovery(region));
             tracing::warn!(%region, ?forced, "an operator has ordered recovery from this copy");
         }
         Ok(Some(health))

@@ -1,6 +1,9 @@
 //! `meridian token`: makes one login token.
 
-use std::{path::PathBuf, time::SystemTime};
+use std::{
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, value_parser};
@@ -57,10 +60,13 @@ pub fn run(args: Args) -> Result<()> {
         Bearer::Service { name } => Grant::new(name, Role::Service),
         Bearer::Operator { name } => Grant::new(name, Role::Operator),
     };
-    let expires_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + u64::from(args.hours) * 3600;
-    let claims = Claims { grant, expires_s, starts_s: 0 };
-    println!("{}", read_token_key(&args.token_key)?.mint(&args.world, &claims)?);
+    println!("{}", mint(&args.token_key, &args.world, grant, args.hours)?);
     Ok(())
+}
+
+pub fn mint(key_file: &Path, world: &str, grant: Grant, hours: u32) -> Result<String> {
+    let expires_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + u64::from(hours) * 3600;
+    Ok(read_token_key(key_file)?.mint(world, &Claims { grant, expires_s, starts_s: 0 })?)
 }
 
 fn parse_range(text: &str) -> Result<(ObjectId, ObjectId)> {

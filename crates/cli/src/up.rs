@@ -3,17 +3,19 @@
 use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, ensure};
+use meridian_access::{Grant, Role};
 use meridian_directory::{Ledger, Phase};
 use meridian_launcher::{ClusterPlan, DirectoryPlan, Keys, LocalCluster, LocalDirectory};
 use meridian_world::World;
 
-use crate::{config, create, signals::StopRequest};
+use crate::{config, create, signals::StopRequest, token};
 
 const DEFAULT_WORLD: &str =
     "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
 const DEFAULT_SERVERS: usize = 3;
 /// Each server's admin port is this far above its client port.
 const ADMIN_OFFSET: u16 = 1000;
+const INSPECTOR_TOKEN_HOURS: u32 = 7 * 24;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,9 +63,12 @@ pub fn announce(cluster: &mut LocalCluster) -> anyhow::Result<()> {
         println!("  {name:<11} {url}   admin {admin}   pid {}", pid.unwrap_or(0));
     }
     println!("  {:<11} {}\n", "directory", cluster.directory().address());
+    let (Keys { token_key, authority, .. }, world) = (cluster.keys(), cluster.map()?.world.name);
+    let operator = Grant::new("operator", Role::Operator);
+    let token = token::mint(token_key, &world, operator, INSPECTOR_TOKEN_HOURS)?;
+    println!("Watch it in the inspector:\n  {}/inspector/#{token}\n", cluster.admin_url(0));
     if cluster.is_secure() {
-        let Keys { token_key, authority, .. } = cluster.keys();
-        let (key, world) = (token_key.display(), cluster.map()?.world.name);
+        let key = token_key.display();
         println!("Clients trust {}, and log in with a token:", authority.display());
         println!("  meridian token --token-key {key} --world {world:?} player ada --avatar 1\n");
     }

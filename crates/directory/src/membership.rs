@@ -4,6 +4,7 @@
 //! can give a directory back what it has lost.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -16,8 +17,8 @@ use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Error, Health, Ledger, Profile, Report, directory::LEDGER, election::Candidate,
-    folder, store::Revision,
+    Directory, Error, Health, Ledger, Profile, Report, Seat, directory::LEDGER,
+    election::Candidate, folder, store::Revision,
 };
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -108,6 +109,12 @@ impl Membership {
         let is_news = std::mem::take(&mut state.is_news);
         let news = state.known.as_ref().filter(|_| is_news);
         Ok(news.map(|known| (known.id, Arc::new(known.ledger.map()))))
+    }
+
+    /// Every server in the last ledger that was heard of.
+    pub fn seats(&self) -> BTreeMap<ServerId, Seat> {
+        let state = self.shared.state.lock();
+        state.known.as_ref().map(|known| known.ledger.seats.clone()).unwrap_or_default()
     }
 
     /// Sets what the next report says. A server that stops calling this is taken to be hung.

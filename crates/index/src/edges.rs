@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
-use meridian_world::{HashMap, HashSet};
+use meridian_world::{Area, HashMap, HashSet};
 
 use crate::{
     Key, Square,
@@ -62,6 +62,15 @@ impl Side {
     }
 }
 
+/// An edge on which an object is registered, for a person to look at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edge {
+    /// Where it runs: the outermost millimetres of one side of a cell.
+    pub line: Area,
+    /// Its grid's cells are `2^level` times as wide as the finest.
+    pub level: u8,
+}
+
 /// The index proper. A reach of `w` by `h` cells has `2(w + h)` entries, not `w × h`.
 #[derive(Debug, Default)]
 pub(crate) struct Edges {
@@ -116,6 +125,22 @@ impl Edges {
             }
         }
         keys
+    }
+
+    /// Those edges of the outline of `reach` that do list `key`.
+    pub fn listing(&self, grid: &Grid, key: Key, reach: Reach) -> Vec<Edge> {
+        let edge = |face: Face| {
+            let mut line = grid.area_of(face.level, face.square);
+            match face.side {
+                Side::West => line.max[0] = line.min[0],
+                Side::East => line.min[0] = line.max[0],
+                Side::South => line.max[1] = line.min[1],
+                Side::North => line.min[1] = line.max[1],
+            }
+            Edge { line, level: face.level }
+        };
+        let lists_key = |face: &Face| self.faces.get(face).is_some_and(|keys| keys.contains(&key));
+        Outline::new(grid, reach).faces().filter(lists_key).map(edge).collect()
     }
 
     fn on(&self, face: Face) -> impl Iterator<Item = Key> {

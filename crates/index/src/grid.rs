@@ -1,6 +1,6 @@
 //! How the land is cut into cells, and which cells an object is registered in.
 
-use meridian_world::{Place, World};
+use meridian_world::{Area, Place, World};
 
 /// A cell's column and row.
 pub type Square = [u16; 2];
@@ -97,6 +97,16 @@ impl Grid {
     /// The corner from which a cell measures its candidates.
     pub fn origin_of(&self, [column, row]: Square) -> Place {
         Place::new(u32::from(column) << self.cell_bits, u32::from(row) << self.cell_bits, 0)
+    }
+
+    /// The land under a cell of some level.
+    pub fn area_of(&self, level: u8, square: Square) -> Area {
+        let start = |n: u64| n << (self.cell_bits + u32::from(level));
+        let end = |axis: usize| start(u64::from(square[axis]) + 1) - 1;
+        Area {
+            min: square.map(|n| start(n.into()) as u32),
+            max: [0, 1].map(|axis| end(axis).min(self.last_mm[axis].into()) as u32),
+        }
     }
 
     /// Where an object should be registered: where it is already, if that will still do.

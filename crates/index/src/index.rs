@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use meridian_world::{HashMap, Place, World};
+use meridian_world::{Area, HashMap, Place, World};
 
 use crate::{
-    Eye, Key, Look, Mask, Order, Square, Tuning,
+    Edge, Eye, Key, Look, Mask, Order, Square, Tuning,
     bodies::{Bodies, Body},
     cell::{Cell, PATIENCE},
     edges::{Edges, Side},
@@ -74,6 +74,21 @@ impl Index {
     /// The cell that `place` is in. Eyes in one cell share work if they look in the same round.
     pub fn square_at(&self, place: Place) -> Square {
         self.grid.square_at(place)
+    }
+
+    /// The land under the cell that `place` is in.
+    pub fn cell_at(&self, place: Place) -> Area {
+        self.grid.area_of(0, self.grid.square_at(place))
+    }
+
+    /// The edges on which an object that has been set is registered.
+    pub fn edges_of(&self, key: Key) -> Vec<Edge> {
+        self.edges.listing(&self.grid, key, self.bodies.get(key).reach)
+    }
+
+    /// Whether viewers in the cell of `place` test this object at all.
+    pub fn is_candidate(&self, key: Key, place: Place) -> bool {
+        self.bodies.get(key).reach.covers(self.grid.square_at(place))
     }
 
     /// Begins a round, in which looks see all changes so far. Make none until its last look.

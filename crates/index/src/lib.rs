@@ -47,6 +47,7 @@ mod mask;
 mod party;
 mod rank;
 
+pub use edges::Edge;
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
 pub use index::{Index, LOTS};

@@ -149,6 +149,7 @@ impl LocalCluster {
     /// Starts a server on the same ports and folder, first killing it if it runs.
     pub fn restart(&mut self, server: usize) -> anyhow::Result<()> {
         let mut keys = vec!["--secret-file".as_ref(), self.keys.secret.as_os_str()];
+        keys.extend(["--inspector-key".as_ref(), self.keys.token_key.as_os_str()]);
         if self.is_secure {
             keys.extend([
                 "--tls".as_ref(),

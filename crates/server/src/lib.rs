@@ -15,9 +15,11 @@ mod folder;
 mod listener;
 mod peers;
 mod pool;
+mod probe;
 mod server;
 mod threads;
 
 pub use clients::Client;
 pub use meridian_socket::ServerTls;
+pub use probe::Probe;
 pub use server::{Config, Server};

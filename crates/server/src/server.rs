@@ -4,11 +4,7 @@ use std::{
     collections::BTreeMap,
     net::TcpListener,
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::Ordering::Relaxed,
-        mpsc::{SyncSender, sync_channel},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc::sync_channel},
     thread::{self, JoinHandle},
 };
 
@@ -21,11 +17,12 @@ use meridian_world::ServerId;
 use mio::{Poll, Waker};
 
 use crate::{
-    clients::{Client, Clients},
+    Probe,
+    clients::Clients,
     folder::Folder,
     peers::Peers,
     pool::Pool,
-    threads::{Call, DiskThread, FrontThread, HostThread, Shared, WAKER},
+    threads::{DiskThread, FrontThread, HostThread, Shared, WAKER},
 };
 
 /// Batches that may wait between the host and the front, each way.
@@ -77,8 +74,7 @@ impl Config {
 pub struct Server {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<Result<()>>>,
-    host_calls: SyncSender<Call<Host>>,
-    front_calls: SyncSender<Call<Front<Client>>>,
+    probe: Probe,
     _folder: Folder,
 }
 
@@ -128,8 +124,8 @@ impl Server {
             to_host,
             from_host,
         };
-        let mut server =
-            Self { shared, threads: Vec::new(), host_calls, front_calls, _folder: folder };
+        let probe = Probe { host_calls, front_calls };
+        let mut server = Self { shared, threads: Vec::new(), probe, _folder: folder };
         let host_map = map.clone();
         server.spawn("disk", move |shared| disk.run(shared))?;
         server.spawn("host", move |shared| host.run(shared, host_map))?;
@@ -142,20 +138,9 @@ impl Server {
         self.shared.set_map(map);
     }
 
-    /// Waits for the host's thread to run `call`, which must be quick. `None` if it has stopped.
-    pub fn with_host<T: Send + 'static>(
-        &self,
-        call: impl FnOnce(&mut Host) -> T + Send + 'static,
-    ) -> Option<T> {
-        ask(&self.host_calls, call)
-    }
-
-    /// The same as [`Self::with_host`], for the front.
-    pub fn with_front<T: Send + 'static>(
-        &self,
-        call: impl FnOnce(&mut Front<Client>) -> T + Send + 'static,
-    ) -> Option<T> {
-        ask(&self.front_calls, call)
+    /// The way to look inside it.
+    pub fn probe(&self) -> &Probe {
+        &self.probe
     }
 
     /// Whether every region's feed is flowing, so that any viewer could be served.
@@ -198,15 +183,6 @@ impl Drop for Server {
             tracing::error!("{error:#}");
         }
     }
-}
-
-fn ask<L, T: Send + 'static>(
-    calls: &SyncSender<Call<L>>,
-    call: impl FnOnce(&mut L) -> T + Send + 'static,
-) -> Option<T> {
-    let (reply, answer) = sync_channel(1);
-    calls.send(Box::new(move |logic| _ = reply.send(call(logic)))).ok()?;
-    answer.recv().ok()
 }
 
 /// However one thread ends, the others follow. Half a server would hold on to regions or viewers

@@ -10,6 +10,7 @@
 mod admission;
 mod config;
 mod frame;
+mod inspection;
 mod objects;
 mod ration;
 mod records;
@@ -19,8 +20,9 @@ mod viewer;
 
 pub use config::Config;
 pub use frame::{Scratch, Written};
+pub use inspection::Prospect;
 pub use meridian_feed::Source;
-pub use meridian_index::Key;
+pub use meridian_index::{Edge, Key};
 pub use view::View;
 pub use viewer::Viewer;
 

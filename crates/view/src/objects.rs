@@ -106,6 +106,12 @@ impl Objects {
         guess.filter(is_right).or_else(|| self.keys.get(&id).copied().filter(is_right))
     }
 
+    /// What each key from `first` on stands for, if its object is in the mirror.
+    pub fn by_key(&self, first: usize) -> impl Iterator<Item = Option<&Object>> {
+        let keys = self.entries.iter().zip(&self.lives).skip(first);
+        keys.map(|(entry, life)| life.removed.is_none().then_some(&entry.object))
+    }
+
     /// Takes back an object that still lingers, as it was.
     pub fn revive(&mut self, id: ObjectId) -> Option<Key> {
         let key = *self.keys.get(&id)?;

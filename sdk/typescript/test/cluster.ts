@@ -14,7 +14,10 @@ export interface Cluster {
   servers: string[];
   /** A folder that goes when the test ends. */
   folder: string;
-  kill(url: string): void;
+  kill(url: string, signal?: NodeJS.Signals): void;
+  /** Each server's admin port, and the inspector's address on the first, with its token. */
+  admins: string[];
+  inspector: string;
   /** With `--tls`: the file of the certificate to trust. */
   authority: string;
   /** With `--tls`: runs `meridian token`. */
@@ -37,17 +40,20 @@ export async function startCluster(
     rmSync(folder, { recursive: true });
   });
   const pids = new Map<string, number>();
-  let [authority, key] = ["", ""];
+  const admins: string[] = [];
+  let [authority, key, inspector] = ["", "", ""];
   for await (const line of createInterface(up.stdout)) {
     const [, url, pid] = line.match(/(wss?:\S+).* pid (\d+)/) ?? [];
     if (url) pids.set(url, Number(pid));
+    admins.push(...(line.match(/(?<= admin )http\S+/) ?? []));
+    inspector = line.match(/http\S+#\S+/)?.[0] ?? inspector;
     authority = line.match(/Clients trust (\S+),/)?.[1] ?? authority;
     key = line.match(/--token-key (\S+)/)?.[1] ?? key;
     if (line.startsWith("Ready")) {
       const mint = (...args: string[]) =>
         `${execFileSync(MERIDIAN, ["token", "--token-key", key, "--world", "town", ...args])}`.trim();
-      const kill = (url: string) => process.kill(pids.get(url)!, "SIGKILL");
-      return { servers: [...pids.keys()], folder, kill, authority, mint };
+      const kill = (url: string, signal = "SIGKILL") => process.kill(pids.get(url)!, signal);
+      return { servers: [...pids.keys()], folder, kill, admins, inspector, authority, mint };
     }
   }
   throw new Error(`${MERIDIAN} up ended before it was ready`);

@@ -7,9 +7,8 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 
-import { chromium } from "playwright-core";
-
 import { Client } from "../src/node.js";
+import { openPage } from "./browser.js";
 import { startCluster } from "./cluster.js";
 import { readText, SDK } from "./files.js";
 
@@ -47,15 +46,7 @@ test("the page walks from one server to another, and lists what it sees", PATIEN
   await builder.create({ id: 3, place: { x: 800_000, y: 810_000, z: 0 }, sizeMm: 3000 });
   builder.close();
 
-  const executablePath = process.env["CHROMIUM"] ?? shell("command -v chromium").trim();
-  const browser = await chromium.launch({
-    executablePath,
-    args: ["--allow-file-access-from-files"],
-  });
-  t.after(() => browser.close());
-  const page = await browser.newPage();
-  const errors: Error[] = [];
-  page.on("pageerror", (error) => errors.push(error));
+  const { page, errors } = await openPage(t);
   await page.goto(`file://${join(SDK, "examples/walk.html")}?server=${servers[0]}`);
 
   await page.getByText("Object 1,").waitFor();

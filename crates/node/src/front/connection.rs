@@ -245,6 +245,10 @@ impl<O> Connections<O> {
         self.slots.len() - self.vacant.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Connection<O>> {
+        self.slots.iter().flatten()
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Connection<O>> {
         self.slots.iter_mut().flatten()
     }

@@ -4,6 +4,7 @@ mod connection;
 mod crowds;
 mod frames;
 mod gateway;
+mod inspection;
 mod requests;
 mod review;
 mod seal;

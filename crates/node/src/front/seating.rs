@@ -146,6 +146,16 @@ impl Seating {
         self.crowds.presence(self.is_open)
     }
 
+    /// For each region, the usual server for its viewers.
+    pub fn seats(&self) -> &[ServerId] {
+        &self.seats
+    }
+
+    /// The other servers that can be reached.
+    pub fn peers(&self) -> impl Iterator<Item = ServerId> {
+        self.peers.keys().copied()
+    }
+
     pub fn is_open(&self) -> bool {
         self.is_open
     }

@@ -1,0 +1,49 @@
+//! How one server stands, and what it knows of the rest.
+
+use meridian_node::Host;
+use meridian_world::{Land, RegionId};
+use serde_json::{Value, json};
+
+use crate::{Shared, Subject};
+
+pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<Value> {
+    let land = world.land;
+    let handoffs = probe.with_host(move |host| handoffs(host, land))?;
+    let (counters, owners, helping, peers) = probe.with_front(|front| {
+        let (owners, peers) = (Vec::from_iter(front.owners()), Vec::from_iter(front.peers()));
+        (front.counters(), owners, front.helped_regions(), peers)
+    })?;
+    let (servers, health) = &*shared.latest.borrow();
+    Some(json!({
+        "id": id,
+        "world": world,
+        "clients_need_tokens": shared.clients_need_tokens,
+        "servers": servers,
+        "peers": peers,
+        "owners": owners,
+        "health": health,
+        "helping": helping,
+        "is_overloaded": counters.relief != meridian_node::Relief::None,
+        "handoffs": handoffs,
+    }))
+}
+
+/// For each border of each region that is owned here: from where, to where, and how many so far.
+/// The counts are in the regions' logs, so they go on rising through a change of owner.
+fn handoffs(host: &Host, land: Land) -> Vec<(RegionId, RegionId, u64)> {
+    let borders = host.owned_regions().flat_map(|region| {
+        neighbours(land, region.id()).map(|from| (from, region.id(), region.admitted(from)))
+    });
+    borders.collect()
+}
+
+fn neighbours(land: Land, RegionId(region): RegionId) -> impl Iterator<Item = RegionId> {
+    let (column, row) = (region % land.columns, region / land.columns);
+    let beside = [
+        (column > 0).then(|| region - 1),
+        (column + 1 < land.columns).then(|| region + 1),
+        (row > 0).then(|| region - land.columns),
+        (row + 1 < land.rows).then(|| region + land.columns),
+    ];
+    beside.into_iter().flatten().map(RegionId)
+}

@@ -1,0 +1,46 @@
+//! What a view can show a person who asks why. Nothing here is needed to serve a viewer.
+
+use meridian_index::Edge;
+use meridian_world::{Area, Object, ObjectId, Place};
+
+use crate::{View, Viewer};
+
+/// How one object stands with one viewer.
+#[derive(Clone, Copy, Debug)]
+pub struct Prospect {
+    /// Where the viewer's avatar is.
+    pub from: Place,
+    /// The cell that it stands in.
+    pub cell: Area,
+    /// How many objects it sees.
+    pub set_size: usize,
+    /// Whether the object's edges enclose that cell.
+    pub is_candidate: bool,
+    /// Whether the client has been sent the object, and not told to drop it.
+    pub is_held: bool,
+}
+
+impl View {
+    /// The mirror from position `first` on, with gaps. An object keeps its position while it is in
+    /// the mirror, so a large one can be read a part at a time.
+    pub fn objects_from(&self, first: usize) -> impl Iterator<Item = Option<&Object>> {
+        self.objects.by_key(first)
+    }
+
+    /// The edges on which an object is registered.
+    pub fn edges_of(&self, id: ObjectId) -> Vec<Edge> {
+        self.objects.find(id, None).map(|key| self.index.edges_of(key)).unwrap_or_default()
+    }
+
+    /// How `id` stands with `viewer`, unless the mirror lacks the viewer's avatar.
+    pub fn prospect(&self, viewer: &Viewer, id: ObjectId) -> Option<Prospect> {
+        let (from, key) = (self.place_of(viewer)?, self.objects.find(id, None));
+        Some(Prospect {
+            from,
+            cell: self.index.cell_at(from),
+            set_size: viewer.eye.seen().len(),
+            is_candidate: key.is_some_and(|key| self.index.is_candidate(key, from)),
+            is_held: self.is_held(viewer, id),
+        })
+    }
+}

@@ -1,0 +1,62 @@
+// What a server tells the page. crates/inspector writes these.
+
+import type { Place } from "./meridian.js";
+
+export type Point = { x: number; y: number };
+export type Area = { min: [number, number]; max: [number, number] };
+
+export interface World {
+  name: string;
+  land: { columns: number; rows: number; region_side_mm: number };
+  threshold: string;
+}
+
+export interface Seat {
+  profile: { name: string; admin_url: string; client_url: string };
+  phase: "joining" | "serving" | "restarting" | "lost" | "draining";
+}
+
+export interface Pulse {
+  id: number;
+  world: World;
+  clients_need_tokens: boolean;
+  servers: Record<string, Seat>;
+  peers: number[];
+  owners: [region: number, server: number][];
+  health: {
+    revision: number;
+    is_ready: boolean;
+    viewers: number;
+    owned: { region: number; load: number | null }[];
+  };
+  helping: number[];
+  is_overloaded: boolean;
+  handoffs: [from: number, to: number, count: number][];
+}
+
+export interface Description {
+  server: number;
+  is_viewer: boolean;
+  object: Mirrored | null;
+  viewer: Prospect | null;
+}
+
+export interface Mirrored {
+  version: number;
+  place: Place;
+  size_mm: number;
+  data_bytes: number;
+  region: number;
+  sight_mm: number;
+  edges: { line: Area; level: number }[];
+}
+
+export interface Prospect {
+  place: Place;
+  cell: Area;
+  set_size: number;
+  is_throttled: boolean;
+  is_candidate: boolean;
+  is_visible: boolean | null;
+  is_held: boolean;
+}

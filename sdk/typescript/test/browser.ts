@@ -1,0 +1,17 @@
+import { execSync } from "node:child_process";
+import type { TestContext } from "node:test";
+
+import { chromium, type Page } from "playwright-core";
+
+/** A page of headless Chromium until the test ends, and whatever its scripts throw. */
+export async function openPage(t: TestContext): Promise<{ page: Page; errors: Error[] }> {
+  const executablePath = process.env["CHROMIUM"] ?? `${execSync("command -v chromium")}`.trim();
+  // The second gives WebGL to a machine with no GPU.
+  const args = ["--allow-file-access-from-files", "--enable-unsafe-swiftshader"];
+  const browser = await chromium.launch({ executablePath, args });
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  const errors: Error[] = [];
+  page.on("pageerror", (error) => errors.push(error));
+  return { page, errors };
+}
