@@ -25,6 +25,9 @@ const GRAVE_LIFE: Duration = Duration::from_secs(5);
 /// A handoff that takes longer is asked about.
 const HANDOFF_PATIENCE: Duration = Duration::from_millis(100);
 
+/// Each object is cold, and looking several up in a row lets their cache misses overlap.
+const LOOKAHEAD: usize = 16;
+
 /// Where a mirror puts what it learns.
 pub trait Scene {
     /// The scene's name for an object.
@@ -32,6 +35,8 @@ pub trait Scene {
 
     /// An object can be seen from the interest.
     fn insert(&mut self, object: Object, source: Source) -> Self::Key;
+    /// A hint that it is about to be updated.
+    fn expect(&self, _key: Self::Key) {}
     /// It has the same version or a newer one. Without `data`, that is unchanged.
     fn update(&mut self, key: Self::Key, to: Version, pose: Pose, data: Option<Data>, from: Source);
     /// It was deleted, or is out of reach.
@@ -110,8 +115,17 @@ impl<K: Copy> Merge<K> {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = page.kind == PageKind::Snapshot;
         self.regions[page.region.index()].snapshots += u32::from(is_snapshot);
-        for event in page.events() {
-            self.take_event(now, page, event?, scene);
+        let mut unread = page.events().peekable();
+        let mut events = Vec::with_capacity(LOOKAHEAD);
+        while unread.peek().is_some() {
+            unread.by_ref().take(LOOKAHEAD).try_for_each(|event| event.map(|e| events.push(e)))?;
+            for event in &events {
+                self.objects
+                    .get(&event.id())
+                    .and_then(|known| known.key)
+                    .inspect(|&key| scene.expect(key));
+            }
+            events.drain(..).for_each(|event| self.take_event(now, page, event, scene));
         }
         if is_snapshot {
             self.drop_what_was_left_out(page, scene);

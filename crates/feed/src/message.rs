@@ -102,6 +102,11 @@ impl<'a> Event<'a> {
         }
     }
 
+    pub fn id(&self) -> ObjectId {
+        let (Self::Present { id, .. } | Self::Gone(id)) = self;
+        *id
+    }
+
     pub fn append_to(&self, events: &mut Vec<u8>) {
         postcard::to_io(self, events).expect("a Vec has room for anything");
     }

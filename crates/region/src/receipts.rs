@@ -53,6 +53,10 @@ impl Receipts {
         self.kept.iter().any(|receipt| receipt.writer == writer)
     }
 
+    pub fn newest(&self) -> Option<WriterId> {
+        self.kept.last().map(|receipt| receipt.writer)
+    }
+
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
     pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
         if !self.knows(receipt.writer) {

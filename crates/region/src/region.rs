@@ -1,5 +1,7 @@
 //! The region itself: applying entries, and what its owner reads from it.
 
+use std::hint::black_box;
+
 use meridian_world::{HashMap, Land, ObjectId, Pose, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ use crate::{
 /// An owner sweeps this often in each grace period. Counting sweeps rather than reading a clock
 /// means that an outage doesn't use the grace up.
 pub const SWEEPS_PER_GRACE: u8 = 4;
+
+const LOOKAHEAD: usize = 32;
 
 /// One replica's copy of one region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +89,12 @@ impl Region {
     fn serve<E: Effects>(&mut self, batch: Batch, effects: &mut E) {
         let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
         let mut unsettled: Option<Unsettled> = None;
-        for request in batch.requests {
+        let mut requests = batch.requests.into_iter();
+        for served in 0usize.. {
+            if served.is_multiple_of(LOOKAHEAD) {
+                self.warm(requests.as_slice());
+            }
+            let Some(request) = requests.next() else { break };
             if let Some(run) = unsettled.take_if(|run| Some(run.id) != request.errand.object()) {
                 self.settle(run, effects);
             }
@@ -110,6 +119,15 @@ impl Region {
                 effects.passed_on(next, Command::Pursue { batch, hops_left })
             }
             _ => self.serve(batch, effects),
+        }
+    }
+
+    /// Each record is cold, and reading several in a row lets their cache misses overlap.
+    fn warm(&self, coming: &[Request]) {
+        for id in coming.iter().take(LOOKAHEAD).filter_map(|request| request.errand.object()) {
+            black_box(
+                self.records.get(&id).map(|it| (it.version, it.pose(), it.receipts.newest())),
+            );
         }
     }
 

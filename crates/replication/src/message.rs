@@ -42,6 +42,13 @@ impl Message {
         self.region
     }
 
+    /// Whether it is part of choosing a new leader, while the region waits.
+    pub fn is_electoral(&self) -> bool {
+        let Body::Raft(raft) = &self.body else { return false };
+        let kinds = [MessageType::MsgRequestVote, MessageType::MsgTimeoutNow];
+        kinds.iter().any(|&kind| kind as u8 == raft.kind)
+    }
+
     /// About how many bytes of entries or snapshot it carries.
     pub fn payload_bytes(&self) -> usize {
         let Body::Raft(raft) = &self.body else { return 0 };

@@ -9,16 +9,22 @@ use meridian_world::{Moment, Stamp};
 use mio::{Events, Poll};
 
 /// The steady clock that a server's threads share.
+///
+/// Its seconds start with the wall clock's, so servers whose clocks agree take their steps and
+/// close their slots together, and one wake-up serves many packets. If not, it only costs time.
 #[derive(Clone, Copy)]
-pub struct Clock(Instant);
+pub struct Clock {
+    started: Instant,
+    first: Moment,
+}
 
 impl Clock {
     pub fn start() -> Self {
-        Self(Instant::now())
+        Self { started: Instant::now(), first: Moment(wall_clock().0 % 1_000_000) }
     }
 
     pub fn now(self) -> Moment {
-        Moment(self.0.elapsed().as_micros() as u64)
+        self.first + self.started.elapsed()
     }
 }
 

@@ -1,36 +1,30 @@
 //! Extra threads for a step that one thread would not finish in time.
 
-use std::time::{Duration, Instant};
-
 use meridian_node::Workers;
-use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// Less work than this is not worth waking another thread for.
-const SHARE: Duration = Duration::from_millis(4);
+/// A step's work is bounded by what the one front thread can feed, so more would only idle.
+const MAX_THREADS: usize = 8;
 
 pub struct Pool(ThreadPool);
 
 impl Pool {
-    /// With 0 `threads`, one for each core.
+    /// With 0 `threads`, as many as there are cores and work for.
     pub fn new(threads: usize) -> anyhow::Result<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = if threads == 0 { (cores - 1).clamp(1, MAX_THREADS) } else { threads };
         let builder = ThreadPoolBuilder::new().num_threads(threads);
         Ok(Self(builder.thread_name(|index| format!("worker-{index}")).build()?))
     }
 }
 
 impl Workers for Pool {
-    /// Starts on the calling thread, and shares out the rest only once the pace so far says to.
+    /// The calling thread takes the first job, so a single job wakes nobody.
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
-        let start = Instant::now();
-        for done in 1..=jobs.len() {
-            work(&mut jobs[done - 1]);
-            let rest = &mut jobs[done..];
-            let expected = start.elapsed().mul_f64(rest.len() as f64 / done as f64);
-            let shares = expected.div_duration_f64(SHARE) as usize;
-            if shares.min(rest.len()).min(self.0.current_num_threads()) > 1 {
-                let shares = rest.par_chunks_mut(rest.len().div_ceil(shares));
-                return self.0.install(|| shares.for_each(|jobs| jobs.iter_mut().for_each(&work)));
-            }
-        }
+        let Some((first, rest)) = jobs.split_first_mut() else { return };
+        self.0.in_place_scope(|scope| {
+            rest.iter_mut().for_each(|job| scope.spawn(|_| work(job)));
+            work(first);
+        });
     }
 }

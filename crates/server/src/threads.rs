@@ -7,6 +7,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{Receiver, SyncSender},
     },
+    thread,
     time::Duration,
 };
 
@@ -26,6 +27,9 @@ use crate::{
 
 /// Beyond any link's token, and not the peer listener's.
 pub const WAKER: Token = Token(usize::MAX - 1);
+
+/// Being woken costs a host more than a packet does, so it looks for packets only this often.
+const NAP: Duration = Duration::from_millis(5);
 
 /// Something to do on the thread that has an `L`.
 pub type Call<L> = Box<dyn FnOnce(&mut L) + Send>;
@@ -114,6 +118,10 @@ impl HostThread {
             }
             self.calls.try_iter().for_each(|call| call(&mut self.host));
             self.give_output(now);
+            if !(self.host.is_hurried() || self.peers.has_unread()) {
+                let now = shared.clock.now();
+                thread::sleep(now.next_beat(NAP, Duration::ZERO) - now);
+            }
         }
         Ok(())
     }

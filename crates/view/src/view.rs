@@ -161,11 +161,14 @@ impl Scene for View {
         key
     }
 
-    fn update(&mut self, key: Key, to: Version, pose: Pose, data: Option<Data>, source: Source) {
+    fn expect(&self, key: Key) {
         // Six lines of memory, all cold: let them come together.
         self.objects.prefetch(key);
         self.index.prefetch(key);
         self.records.prefetch(key);
+    }
+
+    fn update(&mut self, key: Key, to: Version, pose: Pose, data: Option<Data>, source: Source) {
         let entry = self.objects.entry_mut(key);
         let is_later = source.stamp > std::mem::replace(&mut entry.source, source).stamp;
         // Only a forced recovery takes an object back. Viewers must follow it there.

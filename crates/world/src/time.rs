@@ -12,6 +12,14 @@ number! {
     Moment(u64)
 }
 
+impl Moment {
+    /// The first moment after this one that is `phase` past a whole number of `period`s.
+    pub fn next_beat(self, period: Duration, phase: Duration) -> Self {
+        let (period, phase) = (period.as_micros().max(1) as u64, phase.as_micros() as u64);
+        Self(self.0 + period - (self.0 + period - phase % period) % period)
+    }
+}
+
 impl Add<Duration> for Moment {
     type Output = Self;
 

@@ -1,6 +1,6 @@
 //! One message for each viewer each tick, with its answers riding along.
 
-use std::time::Duration;
+use std::{iter, sync::Mutex, time::Duration};
 
 use meridian_protocol::{join_notice, wire::Notice};
 use meridian_view::{Scratch, View, Viewer};
@@ -16,13 +16,16 @@ const MAX_BACKLOG_BYTES: usize = 32 << 10;
 pub(super) const FIRST_FRAME_BYTES: usize = 64 << 10;
 /// Writing to a socket at all costs about as much as this many bytes of frame.
 pub(super) const WRITE_WORK_BYTES: usize = 8 << 10;
-/// About 5 ms. Less work than this isn't worth waking another thread for.
-const JOB_WORK_BYTES: usize = 4 << 20;
-const MAX_JOBS: usize = 32;
+/// A few milliseconds. Less work than this isn't worth waking another thread for.
+const THREAD_WORK_BYTES: usize = 3 << 20;
+const MAX_THREADS: usize = 16;
+/// Few enough that threads finish together, and enough that neighbours share a thread's cache.
+const VIEWERS_AT_A_TIME: usize = 16;
 
 /// Somewhere to run independent jobs.
 pub trait Workers {
     /// Does `work` on each job, in any order or all at once, and returns when all are done.
+    /// The jobs draw on one pile of work, so a job that starts late may find nothing left.
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync);
 }
 
@@ -57,15 +60,17 @@ impl<O: Outlet> Front<O> {
         self.floor = self.floor.max(self.mirror.horizon());
         let floor = self.seal.close(&self.floor);
         let work: usize = due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum();
-        let job_count = work.div_ceil(JOB_WORK_BYTES).clamp(1, MAX_JOBS);
+        let job_count = work.div_ceil(THREAD_WORK_BYTES).clamp(1, MAX_THREADS);
         self.benches.resize_with(job_count.max(self.benches.len()), Bench::default);
-        let share = due.len().div_ceil(job_count).max(1);
-        let mut jobs: Vec<_> = due.chunks_mut(share).zip(&mut self.benches).collect();
-        workers.run(&mut jobs, |(connections, bench)| {
-            connections.iter_mut().for_each(|due| due.write_frame(now, &self.view, &floor, bench));
+        let pile = Mutex::new(due.chunks_mut(VIEWERS_AT_A_TIME));
+        let draw = || pile.lock().ok()?.next();
+        workers.run(&mut self.benches[..job_count], |bench| {
+            iter::from_fn(draw)
+                .flatten()
+                .for_each(|due| due.write_frame(now, &self.view, &floor, bench));
         });
 
-        for (_, bench) in jobs {
+        for bench in &mut self.benches[..job_count] {
             self.counters.frame_bytes += std::mem::take(&mut bench.sent_bytes);
             for (region, floor) in bench.scratch.drain_awaited() {
                 self.counters.holdbacks += 1;

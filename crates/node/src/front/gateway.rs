@@ -1,6 +1,6 @@
 //! Carries clients' errands to whichever region has the object, through handoffs and failovers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, hint::black_box, time::Duration};
 
 use meridian_region::{Answer, Batch, Command, Errand, WriterId};
 use meridian_world::{
@@ -120,6 +120,20 @@ impl Gateway {
     pub fn waiting_on(&self, connection: ConnectionId, id: ObjectId) -> usize {
         let track = self.writers.get(&connection).and_then(|w| w.tracks.get(&Subject::Object(id)));
         track.map_or(0, |track| track.queue.len())
+    }
+
+    /// A hint that errands about these objects are coming. Their tracks are cold, and reading
+    /// several in a row lets the cache misses overlap.
+    pub fn expect(&self, connection: ConnectionId, ids: impl Iterator<Item = ObjectId>) {
+        let Some(writer) = self.writers.get(&connection) else { return };
+        for id in ids {
+            black_box(
+                writer
+                    .tracks
+                    .get(&Subject::Object(id))
+                    .map(|it| (it.region, it.used_at, it.queue.len())),
+            );
+        }
     }
 
     /// `seen_in` says where the mirror last saw an object.

@@ -150,7 +150,8 @@ impl<O: Outlet> Front<O> {
             view: View::new(&map.world, settings.view),
             benches: Vec::new(),
             steps: 0,
-            next_step: now,
+            next_step: now
+                .next_beat(Duration::from_millis(settings.view.step_ms.into()), Duration::ZERO),
             to_host: VecDeque::new(),
             closed: Vec::new(),
             counters: FrontCounters::default(),

@@ -248,6 +248,7 @@ impl<O: Outlet> Front<O> {
             changes.push((change.sequence, Change::try_from(change)?));
         }
         self.gateway.set_answers_read(id, submit.answers_read);
+        self.gateway.expect(id, changes.iter().map(|(_, change)| change.id));
         changes
             .into_iter()
             .for_each(|(sequence, change)| self.take_change(now, id, sequence, change));

@@ -14,7 +14,6 @@ impl Host {
     /// Proposes one entry for each region that has anything waiting. They share one fsync.
     pub(super) fn close_slot(&mut self) {
         self.clock = self.clock.next();
-        self.next_slot = self.now + self.settings.slot;
         self.has_waiting = false;
         for (&region, ownership) in &mut self.owned {
             let Some(commands) = &ownership.slot else { continue };
@@ -44,6 +43,7 @@ impl Host {
                 tracing::debug!(%region, "now the owner");
                 self.owned.insert(region, Ownership::new(self.now, &self.map.world));
                 self.has_waiting = true;
+                self.hurry();
             }
             Event::Deposed { region } => self.resign(region),
             Event::Removed { region } => {

@@ -26,6 +26,9 @@ use crate::{
 
 /// How often timeouts are looked at.
 const TICK: Duration = Duration::from_millis(20);
+/// When a region changes owner its writers are already waiting, so for this long nothing is batched.
+const HURRY: Duration = Duration::from_millis(150);
+const HURRIED_SLOT: Duration = Duration::from_millis(2);
 
 /// A front that has announced nothing for this long is stuck, and must be sent no clients.
 const FRONT_SILENCE: Duration = Duration::from_millis(1500);
@@ -49,6 +52,7 @@ pub struct Host {
     reachable: Vec<ServerId>,
     to_front: VecDeque<ToFront>,
     has_waiting: bool,
+    hurried_until: Moment,
     next_slot: Moment,
     next_tick: Moment,
     next_beat: Moment,
@@ -93,6 +97,7 @@ impl Host {
             reachable: Vec::new(),
             to_front: VecDeque::new(),
             has_waiting: false,
+            hurried_until: now,
             next_slot: now,
             next_tick: now,
             next_beat: now,
@@ -164,12 +169,19 @@ impl Host {
         self.now = now;
         self.clock = self.clock.max(wall_clock);
         if now >= self.next_tick {
-            self.next_tick = now + TICK;
+            self.next_tick = now.next_beat(TICK, TICK / 2);
             self.tick();
         }
-        if self.has_waiting && now >= self.next_slot {
+        if now >= self.next_slot {
+            let slot = if self.is_hurried() { HURRIED_SLOT } else { self.settings.slot };
+            self.next_slot = now.next_beat(slot, slot / 2);
             self.close_slot();
         }
+    }
+
+    /// Whether input should be handled the moment it comes, rather than a few packets at a time.
+    pub fn is_hurried(&self) -> bool {
+        self.now < self.hurried_until
     }
 
     /// The next packet to send.
@@ -213,6 +225,11 @@ impl Host {
     /// What has been done so far.
     pub fn counters(&self) -> HostCounters {
         HostCounters { relayed_packets: self.mesh.relayed, ..self.counters }
+    }
+
+    fn hurry(&mut self) {
+        self.hurried_until = self.now + HURRY;
+        self.next_slot = self.now;
     }
 
     fn tick(&mut self) {
@@ -272,6 +289,9 @@ impl Host {
                 self.to_front.push_back(ToFront { clock: self.clock, news });
             }
             Message::Host(ForHost::Replication(message)) => {
+                if message.is_electoral() {
+                    self.hurry();
+                }
                 self.replicas.handle_message(self.now, from, message);
             }
             Message::Host(ForHost::Propose(region, command)) => self.enqueue(region, &command),
