@@ -8,8 +8,8 @@ use crate::WriterId;
 
 /// Past this many writers, an object forgets those that have been quiet for [`QUIET_US`].
 const USUAL_WRITERS: usize = 8;
-/// Past this many, it forgets the quietest whatever its age.
-const MAX_WRITERS: usize = 1024;
+/// Past this many receipts, it forgets the quietest writers whatever their age.
+const MAX_RECEIPTS: usize = 1024;
 const QUIET_US: u64 = 10 * 60 * 1_000_000;
 
 /// The outcomes of the changes to one object that their writers may yet retry.
@@ -71,12 +71,12 @@ impl Receipts {
             return;
         }
         let mut seen = meridian_world::HashSet::default();
-        let newest_of_each = self.kept.iter().rev().filter(|receipt| seen.insert(receipt.writer));
-        let doomed: Vec<Receipt> = newest_of_each
-            .enumerate()
+        let newest_first = self.kept.iter().rev().zip(1..);
+        let doomed: Vec<Receipt> = newest_first
+            .filter(|(receipt, _)| seen.insert(receipt.writer))
             .skip(USUAL_WRITERS - 1)
-            .filter(|(rank, r)| rank + 1 >= MAX_WRITERS || r.stamp.0 + QUIET_US < now.0)
-            .map(|(_, receipt)| *receipt)
+            .filter(|(r, depth)| *depth >= MAX_RECEIPTS || r.stamp.0 + QUIET_US < now.0)
+            .map(|(receipt, _)| *receipt)
             .collect();
         for newest in doomed {
             self.forgotten = self.forgotten.max(Some(newest.stamp));
@@ -119,6 +119,6 @@ mod tests {
     fn a_rush_of_writers_costs_bounded_memory() {
         let mut receipts = Receipts::default();
         (1..=2000).for_each(|writer| receipts.keep(receipt(writer, 1, writer), 1));
-        assert_eq!(receipts.kept.len(), MAX_WRITERS);
+        assert_eq!(receipts.kept.len(), MAX_RECEIPTS);
     }
 }

@@ -100,6 +100,8 @@ impl<O: Outlet> Front<O> {
         }
 
         let work = (WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(*frame_bytes)) as Work;
+        // A cut budget must not make a strained server look like one with room to spare.
+        let work = if is_strained { work.max(session.work) } else { work };
         session.work = if session.work == 0 { work } else { (7 * session.work + work) / 8 };
         let Some(place) = session.place() else { return };
         self.seating.count(place, session.work);
