@@ -22,6 +22,8 @@ their first run, so the protocol's pages are enough to write one. On commit 806a
 - **A second pause.** With `--viewers 400 --objects 6000 --crowd 1600 --seed 4`, each of three resumes
   after 7 s of SIGSTOP made a healthy server fall silent, and viewers were late for a second or two. The
   machine was shared, but the audit's own ticks were punctual.
+  On 265fcae no server fell silent, but some viewers still missed 250 ms just after each return. The load
+  average was then over 60 on 32 cores, so that needs a quiet machine to settle.
 - **Flicker in a fault.** A viewer that reconnects while regions have no majority may be told to drop what
   it can still see, and be sent it again 80 to 200 ms later. The fault excuses it.
 
