@@ -11,18 +11,21 @@ use std::{
 use axum::{
     Json, Router,
     extract::State,
-    http::StatusCode,
+    http::{StatusCode, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
     routing::get,
 };
-use meridian_directory::{Health, Profile};
+use meridian_directory::Profile;
 use meridian_placement::{Map, Standing};
 use meridian_world::ServerId;
 use serde_json::json;
 use tokio::sync::watch;
 
+use crate::{Vitals, metrics};
+
 /// A server that hasn't been examined for this long is stuck.
 const FRESH_FOR: Duration = Duration::from_secs(5);
+const STUCK: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "stuck\n");
 const STARTING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "not in a world yet\n");
 
 /// Serves HTTP for as long as the process lives.
@@ -37,11 +40,13 @@ struct Context {
     latest: watch::Receiver<Option<Snapshot>>,
 }
 
-struct Snapshot {
-    taken_at: Instant,
-    id: ServerId,
-    map: Arc<Map>,
-    health: Health,
+#[derive(Clone, Debug)]
+pub(crate) struct Snapshot {
+    pub taken_at: Instant,
+    pub id: ServerId,
+    pub map: Arc<Map>,
+    pub vitals: Vitals,
+    pub is_directory_reachable: bool,
 }
 
 impl Admin {
@@ -50,6 +55,8 @@ impl Admin {
     pub fn start(listener: TcpListener, profile: Profile, inspector: Router) -> io::Result<Self> {
         let (sender, latest) = watch::channel(None);
         let routes = Router::new()
+            .route("/health", get(health))
+            .route("/metrics", get(metrics))
             .route("/ready", get(ready))
             .route("/status", get(status))
             .route("/map", get(map))
@@ -65,8 +72,21 @@ impl Admin {
     }
 
     /// Sets what it says from now on.
-    pub fn publish(&self, id: ServerId, map: Arc<Map>, health: Health) {
-        self.latest.send_replace(Some(Snapshot { taken_at: Instant::now(), id, map, health }));
+    pub fn publish(
+        &self,
+        id: ServerId,
+        map: Arc<Map>,
+        vitals: Vitals,
+        is_directory_reachable: bool,
+    ) {
+        let taken_at = Instant::now();
+        self.latest.send_replace(Some(Snapshot {
+            taken_at,
+            id,
+            map,
+            vitals,
+            is_directory_reachable,
+        }));
     }
 }
 
@@ -76,12 +96,26 @@ impl Context {
     }
 }
 
+/// For a supervisor: it fails only when a restart would help.
+async fn health(State(context): State<Context>) -> impl IntoResponse {
+    match &*context.latest.borrow() {
+        Some(latest) if latest.taken_at.elapsed() > FRESH_FOR => STUCK,
+        _ => (StatusCode::OK, "alive\n"),
+    }
+}
+
+/// A scrape reads the last examination, and so never waits for the server or holds it up.
+async fn metrics(State(context): State<Context>) -> Response {
+    let latest = context.latest.borrow().clone();
+    ([(CONTENT_TYPE, metrics::MEDIA_TYPE)], metrics::render(latest)).into_response()
+}
+
 /// For load balancers, and for whoever must know when the next server may be restarted.
 async fn ready(State(context): State<Context>) -> Response {
-    context.show(|Snapshot { taken_at, id, map, health }| {
+    context.show(|Snapshot { taken_at, id, map, vitals, .. }| {
         if taken_at.elapsed() > FRESH_FOR {
-            (StatusCode::SERVICE_UNAVAILABLE, "stuck\n")
-        } else if !health.is_ready {
+            STUCK
+        } else if !vitals.health.is_ready {
             (StatusCode::SERVICE_UNAVAILABLE, "catching up\n")
         } else if map.members[id].standing != Standing::Serving {
             (StatusCode::SERVICE_UNAVAILABLE, "taking no work\n")
@@ -93,8 +127,8 @@ async fn ready(State(context): State<Context>) -> Response {
 
 /// This one server's part of `meridian status`, which works with the directory down.
 async fn status(State(context): State<Context>) -> Response {
-    context.show(|Snapshot { id, health, .. }| {
-        Json(json!({"id": id, "profile": context.profile, "health": health}))
+    context.show(|Snapshot { id, vitals, .. }| {
+        Json(json!({"id": id, "profile": context.profile, "health": vitals.health}))
     })
 }
 

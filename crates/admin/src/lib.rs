@@ -1,7 +1,8 @@
-//! What one server shows its operators: its health, and an HTTP endpoint. Nothing here changes it.
+//! What one server shows its operators: health and metrics, over HTTP. Nothing here changes it.
 
 mod http;
+mod metrics;
 mod monitor;
 
 pub use http::Admin;
-pub use monitor::Monitor;
+pub use monitor::{Monitor, Vitals};

@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use meridian_directory::{Health, Owned, Stopped};
+use meridian_node::{FrontCounters, HostCounters};
 use meridian_placement::{Map, Standing};
-use meridian_replication::{Obstacle, Role, Status};
-use meridian_server::Server;
+use meridian_replication::{Counters, Obstacle, Role, Status};
+use meridian_server::{Rounds, Server};
 use meridian_world::{HashMap, RegionId, ServerId};
 
 /// Examines one server again and again, and turns its counts into rates.
@@ -16,6 +17,20 @@ pub struct Monitor {
     work: HashMap<RegionId, u64>,
 }
 
+/// All that one examination finds.
+#[derive(Clone, Debug)]
+pub struct Vitals {
+    /// What the directory is told.
+    pub health: Health,
+    pub(crate) front: FrontCounters,
+    pub(crate) host: HostCounters,
+    pub(crate) replication: Counters,
+    pub(crate) rounds: Rounds,
+    pub(crate) handoffs_in_flight: usize,
+    pub(crate) regions_unheard: usize,
+    pub(crate) regions_under_replicated: usize,
+}
+
 impl Monitor {
     /// A monitor of the server `me`.
     pub fn new(me: ServerId) -> Self {
@@ -23,10 +38,14 @@ impl Monitor {
     }
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
-    pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Health> {
-        let (replicas, work) = server.probe().with_host(|host| {
-            (Vec::from_iter(host.replicas().status()), HashMap::from_iter(host.work_by_region()))
+    pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Vitals> {
+        let (replicas, work, counts) = server.probe().with_host(|host| {
+            let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
+            let counts = (host.counters(), host.replicas().counters(), in_flight);
+            let work = HashMap::from_iter(host.work_by_region());
+            (Vec::from_iter(host.replicas().status()), work, counts)
         })?;
+        let (host, replication, handoffs_in_flight) = counts;
         let (front, regions_heard, is_open) = server
             .probe()
             .with_front(|front| (front.counters(), front.owners().count(), front.is_ready()))?;
@@ -45,10 +64,11 @@ impl Monitor {
         let votes =
             replicas.iter().filter(|it| it.role != Role::Learner && is_placed_here(it.region));
         let placed = map.world.land.regions().filter(|&region| is_placed_here(region));
-        let is_ready = regions_heard == map.world.land.region_count()
+        let regions_unheard = map.world.land.region_count() - regions_heard;
+        let is_ready = regions_unheard == 0
             && votes.count() == placed.count()
             && (is_open || map.members[&self.me].standing != Standing::Serving);
-        Some(Health {
+        let health = Health {
             revision: map.revision,
             is_ready,
             clients: front.connections,
@@ -56,6 +76,17 @@ impl Monitor {
             copies: replicas.iter().filter(|replica| replica.last > 0).count(),
             owned: owned.collect(),
             stopped: replicas.iter().filter_map(stopped).collect(),
+        };
+        let unsettled = replicas.iter().filter(|it| it.role == Role::Leader && !it.is_settled);
+        Some(Vitals {
+            health,
+            front,
+            host,
+            replication,
+            rounds: server.rounds(),
+            handoffs_in_flight,
+            regions_unheard,
+            regions_under_replicated: unsettled.count(),
         })
     }
 }

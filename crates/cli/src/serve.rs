@@ -144,9 +144,11 @@ impl Running {
             self.server.set_map(map.clone());
             self.map = map;
         }
-        let Some(health) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        let health = vitals.health.clone();
         self.membership.set_health(health.clone());
-        self.admin.publish(self.id, self.map.clone(), health.clone());
+        let has_directory = self.membership.is_directory_reachable();
+        self.admin.publish(self.id, self.map.clone(), vitals, has_directory);
         self.inspector.publish(self.membership.seats(), health.clone());
         for region in self.membership.recoveries() {
             let forced = self

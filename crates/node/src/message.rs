@@ -74,7 +74,8 @@ pub struct ToFront {
 
 #[derive(Debug)]
 pub(crate) enum News {
-    Message(ServerId, ForFront),
+    /// With its sender, and the sender's clock when it left.
+    Message(ServerId, Stamp, ForFront),
     /// Every other server that can be reached.
     Peers(Vec<(ServerId, Presence)>),
 }

@@ -23,3 +23,4 @@ pub use clients::Client;
 pub use meridian_socket::ServerTls;
 pub use probe::Probe;
 pub use server::{Config, Server};
+pub use threads::Rounds;

@@ -22,7 +22,7 @@ use crate::{
     folder::Folder,
     peers::Peers,
     pool::Pool,
-    threads::{DiskThread, FrontThread, HostThread, Shared, WAKER},
+    threads::{DiskThread, FrontThread, HostThread, Rounds, Shared, WAKER},
 };
 
 /// Batches that may wait between the host and the front, each way.
@@ -146,6 +146,11 @@ impl Server {
     /// Whether every region's feed is flowing, so that any viewer could be served.
     pub fn is_ready(&self) -> bool {
         self.is_running() && self.shared.is_ready.load(Relaxed)
+    }
+
+    /// How long its threads have taken over their work.
+    pub fn rounds(&self) -> Rounds {
+        self.shared.rounds()
     }
 
     /// False once the server has failed. [`Self::stop`] then says why.

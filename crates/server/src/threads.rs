@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use meridian_node::{Front, Host, ToFront, ToHost};
 use meridian_placement::Map;
 use meridian_replication::{Disk, Write, WriteId};
-use meridian_world::Moment;
+use meridian_world::{Moment, Timings};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::{
@@ -34,23 +34,44 @@ const NAP: Duration = Duration::from_millis(5);
 /// Something to do on the thread that has an `L`.
 pub type Call<L> = Box<dyn FnOnce(&mut L) + Send>;
 
+/// How long each thread takes over one round of its work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rounds {
+    /// One step of the front, from reading clients to writing their frames.
+    pub step: Timings,
+    /// All that the host does between two waits.
+    pub host_turn: Timings,
+    /// One write to the log, with its fsync.
+    pub save: Timings,
+}
+
 /// What all of a server's threads can see.
 pub struct Shared {
     pub clock: Clock,
     pub is_stopping: AtomicBool,
     pub is_ready: AtomicBool,
+    rounds: Mutex<Rounds>,
     map: Mutex<Arc<Map>>,
     host: Waker,
 }
 
 impl Shared {
     pub fn new(map: Arc<Map>, host: Waker) -> Self {
-        let (is_stopping, is_ready) = Default::default();
-        Self { clock: Clock::start(), is_stopping, is_ready, map: Mutex::new(map), host }
+        let (is_stopping, is_ready, rounds) = Default::default();
+        Self { clock: Clock::start(), is_stopping, is_ready, rounds, map: Mutex::new(map), host }
     }
 
     pub fn set_map(&self, map: Arc<Map>) {
         *self.map.lock().expect("no holder panics") = map;
+    }
+
+    pub fn rounds(&self) -> Rounds {
+        *self.rounds.lock().expect("no holder panics")
+    }
+
+    fn end_round(&self, began: Moment, which: fn(&mut Rounds) -> &mut Timings) {
+        let took = self.clock.now() - began;
+        which(&mut self.rounds.lock().expect("no holder panics")).record(took);
     }
 
     /// Brings `map` up to date, and says whether that changed it.
@@ -74,12 +95,13 @@ impl DiskThread {
     /// Never retries: after a failed fsync the kernel may call lost pages clean.
     pub fn run(mut self, shared: &Shared) -> Result<()> {
         for write in self.writes {
-            let id = write.id();
+            let (id, began) = (write.id(), shared.clock.now());
             self.disk
                 .write(&[write])
                 .context("the server has stopped, since it can't save changes")?;
             _ = self.saved.send(id);
             shared.host.wake()?;
+            shared.end_round(began, |rounds| &mut rounds.save);
         }
         Ok(())
     }
@@ -118,6 +140,7 @@ impl HostThread {
             }
             self.calls.try_iter().for_each(|call| call(&mut self.host));
             self.give_output(now);
+            shared.end_round(now, |rounds| &mut rounds.host_turn);
             if !(self.host.is_hurried() || self.peers.has_unread()) {
                 let now = shared.clock.now();
                 thread::sleep(now.next_beat(NAP, Duration::ZERO) - now);
@@ -174,6 +197,7 @@ impl FrontThread {
                     self.front.handle_map(now, map.clone());
                 }
                 self.step(shared)?;
+                shared.end_round(now, |rounds| &mut rounds.step);
                 self.calls.try_iter().for_each(|call| call(&mut self.front));
             }
         }

@@ -9,6 +9,7 @@ mod object;
 mod place;
 mod rule;
 mod time;
+mod timings;
 
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
@@ -17,6 +18,7 @@ pub use object::{Data, MAX_DATA_BYTES, MAX_SIZE_MM, Object, ObjectId, Pose, Rota
 pub use place::{Area, Place};
 pub use rule::{Sight, Threshold, ThresholdError};
 pub use time::{Moment, Stamp};
+pub use timings::Timings;
 
 /// A fast hash map that iterates in the same order in every run, so that a seed replays.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

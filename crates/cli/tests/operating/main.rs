@@ -2,5 +2,6 @@
 
 mod backup;
 mod lifetime;
+mod monitoring;
 mod stage;
 mod up;

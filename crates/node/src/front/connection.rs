@@ -46,6 +46,8 @@ pub(super) struct Connection<O> {
     pub outlet: O,
     /// What goes out with the next message.
     pub notice: Notice,
+    /// Given since the last review.
+    pub uncounted_refusals: Vec<Refusal>,
     pub spoke_at: Moment,
     /// The size of the last frame, which predicts the work of the next.
     pub frame_bytes: usize,
@@ -100,6 +102,7 @@ impl<O> Connection<O> {
     /// Gives the answer to a change, and returns how many were given before it.
     pub fn answer(&mut self, sequence: u64, outcome: Outcome) -> u64 {
         self.notice.push_answer(sequence, outcome);
+        self.uncounted_refusals.extend(outcome.err());
         let Some(session) = &mut self.session else { return 0 };
         session.answers_given += 1;
         session.answers_given - 1
@@ -151,6 +154,7 @@ impl<O> Connection<O> {
 
     pub fn give_reading(&mut self, request: u64, result: Result<&Object, Refusal>) {
         let (refusal, object) = (code(result.err()), result.ok().map(Into::into));
+        self.uncounted_refusals.extend(result.err());
         self.notice.readings.push(wire::Reading { request, refusal, object });
         self.session.iter_mut().for_each(|session| session.reads_waiting -= 1);
     }
@@ -158,6 +162,7 @@ impl<O> Connection<O> {
     pub fn give_scan(&mut self, request: u64, result: Result<&Contents, Refusal>) {
         let nothing = Contents::default();
         let Contents { owned, departed, away, avatars } = result.unwrap_or(&nothing);
+        self.uncounted_refusals.extend(result.err());
         self.notice.scans.push(wire::Scanned {
             request,
             refusal: code(result.err()),
@@ -218,6 +223,7 @@ impl<O> Connections<O> {
             id,
             outlet,
             notice: Notice::default(),
+            uncounted_refusals: Vec::new(),
             spoke_at: now,
             frame_bytes: 0,
             backed_up_since: None,

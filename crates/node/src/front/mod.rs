@@ -1,6 +1,7 @@
 //! The half of a server that faces clients.
 
 mod connection;
+mod counters;
 mod crowds;
 mod frames;
 mod gateway;
@@ -24,6 +25,7 @@ use meridian_world::{Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp,
 
 pub use self::{
     connection::{ConnectionId, Outlet},
+    counters::FrontCounters,
     frames::Workers,
     strain::Relief,
 };
@@ -92,39 +94,6 @@ pub struct Front<O> {
     counters: FrontCounters,
 }
 
-/// What a front has done since it started, and how it stands.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct FrontCounters {
-    /// Legal changes taken from clients.
-    pub changes: u64,
-    /// Batches sent again, for want of an answer.
-    pub retried_batches: u64,
-    /// Errands sent to a region that didn't have the object.
-    pub misses: u64,
-    /// Clients sent to another server.
-    pub redirects: u64,
-    /// Viewers that came from another connection.
-    pub resumes: u64,
-    /// Times that a region's objects were held back from a viewer, for the sake of order.
-    pub holdbacks: u64,
-    /// Feeds that lost something, and started again.
-    pub feed_gaps: u64,
-    /// Bytes of frames sent.
-    pub frame_bytes: u64,
-    /// Logins refused for overload.
-    pub refused_logins: u64,
-    /// What is giving way now.
-    pub relief: Relief,
-    /// Connections open now.
-    pub connections: usize,
-    /// Those of them that are viewers.
-    pub viewers: usize,
-    /// Errands waiting for regions now.
-    pub waiting_errands: usize,
-    /// Objects mirrored now.
-    pub mirrored_objects: usize,
-}
-
 impl<O: Outlet> Front<O> {
     /// A front with no clients, and nothing mirrored yet.
     pub fn new(settings: &Settings, map: Arc<Map>, now: Moment) -> Self {
@@ -174,10 +143,12 @@ impl<O: Outlet> Front<O> {
     pub fn handle_host(&mut self, now: Moment, ToFront { clock, news }: ToFront) {
         self.clock = self.clock.max(clock);
         match news {
-            News::Message(from, ForFront::Feed(delivery)) => {
+            News::Message(from, sent, ForFront::Feed(delivery)) => {
+                let lag_us = self.clock.max(self.warden.wall_clock).0.saturating_sub(sent.0);
+                self.counters.feed_lag.record(Duration::from_micros(lag_us));
                 self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
             }
-            News::Message(_, ForFront::Answers { batch, answers }) => {
+            News::Message(_, _, ForFront::Answers { batch, answers }) => {
                 let (connections, world) = (&mut self.connections, &self.map.world);
                 let mut clients = Recipients { now, connections, view: &self.view, world };
                 self.gateway.handle_answers(batch, answers, &mut clients);
@@ -212,7 +183,10 @@ impl<O: Outlet> Front<O> {
     /// A client has gone. Its avatar stays for the grace period.
     pub fn handle_disconnect(&mut self, id: ConnectionId) -> Option<O> {
         self.touch_on_parting(id);
-        let connection = self.connections.remove(id)?;
+        let mut connection = self.connections.remove(id)?;
+        self.counters.collect_refusals(&mut connection);
+        let was_throttled = connection.session.as_ref().is_some_and(|it| it.is_throttled);
+        self.counters.throttled_viewers -= usize::from(was_throttled);
         self.gateway.close(self.next_step, id);
         connection.session.iter().for_each(|session| self.warden.leave(&session.badge));
         self.counters.viewers -= usize::from(connection.viewer.is_some());
@@ -372,6 +346,7 @@ impl<O: Outlet> Front<O> {
     fn end(&mut self, now: Moment, id: ConnectionId, farewell: Option<Farewell>) {
         if let Some(Farewell(reason, message)) = farewell {
             tracing::debug!(?reason, message, "closed a connection");
+            self.counters.closes[reason as usize] += 1;
             let connection = &mut self.connections[id];
             let retry_after_ms =
                 if reason == wire::close::Reason::Busy { RETRY_AFTER_MS } else { 0 };

@@ -42,6 +42,7 @@ impl<O: Outlet> Front<O> {
     pub(super) fn review(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
         let is_pushed_back = !self.wants_input(id);
         let connection = &mut self.connections[id];
+        self.counters.collect_refusals(connection);
         if connection.backed_up_since.is_some_and(|then| now - then > MAX_BACKED_UP) {
             let problem = "the client reads too slowly; lower its budget, and connect again";
             return Err(Farewell(Reason::TooSlow, problem.to_owned()));
@@ -97,6 +98,8 @@ impl<O: Outlet> Front<O> {
         let is_throttled = is_strained || viewer.is_throttled();
         if std::mem::replace(&mut session.is_throttled, is_throttled) != is_throttled {
             notice.throttled = Some(is_throttled);
+            let count = &mut self.counters.throttled_viewers;
+            *count = if is_throttled { *count + 1 } else { *count - 1 };
         }
 
         let work = (WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(*frame_bytes)) as Work;

@@ -18,7 +18,10 @@ impl Host {
         for (&region, ownership) in &mut self.owned {
             let Some(commands) = &ownership.slot else { continue };
             match self.replicas.propose(region, Entry::encode(self.clock, commands).into()) {
-                Ok(()) => ownership.slot = None,
+                Ok(()) => {
+                    ownership.slot = None;
+                    ownership.proposed_at.push_back(self.now);
+                }
                 Err(_) => self.has_waiting = true,
             }
         }
@@ -69,6 +72,9 @@ impl Host {
         let Some(ownership) = self.owned.get_mut(&id) else {
             return region.apply(entry, &mut Unheard);
         };
+        if let Some(then) = ownership.proposed_at.pop_front() {
+            self.counters.commit_time.record(self.now - then);
+        }
         let mut consequences = Consequences {
             edition: ownership.is_open.then(|| self.publisher.edition(id)),
             answers: Vec::new(),

@@ -15,7 +15,7 @@ use meridian_feed::{Publisher, ToPublisher};
 use meridian_placement::Map;
 use meridian_region::Region;
 use meridian_replication::{Replicas, Stored, Write, WriteId};
-use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings};
 
 use self::ownership::Ownership;
 use crate::{
@@ -76,6 +76,10 @@ pub struct HostCounters {
     pub dropped_commands: u64,
     /// Packets carried between two servers that had lost each other.
     pub relayed_packets: u64,
+    /// From proposing an entry until it is committed.
+    pub commit_time: Timings,
+    /// Other servers that can be reached now.
+    pub reachable_servers: usize,
 }
 
 impl Host {
@@ -131,7 +135,7 @@ impl Host {
         let Some((from, clock, messages)) = self.mesh.handle_packet(from, &packet) else { return };
         self.clock = self.clock.max(clock);
         for message in messages {
-            self.receive(from, message);
+            self.receive(from, clock, message);
         }
     }
 
@@ -224,7 +228,11 @@ impl Host {
 
     /// What has been done so far.
     pub fn counters(&self) -> HostCounters {
-        HostCounters { relayed_packets: self.mesh.relayed, ..self.counters }
+        HostCounters {
+            relayed_packets: self.mesh.relayed,
+            reachable_servers: self.reachable.len(),
+            ..self.counters
+        }
     }
 
     fn hurry(&mut self) {
@@ -279,13 +287,17 @@ impl Host {
     }
 
     fn send(&mut self, to: ServerId, message: Message) {
-        if to == self.settings.me { self.receive(to, message) } else { self.mesh.send(to, message) }
+        if to == self.settings.me {
+            self.receive(to, self.clock, message)
+        } else {
+            self.mesh.send(to, message)
+        }
     }
 
-    fn receive(&mut self, from: ServerId, message: Message) {
+    fn receive(&mut self, from: ServerId, sent: Stamp, message: Message) {
         match message {
             Message::Front(message) => {
-                let news = News::Message(from, message);
+                let news = News::Message(from, sent, message);
                 self.to_front.push_back(ToFront { clock: self.clock, news });
             }
             Message::Host(ForHost::Replication(message)) => {

@@ -1,6 +1,6 @@
 //! What a server keeps for a region only while it is the owner.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
 use meridian_region::{Admission, Answer, Command, Effects, Region, SWEEPS_PER_GRACE, Transition};
@@ -20,6 +20,8 @@ pub(super) struct Ownership {
     pub is_open: bool,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
+    /// For each entry that is not yet committed. Replication bounds those.
+    pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
     /// What the region has cost since it was owned here, counted in changes.
     pub work: u64,
@@ -35,6 +37,7 @@ impl Ownership {
         Self {
             is_open: false,
             slot: Some(Vec::new()),
+            proposed_at: VecDeque::new(),
             courier: Courier::default(),
             work: 0,
             report_at: now + REPORT_INTERVAL,

@@ -1,0 +1,136 @@
+//! One examination, in Prometheus's words. docs/monitoring.md says what to make of each.
+
+use std::fmt;
+
+use meridian_world::Timings;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+
+use crate::{Vitals, http::Snapshot};
+
+pub(crate) const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The page that a scrape gets. A server that is in no world yet says only that it isn't ready.
+pub(crate) fn render(latest: Option<Snapshot>) -> String {
+    let mut registry = Registry::with_prefix("meridian");
+    registry.register_collector(Box::new(Metrics(latest)));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a String has room for anything");
+    page
+}
+
+#[derive(Debug)]
+struct Metrics(Option<Snapshot>);
+
+impl Collector for Metrics {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        let is_ready = self.0.as_ref().is_some_and(|latest| latest.vitals.health.is_ready);
+        page.gauge("ready", "1 once it hears every region and votes in its own", is_ready.into())?;
+        let Some(latest) = &self.0 else { return Ok(()) };
+        page.cluster(latest)?;
+        page.times(&latest.vitals)?;
+        page.clients(&latest.vitals)?;
+        page.regions(&latest.vitals)
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+#[rustfmt::skip]
+impl Page<'_> {
+    fn cluster(&mut self, Snapshot { taken_at, map, vitals, is_directory_reachable, .. }: &Snapshot) -> fmt::Result {
+        let unreachable = map.members.len().saturating_sub(1 + vitals.host.reachable_servers);
+        let age_s = taken_at.elapsed().as_secs() as usize;
+        self.gauge("metrics_age_seconds", "Time since its threads last answered", age_s)?;
+        self.gauge("directory_reachable", "1 while the directory answers", (*is_directory_reachable).into())?;
+        self.gauge("map_revision", "The map that it follows", map.revision as usize)?;
+        self.gauge("planned_copies", "The fewest copies that the map gives any region", map.copies())?;
+        self.gauge("servers_unreachable", "Members that it can't reach by any path", unreachable)?;
+        self.counter("relayed_packets", "Packets carried for servers that lost each other", vitals.host.relayed_packets)
+    }
+
+    /// In the order in which a change meets them.
+    fn times(&mut self, Vitals { front, host, rounds, .. }: &Vitals) -> fmt::Result {
+        self.histogram("commit_seconds", "From proposing an entry to its commit", &host.commit_time)?;
+        self.histogram("save_seconds", "One write to the log, with its fsync", &rounds.save)?;
+        self.histogram("host_turn_seconds", "The host thread's work between two waits", &rounds.host_turn)?;
+        self.histogram("feed_lag_seconds", "From a feed's publisher to this mirror", &front.feed_lag)?;
+        self.histogram("step_seconds", "The front's work for one step of a tick", &rounds.step)
+    }
+
+    fn clients(&mut self, Vitals { front, .. }: &Vitals) -> fmt::Result {
+        self.gauge("connections", "Clients, viewers or not", front.connections)?;
+        self.gauge("viewers", "Viewers", front.viewers)?;
+        self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", front.throttled_viewers)?;
+        self.gauge("relief_level", "Overload: 1 rations, 2 refuses logins, 3 pushes back", front.relief as usize)?;
+        self.gauge("errands_waiting", "Changes and reads that await a region", front.waiting_errands)?;
+        self.gauge("objects_mirrored", "Objects in its mirror", front.mirrored_objects)?;
+        self.counter("changes", "Legal changes taken from clients", front.changes)?;
+        self.counter("frame_bytes", "Bytes of frames sent", front.frame_bytes)?;
+        self.counter("redirects", "Clients sent to another server", front.redirects)?;
+        self.counter("resumes", "Viewers that came from another connection", front.resumes)?;
+        self.counter("holdbacks", "Times a region was held back from a viewer, for order", front.holdbacks)?;
+        self.counter("batches_retried", "Batches sent again, for want of an answer", front.retried_batches)?;
+        self.counter("errands_missed", "Errands sent to a region that lacked the object", front.misses)?;
+        self.counter("feed_gaps", "Feeds that lost something, and started again", front.feed_gaps)?;
+        self.counters("refusals", "Changes, reads and scans refused", "code", front.refusals())?;
+        self.counters("closes", "Sessions ended or turned away", "reason", front.closes())
+    }
+
+    fn regions(&mut self, vitals: &Vitals) -> fmt::Result {
+        let Vitals { health, host, replication, .. } = vitals;
+        self.gauge("regions_owned", "Regions that it owns", health.owned.len())?;
+        self.gauge("regions_held", "Regions of which it has a copy", health.copies)?;
+        self.gauge("regions_under_replicated", "Owned regions with a copy silent or out of place", vitals.regions_under_replicated)?;
+        self.gauge("regions_stopped", "Stopped regions whose best copy is here", health.stopped.len())?;
+        self.gauge("regions_unheard", "Regions from which it has no feed", vitals.regions_unheard)?;
+        self.gauge("handoffs_in_flight", "Objects handed off, and not yet confirmed", vitals.handoffs_in_flight)?;
+        self.counter("handoffs", "Objects handed off", host.handoffs)?;
+        self.counter("entries", "Entries committed as an owner", host.entries)?;
+        self.counter("errands_served", "Errands served as an owner", host.requests)?;
+        self.counter("shipments_repeated", "Shipments that had all come before", host.repeated_shipments)?;
+        self.counter("shipments_early", "Shipments that came ahead of a lost one", host.early_shipments)?;
+        self.counter("commands_dropped", "Commands that it could not propose", host.dropped_commands)?;
+        self.counters("replication_events", "Raft's rare paths", "event", replication.named())
+    }
+}
+
+impl Page<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: usize) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&(value as i64))
+    }
+
+    fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        metric.encode_counter::<NoLabelSet, _, u64>(&count, None)
+    }
+
+    /// Zeros are written too: Prometheus can't see a series rise that begins above zero.
+    fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        mut counts: impl Iterator<Item = (&'static str, u64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        counts.try_for_each(|(value, count)| {
+            let labels = [(label, value)];
+            family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&count, None)
+        })
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, timings: &Timings) -> fmt::Result {
+        let buckets: Vec<_> = (timings.buckets())
+            .map(|(bound, count)| (bound.map_or(f64::MAX, |it| it.as_secs_f64()), count))
+            .collect();
+        let count = buckets.iter().map(|(_, count)| count).sum();
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        metric.encode_histogram::<NoLabelSet>(timings.total().as_secs_f64(), count, &buckets, None)
+    }
+}

@@ -1,0 +1,97 @@
+# Example alerts. docs/operations.md says what to do about each, under its name.
+# They expect the servers' admin ports to be scraped as the job `meridian`, one cluster to a job.
+groups:
+  - name: promises
+    rules:
+      - alert: RegionsUnheard
+        expr: meridian_regions_unheard > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has no feed from {{ $value }} regions"
+
+      - alert: ChangesRefused
+        expr: sum by (job) (rate(meridian_refusals_total{code=~"UNAVAILABLE|FORGOTTEN"}[1m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Legal changes are being refused
+
+      # A tick takes 100 ms of the 250 that are promised, so no other stage may take as much.
+      - alert: CommitsSlow
+        expr: histogram_quantile(0.99, rate(meridian_commit_seconds_bucket[1m])) > 0.1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of commits on {{ $labels.instance }} take over 100 ms"
+
+      - alert: FeedsLagging
+        expr: histogram_quantile(0.99, rate(meridian_feed_lag_seconds_bucket[1m])) > 0.1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of deliveries to {{ $labels.instance }} take over 100 ms"
+
+      - alert: Overloaded
+        expr: meridian_relief_level > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is giving way, at level {{ $value }}"
+
+  - name: causes
+    rules:
+      - alert: ServerDown
+        expr: up{job="meridian"} == 0 or meridian_metrics_age_seconds > 5
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down or stuck"
+
+      - alert: ServerNotReady
+        expr: meridian_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has not caught up"
+
+      - alert: RegionsUnderReplicated
+        expr: sum by (job) (meridian_regions_under_replicated) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} regions are short of a copy"
+
+      - alert: TooFewDomains
+        expr: min by (job) (meridian_planned_copies) < 3
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The cluster has room for only {{ $value }} copies"
+
+      - alert: DirectoryUnreachable
+        expr: max by (job) (meridian_directory_reachable) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: No server can reach the directory
+
+      - alert: FrontBusy
+        expr: rate(meridian_step_seconds_sum[5m]) > 0.7
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The front of {{ $labels.instance }} works for over 70% of each tick"
+
+      - alert: HandoffsPilingUp
+        expr: meridian_handoffs_in_flight > 100 + rate(meridian_handoffs_total[1m])
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has over a second's handoffs unconfirmed"
+
+      - alert: ViewersThrottled
+        expr: sum by (job) (meridian_viewers_throttled) > sum by (job) (meridian_viewers) / 4
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Over a quarter of all viewers get distant objects slowly
