@@ -22,3 +22,6 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **A client with a long backlog changed server 100 times a second, for ever.** Its old changes sent it to one server, and the newest place in its Hello sent it back, before any answer could be read. | simulator, never came to rest in seeds 104134 and 170654 | A client that was sent on twice is kept for 500 ms |
 | An avatar could expire up to a quarter of its grace early. The grace ran from the last touch, not from when the client went. | simulator, `late` in calm seed 170981 | A closing connection touches the avatar |
 | A server just back from a partition showed a new login a world 7 s old. | simulator, `stale` in seed 162025 | Until it has settled, newcomers are held to its clock |
+| A server that woke from a 7 s pause stalled its regions' new leaders for 0.9 s. They sent it a megabyte for each queued heartbeat that it answered. | `bench --faults pause`, `stale` at the moment of waking | One answer counts for each heartbeat ([bots.md](bots.md)) |
+| A rider's frames kept falling between its own change and its cargo's, for seconds on end. | `bench churn`, `late` under four fault plans | Riders get a shorter tick (cabea42) |
+| A moving session that was taken over from afar stayed open for 570 ms with a frozen set. | `bench churn`, `late` with no fault | Its own futile changes no longer keep it open, and it is looked at every step |
