@@ -48,6 +48,24 @@ What the first fault runs found (`churn --scale 0.05 --witnesses all`, and `city
 - **A session that was taken over from afar froze for 570 ms** before it was closed. The server waited
   for a moment when it had no change under way, and a client at 10 Hz was always in step with the check.
 
+After those fixes, each of the seven plans was run once on `border --scale 0.5`, `city --side 4` and
+`churn --scale 0.05 --witnesses all`, on 6 servers with fresh seeds (48a42df; an otherwise idle 32-core
+machine, three or four runs at a time). All 21 were valid, and none broke a promise of the first table.
+
+| plans | longest pause, over the three workloads |
+| --- | --- |
+| `kill`, `wipe`, `rollback` | 0.86 to 0.98 s |
+| `pause` | 1.74 to 1.86 s |
+| `partition`, `mixed` | 1.95 to 2.07 s |
+| `blackout`, which is down for 2 s | 2.73 to 2.94 s |
+
+Nineteen had no violation at all. The `city` under `kill` (seed 3100466201) had 2 `stale`, at 251 ms.
+Under `mixed` (seed 2153188241) it had 3 `leaked` and 4 `stale`, with a worst sight lag of 277 ms. Both
+came about 2.6 s after a restart, which is when viewers move back. Our reading, from the code and
+not from a trace, is that a viewer could set out just before a frame was due, and then wait for its
+new server too. So a redirect that isn't urgent now rides with the viewer's next frame. The matrix has
+not been run again since.
+
 ## Wrong guesses
 
 - That a machine with builds running could judge the timing promises. At a load of 60 to 100,

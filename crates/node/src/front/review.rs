@@ -174,7 +174,8 @@ impl<O: Outlet> Front<O> {
 
     /// Sends a client to the server where it belongs, and makes room for it here meanwhile.
     pub(super) fn usher(&mut self, now: Moment, id: ConnectionId) {
-        let Some(session) = &mut self.connections[id].session else { return };
+        let connection = &mut self.connections[id];
+        let Some(session) = &mut connection.session else { return };
         let (place, lot) = (session.place(), session.ticket.lot(now.0));
         let may_move = now >= session.stays_until || self.seating.is_cut_off();
         let better = self.seating.better_server(place, lot).filter(|_| may_move);
@@ -189,18 +190,30 @@ impl<O: Outlet> Front<O> {
         let is_told = session.redirected_at.is_some_and(|then| now - then < REDIRECT_AGAIN);
         // Viewers who are well served here can go a few at a time.
         let is_urgent = !is_served || self.seating.is_cut_off();
-        if !is_told && (is_urgent || self.spare_redirects > 0) {
+        let is_unsent = connection.notice.redirect.is_some();
+        let is_due =
+            if is_urgent { !is_told || is_unsent } else { !is_told && self.spare_redirects > 0 };
+        if is_due {
             self.spare_redirects = self.spare_redirects.saturating_sub(1);
             session.redirected_at = Some(now);
-            self.redirect(now, id, server);
+            if is_urgent {
+                self.redirect(now, id, server);
+            } else {
+                // A move costs a viewer most of a tick, so it should set out with a fresh set.
+                self.redirect_with_next_frame(id, server);
+            }
         }
     }
 
     pub(super) fn redirect(&mut self, now: Moment, id: ConnectionId, server: ServerId) {
+        self.redirect_with_next_frame(id, server);
+        self.connections[id].speak(now, &mut Vec::new());
+    }
+
+    fn redirect_with_next_frame(&mut self, id: ConnectionId, server: ServerId) {
         let Some(member) = self.map.members.get(&server) else { return };
-        let connection = &mut self.connections[id];
-        connection.notice.redirect = Some(wire::Redirect { url: member.client_url.clone() });
-        connection.speak(now, &mut Vec::new());
+        self.connections[id].notice.redirect =
+            Some(wire::Redirect { url: member.client_url.clone() });
         self.counters.redirects += 1;
     }
 
