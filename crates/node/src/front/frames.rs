@@ -17,7 +17,7 @@ pub(super) const FIRST_FRAME_BYTES: usize = 64 << 10;
 /// Writing to a socket at all costs about as much as this many bytes of frame.
 pub(super) const WRITE_WORK_BYTES: usize = 8 << 10;
 /// A few milliseconds. Less work than this isn't worth waking another thread for.
-const THREAD_WORK_BYTES: usize = 3 << 20;
+const THREAD_WORK_BYTES: usize = 2 << 20;
 const MAX_THREADS: usize = 16;
 /// Few enough that threads finish together, and enough that neighbours share a thread's cache.
 const VIEWERS_AT_A_TIME: usize = 16;
