@@ -209,20 +209,6 @@ impl Crowds {
         self.helping.get(&region).is_some_and(|help| help.is_ready)
     }
 
-    /// The server for viewers at `place`, if `region` has a team. Tiles are dealt by rendezvous
-    /// hashing, so a change of team moves only the tiles that it must.
-    pub fn server_at(&self, region: RegionId, place: meridian_world::Place) -> Option<ServerId> {
-        const TILE_MM: u32 = 25_000;
-        let tile = [place.x, place.y, place.z].map(|along| along / TILE_MM);
-        let rank = |server: &ServerId| {
-            std::hash::BuildHasher::hash_one(
-                meridian_world::HashSet::<()>::default().hasher(),
-                (tile, server),
-            )
-        };
-        self.teams.get(&region)?.0.iter().map(|(server, _)| *server).max_by_key(rank)
-    }
-
     /// The server for a newcomer to `region`, if that has a team.
     pub fn server_for(&self, region: RegionId, lot: u64) -> Option<ServerId> {
         let team = self.teams.get(&region)?;

@@ -42,7 +42,6 @@ pub(super) struct Seating {
     /// For each region, the server for its viewers.
     seats: Vec<ServerId>,
     crowds: Crowds,
-    splits_by_area: bool,
     covered: BTreeMap<RegionId, Cover>,
     /// Whether `covered` has changed since the interest was last drawn.
     is_cover_new: bool,
@@ -69,7 +68,6 @@ impl Seating {
             is_cut_off,
             seats,
             crowds: Crowds::new(me, comfort),
-            splits_by_area: std::env::var_os("MERIDIAN_SPLIT_BY_AREA").is_some(),
             covered,
             is_cover_new,
         };
@@ -140,14 +138,6 @@ impl Seating {
 
     /// A less loaded server for a viewer who is in the right place here, if it should go there.
     pub fn shed(&mut self, place: Place, work: Work, lot: u64) -> Option<ServerId> {
-        if self.splits_by_area {
-            let region = self.region_for(place);
-            let Area { min, max } = Area::under(place).widened(3000);
-            let corners = [min, max, [min[0], max[1]], [max[0], min[1]]];
-            let at = |[x, y]: [u32; 2]| self.crowds.server_at(region, Place::new(x, y, place.z));
-            let is_near = corners.into_iter().any(|corner| at(corner) == Some(self.me));
-            return at([place.x, place.y]).filter(|&server| !is_near && server != self.me);
-        }
         self.crowds.shed(self.region_for(place), work, lot)
     }
 
@@ -191,8 +181,7 @@ impl Seating {
         };
         let region =
             Some(self.land().region_at(place)).filter(|_| self.seat_near(place).is_none())?;
-        let by_area = self.crowds.server_at(region, place).filter(|_| self.splits_by_area);
-        by_area.or(self.crowds.server_for(region, lot)).or(Some(self.seats[region.index()]))
+        self.crowds.server_for(region, lot).or(Some(self.seats[region.index()]))
     }
 
     /// Keeps the mirror wide enough for a viewer at `place`, widening it only if `insist`.
