@@ -25,3 +25,6 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A server that woke from a 7 s pause stalled its regions' new leaders for 0.9 s. They sent it a megabyte for each queued heartbeat that it answered. | `bench --faults pause`, `stale` at the moment of waking | One answer counts for each heartbeat ([bots.md](bots.md)) |
 | A rider's frames kept falling between its own change and its cargo's, for seconds on end. | `bench churn`, `late` under four fault plans | Riders get a shorter tick (cabea42) |
 | A moving session that was taken over from afar stayed open for 570 ms with a frozen set. | `bench churn`, `late` with no fault | Its own futile changes no longer keep it open, and it is looked at every step |
+| **A deleted object came back at an older version.** After a blackout, a new server dropped what a viewer held in a region that had no feed yet. The object had in fact been deleted, and an old outbox then brought it back. | simulator, `order` in seed 185318, the only one of about 85,000 | Dropping for want of a feed raises the viewer's floor. The flicker itself remains |
+| A server just back from a partition refused a login at once, since the region had seemed stopped for 5 s. | simulator, `refused` in seed 203202 | Rejoining starts that count again |
+| A handoff waited out a 2 s back-off, because its target had been won back by the same server. | simulator, seed 214771 | Any new feed restarts the handoffs to its region |

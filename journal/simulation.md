@@ -37,6 +37,27 @@ A seed costs 0.06 to 0.12 core-seconds, with debug assertions on. Of seeds 0 to 
 | acknowledging before fsync | 48 |
 | voting from an old disk | 6 |
 
+Seeds 200,000 to 229,999, at 686eb07, made 39 million changes. Two failed, and both have since been fixed.
+After one machine's failure the median run paused for 0.8 s. The longest pauses, up to 8.6 s, were not looked
+into there; in earlier sweeps all of the longest were a link that kept flapping, against retries that back off.
+
+| rare path | times | in runs |
+| --- | --- | --- |
+| handoffs | 7,457,353 | 26,273 |
+| shipments that had come before | 114,857 | 13,580 |
+| shipments ahead of a lost one | 7,492 | 3,143 |
+| regions held back from a viewer by its floor | 870,032 | 23,170 |
+| disks rolled back | 13,620 | 10,920 |
+| disks emptied | 6,837 | 6,060 |
+| unsynced writes dropped | 16,626 | 7,223 |
+| uncommitted entries overwritten | 4,554 | 3,089 |
+| snapshots installed | 51,962 | 12,888 |
+| recoveries after a majority restarted | 66,035 | 13,839 |
+| such recoveries abandoned | 1,626 | 603 |
+| changes refused by a stopped region | 433,014 | 1,013 |
+| retries too old to recognise | 1,124 | 31 |
+| entries shed for a slow disk | 0 | 0 |
+
 It does not cover the shell (sockets, threads, raft-engine's files), the directory, servers joining or
 leaving, forced recovery, crowds or overload. Work takes no virtual time, so its timings are the design's, not a machine's.
 
@@ -44,4 +65,6 @@ leaving, forced recovery, crowds or overload. Work takes no virtual time, so its
 
 We expected it to find lost data in Raft recovery and handoff first. Its first 2,000 seeds found none there, and
 152 failures elsewhere, most of them about time (bugs-found.md). Checking the 250 ms in simulation looked like
-an extra, and found more than the safety checks did. The one wrong answer that it caught came from one of those fixes.
+an extra, and found more than the safety checks did. It caught two wrong answers, each in one seed of tens of
+thousands, and one of those came from an earlier fix. A seed's timing shifts with almost any change to the servers, so
+a seed that once failed soon stops reaching its bug. The last three fixes were each confirmed on the commit that had failed.

@@ -61,7 +61,11 @@ pub struct ToHost {
 pub(crate) enum HostErrand {
     Send(ServerId, ForHost),
     /// Feeds show who owns each region, and handoffs need to know.
-    Owners(Vec<(RegionId, ServerId)>),
+    Owners {
+        owners: Vec<(RegionId, ServerId)>,
+        /// Each has just begun to feed, perhaps after winning back a region that it had lost.
+        are_new: bool,
+    },
     Announce(Presence),
 }
 

@@ -84,6 +84,10 @@ impl Admission {
         Self { floor, brought, is_settled: false, is_holding_back: false }
     }
 
+    pub fn raise_floor(&mut self, floor: Stamp) {
+        self.floor = self.floor.max(floor);
+    }
+
     pub fn settle(&mut self) {
         self.is_settled = true;
     }

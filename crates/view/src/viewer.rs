@@ -1,7 +1,7 @@
 //! What is kept for one client's connection.
 
 use meridian_index::{Eye, Mask, Slot};
-use meridian_world::{ObjectId, Place};
+use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{Key, Step, admission::Admission, ration::Ration, stagger::Seat};
 
@@ -51,6 +51,11 @@ impl Viewer {
     /// Whether updates have lately been kept waiting.
     pub fn is_throttled(&self) -> bool {
         self.ration.is_throttled()
+    }
+
+    /// From now on, only what is current as of `floor` may enter the set.
+    pub fn raise_floor(&mut self, floor: Stamp) {
+        self.admission.raise_floor(floor);
     }
 
     /// Says that the feeds around it are complete, so whatever it brought and can't see may go.

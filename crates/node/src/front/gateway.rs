@@ -327,6 +327,11 @@ impl Gateway {
         self.recall(|flight| flight.region == region && flight.owner != owner);
     }
 
+    /// This server has rejoined the others. Regions that seemed stopped may only have been unheard.
+    pub fn forget_outages(&mut self) {
+        self.routes.fill(HEALTHY);
+    }
+
     /// Gives up on some flights, and returns their regions.
     fn recall(&mut self, is_lost: impl Fn(&Flight) -> bool) -> Vec<RegionId> {
         let mut regions = Vec::new();

@@ -156,7 +156,11 @@ impl<O: Outlet> Front<O> {
             News::Peers(peers) => {
                 let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
                 self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
+                let was_cut_off = self.seating.is_cut_off();
                 self.seating.set_peers(now, peers);
+                if was_cut_off && !self.seating.is_cut_off() {
+                    self.gateway.forget_outages();
+                }
             }
         }
     }
@@ -245,7 +249,7 @@ impl<O: Outlet> Front<O> {
         let owners: Vec<_> = self.mirror.drain_new_owners().collect();
         if !owners.is_empty() {
             owners.iter().for_each(|&(region, owner)| self.gateway.handle_new_owner(region, owner));
-            self.tell_host(HostErrand::Owners(owners));
+            self.tell_host(HostErrand::Owners { owners, are_new: true });
         }
         let (connections, world) = (&mut self.connections, &self.map.world);
         let mut clients = Recipients { now, connections, view: &self.view, world };
@@ -320,7 +324,7 @@ impl<O: Outlet> Front<O> {
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
             self.gateway.tidy(now);
             self.warden.tidy(now);
-            self.tell_host(HostErrand::Owners(self.owners().collect()));
+            self.tell_host(HostErrand::Owners { owners: self.owners().collect(), are_new: false });
         }
         self.spare_redirects = REDIRECTS_PER_STEP;
         for id in self.connections.share(self.steps, STEPS_PER_REVIEW) {

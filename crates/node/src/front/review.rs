@@ -220,6 +220,8 @@ impl<O: Outlet> Front<O> {
     /// Lets the view drop what a newcomer holds, once the mirror can be trusted not to have it.
     pub(super) fn settle_arrivals(&mut self, now: Moment) {
         let delivered = self.mirror.delivered_revision();
+        let regions = self.map.world.land.region_count();
+        let lacks_a_feed = !self.arrivals.is_empty() && self.owners().count() < regions;
         self.arrivals.retain(|&id| {
             let Some(connection) = self.connections.get_mut(id) else { return false };
             let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)
@@ -235,6 +237,12 @@ impl<O: Outlet> Front<O> {
             let has_arrived = session.watching_since.is_some_and(|then| now - then >= ARRIVAL)
                 && self.mirror.passed(region) >= floor
                 && self.seating.revision_covering(place).is_some_and(|r| Some(r) <= delivered);
+            if has_arrived && lacks_a_feed && viewer.is_unsettled() {
+                // What is dropped for want of a feed looks deleted, and perhaps is. It must not
+                // come back from an old outbox.
+                viewer.raise_floor(self.clock);
+                self.floor = self.floor.max(self.clock);
+            }
             if has_arrived {
                 viewer.settle();
             }

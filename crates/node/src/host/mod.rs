@@ -152,9 +152,9 @@ impl Host {
         match errand {
             HostErrand::Send(to, message) => self.send(to, Message::Host(message)),
             HostErrand::Announce(presence) => (self.presence, self.announced_at) = (presence, now),
-            HostErrand::Owners(owners) => {
+            HostErrand::Owners { owners, are_new } => {
                 for (region, owner) in owners {
-                    if self.owners[region.index()].replace(owner) != Some(owner) {
+                    if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
                         self.owned.values_mut().for_each(|owned| owned.courier.start_over(region));
                         self.next_tick = now;
                     }
