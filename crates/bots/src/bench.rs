@@ -65,7 +65,10 @@ impl Bench {
             }
         };
         let (crew, meter) = (Crew::new(clock, Some(&self.history)), Meter::default());
-        let map = cluster.as_ref().map(LocalCluster::map).transpose()?;
+        let map = match &self.venue {
+            Venue::Joined { map, .. } => map.as_deref().cloned(),
+            Venue::Local(_) => cluster.as_ref().map(LocalCluster::map).transpose()?,
+        };
         let credentials = self.venue.credentials(cluster.as_ref())?;
         let mut conductor = Conductor {
             clock,

@@ -85,10 +85,9 @@ impl<'a> Casting<'a> {
                 Role::Writers => changes_per_s(script, actor.iter()) + 0.01,
                 _ => 1.0,
             };
-            if role == Role::Writers {
-                // So that each worker needs connections to few servers.
-                actors.sort_by_cached_key(entry);
-            }
+            // So that a writer needs connections to few servers. It also shuffles the avatars, whose
+            // crowds have ids in a row and would otherwise all fall to a few workers.
+            actors.sort_by_cached_key(entry);
             let mut hands = vec![(Vec::new(), Vec::new()); workers];
             let (total, mut dealt) = (actors.iter().map(weight).sum::<f64>(), 0.0);
             for actor in &actors {

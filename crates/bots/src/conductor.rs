@@ -98,11 +98,15 @@ impl Conductor<'_> {
             let done = hired as f64 / wanted as f64;
             (self.watcher)(Progress { done, ..Progress::at(Stage::AwaitingWorkers) })
         })?;
-        let near = |region: RegionId| match &self.map {
-            Some(map) => map.servers_of(region)[0].0 as usize % urls.len(),
-            None => region.index() * urls.len() / script.world.land.region_count(),
+        let land = script.world.land;
+        let owner = |region: RegionId| {
+            let map = self.map.as_ref()?;
+            let owner = map.members.get(map.placement.get(region.index())?.first()?)?;
+            urls.iter().position(|url| *url == owner.client_url)
         };
-        let mut shares = casting.shares(urls, near);
+        let any = |region: RegionId| region.index() * urls.len() / land.region_count();
+        let entries: Vec<_> = land.regions().map(|it| owner(it).unwrap_or(any(it))).collect();
+        let mut shares = casting.shares(urls, |region| entries[region.index()]);
         for share in &mut shares {
             share.passes = self.credentials.passes(&share.script)?;
         }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster};
+use meridian_placement::Map;
 use meridian_world::World;
 
 use crate::{Credentials, FaultPlan, faults::proxy::Proxy};
@@ -17,6 +18,8 @@ pub enum Venue {
     Joined {
         /// Objects are driven through these servers, so name them all.
         urls: Vec<String>,
+        /// With this, each object is driven through its owner. Otherwise, through any server.
+        map: Option<Box<Map>>,
         /// Where faults that are injected from outside are logged. It is read after the run.
         fault_log: Option<PathBuf>,
         /// What it asks of its clients.

@@ -8,7 +8,7 @@ use meridian_world::ObjectId;
 use crate::{
     Percentiles, Promise, Report,
     normal::Pause,
-    spans::{MS, NEVER, Time, seconds},
+    spans::{MS, NEVER, SECOND, Time, seconds},
 };
 
 /// For each promise, the earliest violations are described. Later ones tend to be their echoes.
@@ -39,6 +39,7 @@ pub(crate) struct Findings {
 struct Violations {
     count: u64,
     examples: Vec<(Time, String)>,
+    by_second: BTreeMap<i64, u64>,
 }
 
 impl Violations {
@@ -56,6 +57,9 @@ impl Findings {
     pub fn broke(&mut self, promise: Promise, at: Time, describe: impl FnOnce() -> String) {
         let violations = self.violations.entry(promise).or_default();
         violations.count += 1;
+        if at != NEVER {
+            *violations.by_second.entry(at / SECOND).or_default() += 1;
+        }
         violations.offer(at, describe);
     }
 
@@ -67,6 +71,9 @@ impl Findings {
         for (promise, theirs) in other.violations {
             let ours = self.violations.entry(promise).or_default();
             ours.count += theirs.count;
+            for (second, count) in theirs.by_second {
+                *ours.by_second.entry(second).or_default() += count;
+            }
             theirs.examples.into_iter().for_each(|(at, text)| ours.offer(at, || text));
         }
         self.doubtful_sightings.extend(other.doubtful_sightings);
@@ -104,6 +111,9 @@ impl Findings {
             violations: Promise::ALL.into_iter().map(|promise| (promise, count(promise))).collect(),
             examples: (self.violations.iter())
                 .map(|(promise, found)| (*promise, found.examples.iter().map(dated).collect()))
+                .collect(),
+            violations_by_second: (self.violations.iter())
+                .map(|(promise, found)| (*promise, found.by_second.clone()))
                 .collect(),
             grazing_misses: self.grazing_misses,
             sight_lag_ms: self.sight_lag.percentiles(),

@@ -2,13 +2,15 @@
 
 use std::{
     fs,
-    io::{self, BufRead, BufReader},
+    io::{self, BufRead, BufReader, Read},
     path::{Path, PathBuf},
 };
 
 use crate::Run;
 
 const RUN_FILE: &str = "run.toml";
+/// About how many times longer a log is than its compressed file.
+const COMPRESSION: u64 = 4;
 
 /// All that the checker is told about one run.
 #[derive(Clone, Debug)]
@@ -57,19 +59,32 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    fn is_compressed(&self) -> bool {
+        self.path.extension() == Some("zst".as_ref())
+    }
+
+    /// The path that it would have as plain text.
+    fn plain_path(&self) -> PathBuf {
+        if self.is_compressed() { self.path.with_extension("") } else { self.path.clone() }
+    }
+
+    /// The length of its text, which for a compressed log is an estimate.
     pub fn len_bytes(&self) -> u64 {
-        let on_disk = || fs::metadata(&self.path).map_or(0, |file| file.len());
+        let ratio = if self.is_compressed() { COMPRESSION } else { 1 };
+        let on_disk = || fs::metadata(&self.path).map_or(0, |file| ratio * file.len());
         self.text.as_ref().map_or_else(on_disk, |text| text.len() as u64)
     }
 
     pub fn open(&self) -> Result<Box<dyn BufRead + '_>, HistoryError> {
-        Ok(match &self.text {
-            Some(text) => Box::new(text.as_slice()),
-            None => {
-                let file = fs::File::open(&self.path).map_err(HistoryError::at(&self.path))?;
-                Box::new(BufReader::with_capacity(1 << 18, file))
-            }
-        })
+        if let Some(text) = &self.text {
+            return Ok(Box::new(text.as_slice()));
+        }
+        let failed = HistoryError::at(&self.path);
+        let mut file: Box<dyn Read> = Box::new(fs::File::open(&self.path).map_err(&failed)?);
+        if self.is_compressed() {
+            file = Box::new(zstd::Decoder::new(file).map_err(&failed)?);
+        }
+        Ok(Box::new(BufReader::with_capacity(1 << 18, file)))
     }
 }
 
@@ -107,13 +122,15 @@ impl History {
     }
 
     pub(crate) fn logs_of(&self, extension: &str) -> Vec<&Log> {
-        self.logs.iter().filter(|log| log.path.extension() == Some(extension.as_ref())).collect()
+        let is_wanted = |log: &&Log| log.plain_path().extension() == Some(extension.as_ref());
+        self.logs.iter().filter(is_wanted).collect()
     }
 
     /// Writes a copy of this history to `folder`.
     pub fn save(&self, folder: &Path) -> Result<(), HistoryError> {
         for log in &self.logs {
-            let part_and_name = log.path.iter().skip(log.path.iter().count().saturating_sub(2));
+            let plain = log.plain_path();
+            let part_and_name = plain.iter().skip(plain.iter().count().saturating_sub(2));
             let path = folder.join(part_and_name.collect::<PathBuf>());
             let mut text = log.open()?;
             fs::create_dir_all(path.parent().unwrap_or(folder))

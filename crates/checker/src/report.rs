@@ -80,6 +80,8 @@ pub struct Report {
     pub violations: BTreeMap<Promise, u64>,
     /// The first few violations of each broken promise, in words.
     pub examples: BTreeMap<Promise, Vec<String>>,
+    /// How many violations of each broken promise began in each second of the run's clock.
+    pub violations_by_second: BTreeMap<Promise, BTreeMap<i64, u64>>,
     /// Short misses that are misses only if changes are paired by their scheduled times.
     pub grazing_misses: u64,
     /// From a lasting change in a pair's visibility until the set agrees.
@@ -161,6 +163,12 @@ impl fmt::Display for Report {
                 <&str>::from(*promise),
                 self.violations[promise]
             )?;
+            let seconds = Vec::from_iter(&self.violations_by_second[promise]);
+            for bout in seconds.chunk_by(|one, next| one.0 + 1 == *next.0) {
+                let count: u64 = bout.iter().map(|(_, count)| *count).sum();
+                let (from_s, until_s) = (bout[0].0, bout[bout.len() - 1].0 + 1);
+                writeln!(f, "  {count} began from {from_s} s to {until_s} s")?;
+            }
             examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
         }
         if self.is_clean() {

@@ -13,7 +13,7 @@ use meridian_bots::{Bench, Credentials, FaultPlan, Hiring, LocalVenue, Venue, Wi
 use meridian_workloads::{Recipe, Script, Workload};
 use tempfile::TempDir;
 
-use crate::progress::ProgressLine;
+use crate::{directory::Location, progress::ProgressLine};
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("what").args(["workload", "script"]).required(true)))]
@@ -52,6 +52,8 @@ pub struct Args {
     local: Local,
     #[command(flatten)]
     elsewhere: Elsewhere,
+    #[command(flatten)]
+    directory: Location,
 }
 
 #[derive(clap::Args)]
@@ -81,8 +83,9 @@ struct Local {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Other machines")]
 struct Elsewhere {
-    /// Use a running cluster, whose world is still empty. Name all its servers, with commas.
-    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    /// Use a running cluster, whose world is still empty. Name all its servers, with commas, or
+    /// none to ask its directory.
+    #[arg(long, value_name = "URL", value_delimiter = ',', num_args = 0..=1)]
     join: Vec<String>,
     /// The shared secret with which to make that cluster's login tokens.
     #[arg(long, value_name = "FILE", conflicts_with = "servers")]
@@ -146,22 +149,25 @@ impl Args {
         Ok((recipe.generate()?, recipe.surge_ms()))
     }
 
+    fn joined_venue(&self) -> Result<Venue> {
+        let Elsewhere { join, fault_log, token_key, trust, .. } = &self.elsewhere;
+        let (mut urls, mut map) = (join.clone(), None);
+        if urls.is_empty() {
+            let members = &map.insert(Box::new(self.directory.open()?.ledger()?.map())).members;
+            urls.extend(members.values().map(|member| member.client_url.clone()));
+        }
+        let scheme = if trust.is_some() { "wss://" } else { "ws://" };
+        ensure!(
+            urls.iter().all(|url| url.starts_with(scheme)),
+            "--join takes URLs such as ws://127.0.0.1:7400, or with --trust wss://"
+        );
+        let credentials = Credentials::read(token_key.as_deref(), trust.as_deref())?;
+        Ok(Venue::Joined { urls, map, fault_log: fault_log.clone(), credentials })
+    }
+
     fn venue(&self, folder: &Path) -> Result<Venue> {
-        let (local, Elsewhere { join, fault_log, token_key, trust, .. }) =
-            (&self.local, &self.elsewhere);
-        let Some(servers) = local.servers.map(usize::from) else {
-            let scheme = if trust.is_some() { "wss://" } else { "ws://" };
-            ensure!(
-                join.iter().all(|url| url.starts_with(scheme)),
-                "--join takes URLs such as ws://127.0.0.1:7400, or with --trust wss://"
-            );
-            let credentials = Credentials::read(token_key.as_deref(), trust.as_deref())?;
-            return Ok(Venue::Joined {
-                urls: join.clone(),
-                fault_log: fault_log.clone(),
-                credentials,
-            });
-        };
+        let local = &self.local;
+        let Some(servers) = local.servers.map(usize::from) else { return self.joined_venue() };
         let faults =
             local.faults.as_ref().map(|name| FaultPlan::load(name, servers)).transpose()?;
         Ok(Venue::Local(LocalVenue {

@@ -34,6 +34,8 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 const CONNECT_ATTEMPTS: u32 = 600;
 const CONNECT_PAUSE: Duration = Duration::from_millis(500);
 const LOG_PIECE_BYTES: u64 = 1 << 20;
+/// The fastest level of compression.
+const LOG_LEVEL: i32 = 1;
 
 /// What a worker does between taking its share and finishing.
 trait Work {
@@ -135,14 +137,16 @@ fn listen(mut link: Link) -> mpsc::Receiver<Order> {
     orders
 }
 
+/// Compressed, or the history of a whole world would not fit on the disk of the machine that checks.
 fn send_logs(folder: &Path, link: &mut Link) -> Result<()> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let mut file = fs::File::open(entry.path())?;
         let mut bytes = Vec::new();
         while (&mut file).take(LOG_PIECE_BYTES).read_to_end(&mut bytes)? > 0 {
-            let name = entry.file_name().to_string_lossy().into_owned();
-            link.send(&Word::Log { name, bytes: std::mem::take(&mut bytes) })?;
+            let name = format!("{}.zst", entry.file_name().display());
+            link.send(&Word::Log { name, bytes: zstd::bulk::compress(&bytes, LOG_LEVEL)? })?;
+            bytes.clear();
         }
     }
     Ok(())

@@ -20,7 +20,7 @@ pub(crate) use track::{End, Presence, State, Track};
 
 /// Submissions take more memory than the tracks made of them. So long logs are read several
 /// times, each time for a share of the ids.
-const LOG_BYTES_PER_PASS: u64 = 6 << 30;
+const LOG_BYTES_PER_PASS: u64 = 3 << 30;
 
 /// Every object's accepted versions.
 pub(crate) struct Truth {

@@ -24,6 +24,20 @@ fn a_saved_history_gets_the_same_report() {
 }
 
 #[test]
+fn logs_that_were_compressed_in_pieces_get_the_same_report() {
+    let (story, folder) = (story(), tempfile::tempdir().unwrap());
+    story.history().save(folder.path()).unwrap();
+    let logs: Vec<_> = fs::read_dir(folder.path().join("clients")).unwrap().collect();
+    for path in logs.into_iter().map(|log| log.unwrap().path()) {
+        let text = fs::read(&path).unwrap();
+        let pieces = text.chunks(50).flat_map(|piece| zstd::bulk::compress(piece, 1).unwrap());
+        fs::write(path.with_added_extension("zst"), pieces.collect::<Vec<_>>()).unwrap();
+        fs::remove_file(path).unwrap();
+    }
+    assert_eq!(check(&History::open(folder.path()).unwrap()).unwrap(), story.check(&[]));
+}
+
+#[test]
 fn each_part_is_moved_onto_the_runs_clock() {
     let (mut story, folder) = (story(), tempfile::tempdir().unwrap());
     story.record(&Recorder::create(folder.path(), "writers").unwrap());
