@@ -68,7 +68,13 @@ impl Membership {
         incarnation: u64,
     ) -> Result<Self, Error> {
         let cache = data.join("membership.json");
-        let known: Option<Known> = folder::load(&cache)?;
+        let known: Option<Known> = match folder::load(&cache) {
+            Err(Error::Damaged { what, problem }) => {
+                tracing::warn!("{what} is damaged ({problem}); the directory will replace it");
+                None
+            }
+            known => known?,
+        };
         if let Some(Known { id, ledger }) = &known
             && ledger.id_of(&profile.name) != Some(*id)
         {

@@ -86,6 +86,15 @@ fn a_server_with_an_empty_disk_gets_its_id_back_but_founds_nothing() {
 }
 
 #[test]
+fn a_server_whose_copy_of_the_ledger_was_emptied_gets_its_id_back() {
+    on_both(|stage, mut servers| {
+        servers.remove(1);
+        fs::write(stage.folder.path().join("b/membership.json"), "").unwrap();
+        assert_eq!(first_map(&stage.join("b", "b").unwrap()).0, ServerId(1));
+    });
+}
+
+#[test]
 fn a_newcomer_gets_a_share_with_the_coordinator_and_a_member_gone() {
     on_both(|stage, mut servers| {
         let client = stage.directory.client();

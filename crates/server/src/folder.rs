@@ -6,7 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
+use meridian_replication::OnDamage;
 use meridian_world::ServerId;
 use serde::Deserialize;
 
@@ -32,7 +33,7 @@ struct Label {
 
 impl Folder {
     /// Takes the folder for `server` of `cluster`, and makes it if it is new.
-    pub fn open(path: &Path, cluster: u64, server: ServerId) -> Result<Self> {
+    pub fn open(path: &Path, cluster: u64, server: ServerId, on_damage: OnDamage) -> Result<Self> {
         fs::create_dir_all(path)?;
         let lock = File::create(path.join("lock"))?;
         match lock.try_lock() {
@@ -41,18 +42,39 @@ impl Folder {
         }
         let folder = Self { path: path.to_owned(), _lock: lock };
         let cluster = format!("{cluster:016x}");
-        match fs::read_to_string(path.join(LABEL)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => folder.label(&cluster, server)?,
-            text => check(&text?, &cluster, server)?,
+        let text = match fs::read(path.join(LABEL)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            text => text?,
+        };
+        if let Ok(found) = toml::from_slice(&text) {
+            check(&found, &cluster, server)?;
+        } else {
+            folder.set_log_aside(on_damage)?;
+            folder.label(&cluster, server)?;
         }
         Ok(folder)
     }
 
-    fn label(&self, cluster: &str, server: ServerId) -> Result<()> {
+    /// A log with no label may be anyone's. Refusing to start would be worse than starting empty,
+    /// since after a blackout every region waits to hear from all its servers.
+    fn set_log_aside(&self, on_damage: OnDamage) -> Result<()> {
+        let (log, aside) = (self.path.join("log"), self.path.join("log.unlabelled"));
+        if !log.exists() {
+            return Ok(());
+        }
         ensure!(
-            !self.path.join("log").exists(),
-            "it has a log but no {LABEL} to say whose; empty it, and it will fill from other copies"
+            on_damage == OnDamage::SetAside,
+            "its {LABEL} is missing or damaged, so its log may be anyone's; restore it from a backup"
         );
+        tracing::error!(?aside, "{LABEL} is missing or damaged; setting the log aside");
+        if aside.exists() {
+            fs::remove_dir_all(&aside)?;
+        }
+        fs::rename(log, aside)?;
+        Ok(File::open(&self.path)?.sync_all()?)
+    }
+
+    fn label(&self, cluster: &str, server: ServerId) -> Result<()> {
         // Renamed into place, so that a power cut leaves a whole label or none.
         let draft = self.path.join("identity.draft");
         let mut file = File::create(&draft)?;
@@ -67,10 +89,7 @@ impl Folder {
     }
 }
 
-fn check(text: &str, cluster: &str, server: ServerId) -> Result<()> {
-    let found: Label = toml::from_str(text).with_context(|| {
-        format!("its {LABEL} is damaged; empty the folder, and it will fill from other copies")
-    })?;
+fn check(found: &Label, cluster: &str, server: ServerId) -> Result<()> {
     ensure!(
         found.format == FORMAT,
         "it is in format {}, and this program knows only {FORMAT}; run the release that wrote it",
@@ -96,7 +115,9 @@ mod tests {
     #[test]
     fn only_its_own_server_may_open_a_folder_and_only_once() {
         let path = tempfile::tempdir().unwrap();
-        let open = |cluster, server| Folder::open(path.path(), cluster, ServerId(server));
+        let open = |cluster, server| {
+            Folder::open(path.path(), cluster, ServerId(server), OnDamage::Refuse)
+        };
         let check = |cluster, server, words: &str| {
             let error = open(cluster, server).unwrap_err().to_string();
             assert!(error.contains(words), "{error}");
@@ -111,10 +132,21 @@ mod tests {
         let label = path.path().join(LABEL);
         fs::write(&label, "format = 999").unwrap();
         check(7, 1, "format 999");
-        fs::write(&label, "\0\0").unwrap();
-        check(7, 1, "damaged");
-        fs::remove_file(&label).unwrap();
         fs::create_dir(path.path().join("log")).unwrap();
-        check(7, 1, "a log but no identity");
+        fs::write(&label, "\0\0").unwrap();
+        check(7, 1, "missing or damaged");
+        fs::remove_file(&label).unwrap();
+        check(7, 1, "missing or damaged");
+    }
+
+    #[test]
+    fn a_folder_whose_label_was_emptied_starts_afresh_if_others_hold_copies() {
+        let path = tempfile::tempdir().unwrap();
+        let open = |server| Folder::open(path.path(), 7, ServerId(server), OnDamage::SetAside);
+        fs::create_dir(path.path().join("log")).unwrap();
+        fs::write(path.path().join(LABEL), "").unwrap();
+        drop(open(1).unwrap());
+        assert!(!path.path().join("log").exists() && path.path().join("log.unlabelled").exists());
+        assert!(open(2).unwrap_err().to_string().contains("belongs to server 1"));
     }
 }
