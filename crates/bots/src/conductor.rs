@@ -29,6 +29,7 @@ const QUIET: Duration = Duration::from_secs(1);
 const RECOVERY: Duration = Duration::from_secs(5);
 /// What hasn't settled by then is left for the checker to name.
 const SETTLING_LIMIT: Duration = Duration::from_secs(30);
+/// A region that hasn't been read back by then counts as `diverged`, and the rest is still checked.
 const SCAN_LIMIT: Duration = Duration::from_secs(60);
 /// Witnesses go on reading for this long after the scan, as the checker requires.
 const LAST_LOOK: Duration = Duration::from_millis(600);
@@ -166,8 +167,7 @@ impl Conductor<'_> {
         }
         self.crew.scan()?;
         let began = self.clock.now();
-        while self.crew.scanner().phase < Phase::Scanned {
-            ensure!(self.clock.now() - began < SCAN_LIMIT, "the stored world can't be read back");
+        while self.crew.scanner().phase < Phase::Scanned && self.clock.now() - began < SCAN_LIMIT {
             self.turn(Stage::Scanning, 0.0)?;
         }
         let scanned = self.clock.now();

@@ -10,7 +10,7 @@ use crate::Run;
 
 const RUN_FILE: &str = "run.toml";
 /// About how many times longer a log is than its compressed file.
-const COMPRESSION: u64 = 4;
+const COMPRESSION: u64 = 5;
 
 /// All that the checker is told about one run.
 #[derive(Clone, Debug)]
