@@ -19,6 +19,7 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | The short cut needs the object in the mirror. Without it, a gateway stayed one region behind two other writers for nine round trips. | simulator, calm seed 19714, the only one of 35,000 | After three misses, regions pass the batch on behind the handoff. That seed's slowest answer fell from 197 to 129 ms |
 | A server in its first 100 ms, having heard no peer, welcomed clients that it couldn't serve. Counting domains, above, had brought this in. | simulator, seed 46998 | It starts out cut off |
 | With a million objects a server, one lost link froze every front for minutes. For each region's snapshot, the mirror searched all its objects for those left out. | importing 4 million objects into four servers | It keeps each region's ids (9c30706) |
+| With three misses first, a contested object's change could still be up to 11 ms overdue. | simulator, seeds 302085, 303088, 309342 and 309519, of 15,000 | Pursuit starts at the second miss, or at the first if the object is known to be contested |
 | **A client with a long backlog changed server 100 times a second, for ever.** Its old changes sent it to one server, and the newest place in its Hello sent it back, before any answer could be read. | simulator, never came to rest in seeds 104134 and 170654 | A client that was sent on twice is kept for 500 ms |
 | An avatar could expire up to a quarter of its grace early. The grace ran from the last touch, not from when the client went. | simulator, `late` in calm seed 170981 | A closing connection touches the avatar |
 | A server just back from a partition showed a new login a world 7 s old. | simulator, `stale` in seed 162025 | Until it has settled, newcomers are held to its clock |
