@@ -166,9 +166,9 @@ impl Running {
         self.membership.leave();
         let deadline = Instant::now() + HANDOVER_PATIENCE;
         loop {
-            let is_idle = self.pulse()?.is_some_and(|it| it.owned.is_empty() && it.clients == 0);
+            let left = self.pulse()?.map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
-            let obstacle = if is_idle && !is_serving(&self.id) {
+            let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
                 tracing::info!("all is handed over");
                 return Ok(());
             } else if !self.map.members.keys().any(|id| *id != self.id && is_serving(id)) {
@@ -180,7 +180,8 @@ impl Running {
             } else {
                 continue;
             };
-            tracing::warn!("stopping without a full hand-over, since {obstacle}");
+            let (regions, clients) = left.unzip();
+            tracing::warn!(regions, clients, "stopping without a full hand-over, since {obstacle}");
             return Ok(());
         }
     }

@@ -24,6 +24,7 @@ const READY_WITHIN_MS: u64 = 15_000;
 pub(crate) struct Coordinator {
     reviewed_at: Option<Moment>,
     pulses: BTreeMap<String, Pulse>,
+    inherited: Silences,
     balance: Balance,
 }
 
@@ -31,8 +32,16 @@ pub(crate) struct Coordinator {
 struct Pulse {
     revision: Revision,
     since: Moment,
+    /// How long earlier coordinators saw it stand still.
+    before: Duration,
     /// False for a report that was there at the first review, and may be of any age.
     has_beaten: bool,
+}
+
+impl Pulse {
+    fn silence(&self, now: Moment) -> Duration {
+        self.before + (now - self.since)
+    }
 }
 
 /// What is known in one review.
@@ -42,7 +51,23 @@ struct Survey<'a> {
     voters: Vec<Option<&'a Servers>>,
 }
 
+/// For each server that isn't alive, its report's revision and how long that has stood still.
+pub(crate) type Silences = BTreeMap<String, (Revision, Duration)>;
+
 impl Coordinator {
+    /// Goes on from a predecessor's count, or a rolling restart could put a rebuild off for ever.
+    pub fn succeeding(inherited: Silences) -> Self {
+        Self { inherited, ..Self::default() }
+    }
+
+    /// What a successor should know.
+    pub fn silences(&self) -> Silences {
+        let Some(now) = self.reviewed_at else { return self.inherited.clone() };
+        let all =
+            self.pulses.iter().map(|(name, it)| (name.clone(), (it.revision, it.silence(now))));
+        all.filter(|(_, (_, silence))| *silence >= ALIVE_WITHIN).collect()
+    }
+
     /// The next ledger, if there is any reason for one.
     pub fn review(
         &mut self,
@@ -87,15 +112,21 @@ impl Coordinator {
             .extend(reports.iter().map(|(report, revision)| (&report.profile.name, *revision)));
         let mut old = std::mem::take(&mut self.pulses);
         for (name, revision) in revisions {
+            let inherited = self.inherited.remove(name).filter(|(old, _)| *old == revision);
+            let before = inherited.map_or(Duration::ZERO, |(_, silence)| silence);
             let unchanged = old.remove(name).filter(|old| is_unbroken && old.revision == revision);
-            let pulse =
-                unchanged.unwrap_or(Pulse { revision, since: now, has_beaten: is_unbroken });
+            let pulse = unchanged.unwrap_or(Pulse {
+                revision,
+                since: now,
+                before,
+                has_beaten: is_unbroken,
+            });
             self.pulses.insert(name.clone(), pulse);
         }
     }
 
     fn silence(&self, now: Moment, name: &str) -> Duration {
-        self.pulses.get(name).map_or(Duration::ZERO, |pulse| now - pulse.since)
+        self.pulses.get(name).map_or(Duration::ZERO, |pulse| pulse.silence(now))
     }
 
     fn survey<'a>(

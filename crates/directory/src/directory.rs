@@ -11,6 +11,7 @@ use meridian_world::World;
 
 use crate::{
     Error, EtcdTls, Ledger, Report, document,
+    election::Notice,
     store::{Commit, Entry, Etcd, Remote, Revision, Store},
 };
 
@@ -122,7 +123,7 @@ impl Directory {
 
     /// The name of the server that was last elected coordinator.
     pub fn coordinator(&self) -> Result<Option<String>, Error> {
-        Ok(self.read_key(COORDINATOR)?.map(|entry| entry.value))
+        Ok(Notice::read(self)?.1.holder)
     }
 
     pub(crate) fn read_key(&self, key: &str) -> Result<Option<Entry>, Error> {

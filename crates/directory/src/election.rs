@@ -7,16 +7,36 @@
 use std::time::Duration;
 
 use meridian_world::Moment;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Directory, Error,
-    coordinator::Coordinator,
+    coordinator::{Coordinator, Silences},
     directory::COORDINATOR,
+    document,
     store::{Commit, Revision},
 };
 
 const TAKEOVER_AFTER: Duration = Duration::from_secs(3);
 const TIDY_EVERY: Duration = Duration::from_secs(300);
+
+/// What the coordinator's key holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Notice {
+    /// `None` once it has resigned.
+    pub holder: Option<String>,
+    silences: Silences,
+}
+
+impl Notice {
+    /// A notice that can't be read holds no office.
+    pub fn read(directory: &Directory) -> Result<(Revision, Self), Error> {
+        let entry = directory.read_key(COORDINATOR)?;
+        let notice = entry.as_ref().and_then(|entry| document::decode("", &entry.value).ok());
+        let vacant = Self { holder: None, silences: Silences::new() };
+        Ok((entry.map_or(Revision::ABSENT, |entry| entry.revision), notice.unwrap_or(vacant)))
+    }
+}
 
 /// One server's bid to coordinate.
 pub(crate) struct Candidate {
@@ -45,14 +65,9 @@ impl Candidate {
 
     /// Does one round of the coordinator's work, if this server is elected.
     pub fn take_turn(&mut self, now: Moment) -> Result<(), Error> {
-        let Some(fence) = self.stand(now)? else {
-            self.office = None;
+        let (Some(fence), Some(coordinator)) = (self.stand(now)?, &mut self.office) else {
             return Ok(());
         };
-        let coordinator = self.office.get_or_insert_with(|| {
-            tracing::info!("this server is now the coordinator");
-            Coordinator::default()
-        });
         let Some((ledger, read_at)) = self.directory.read_ledger()? else { return Ok(()) };
         if let Some(next) = coordinator.review(now, &ledger, &self.directory.read_reports()?)
             && self.directory.write_ledger(&next, read_at, Some(fence))?
@@ -71,28 +86,37 @@ impl Candidate {
 
     /// Takes or keeps the office if it may, and returns the fence for this round's edits.
     pub fn stand(&mut self, now: Moment) -> Result<Option<Revision>, Error> {
-        let holder = self.directory.read_key(COORDINATOR)?;
-        let revision = holder.as_ref().map_or(Revision::ABSENT, |entry| entry.revision);
+        let (revision, Notice { holder, silences }) = Notice::read(&self.directory)?;
         if self.seen.0 != revision {
             self.seen = (revision, now);
         }
-        let is_taken = holder.is_some_and(|entry| entry.value != self.name);
-        if is_taken && now - self.seen.1 < TAKEOVER_AFTER {
+        let is_mine = holder.as_ref() == Some(&self.name);
+        let office = self.office.take().filter(|_| is_mine);
+        if holder.is_some() && !is_mine && now - self.seen.1 < TAKEOVER_AFTER {
             return Ok(None);
         }
-        self.write(revision, Some(self.name.clone()))
+        let is_new = office.is_none();
+        let office =
+            self.office.insert(office.unwrap_or_else(|| Coordinator::succeeding(silences)));
+        let notice = Notice { holder: Some(self.name.clone()), silences: office.silences() };
+        let fence = self.write(revision, &notice)?;
+        if is_new && fence.is_some() {
+            tracing::info!("this server is now the coordinator");
+        }
+        Ok(fence)
     }
 
     /// Spares the others the wait for a silence.
     pub fn resign(&self) -> Result<(), Error> {
-        match self.directory.read_key(COORDINATOR)? {
-            Some(entry) if entry.value == self.name => self.write(entry.revision, None).map(drop),
-            _ => Ok(()),
+        let (revision, notice) = Notice::read(&self.directory)?;
+        if notice.holder.as_ref() == Some(&self.name) {
+            self.write(revision, &Notice { holder: None, ..notice })?;
         }
+        Ok(())
     }
 
-    fn write(&self, guard: Revision, value: Option<String>) -> Result<Option<Revision>, Error> {
-        let key = COORDINATOR.to_owned();
+    fn write(&self, guard: Revision, notice: &Notice) -> Result<Option<Revision>, Error> {
+        let (key, value) = (COORDINATOR.to_owned(), Some(document::encode(notice)));
         let guards = vec![(key.clone(), guard)];
         self.directory.store.commit(Commit { guards, key, value, is_durable: false })
     }

@@ -143,6 +143,9 @@ impl Saboteur {
     }
 
     fn strike(&mut self, step: &Step, cluster: &mut LocalCluster, map: &Map) -> Result<()> {
+        if let Some(chore) = self.operator.unfinished() {
+            bail!("a fault is due, but the plan's operations have come only as far as {chore}");
+        }
         let (at, servers) = (self.clock.now(), self.last_targets.clone());
         if step.harm == Harm::Copy {
             let copy = |&server| copy_afresh(cluster.data_dir(server), &copy_of(cluster, server));

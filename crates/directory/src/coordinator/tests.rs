@@ -111,6 +111,17 @@ fn a_lost_server_is_replaced_and_gets_a_share_if_it_returns() {
 }
 
 #[test]
+fn changes_of_coordinator_do_not_put_a_rebuild_off() {
+    let mut cluster = Cluster::new(4);
+    cluster.stopped.push(2);
+    for _ in 0..4 {
+        cluster.run(9);
+        cluster.coordinator = Coordinator::succeeding(cluster.coordinator.silences());
+    }
+    assert_eq!(cluster.share(2), (0, 0));
+}
+
+#[test]
 fn a_server_that_is_asked_to_stop_lends_its_regions_and_keeps_its_copies() {
     let mut cluster = Cluster::new(4);
     let before = cluster.ledger.map().placement;
