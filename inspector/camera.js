@@ -92,10 +92,10 @@ export class Camera {
     return { west, south, east: Math.ceil(high.x), north: Math.ceil(high.y) };
   }
 
-  /** Gives a canvas one pixel for each of the screen's. @param {HTMLCanvasElement} canvas */
-  cover(canvas) {
-    const width = Math.round(this.widthPx * devicePixelRatio);
-    const height = Math.round(this.heightPx * devicePixelRatio);
+  /** Sizes a canvas to the screen. @param {HTMLCanvasElement} canvas @param {number} fineness */
+  cover(canvas, fineness) {
+    const width = Math.round(this.widthPx * fineness);
+    const height = Math.round(this.heightPx * fineness);
     if (canvas.width !== width || canvas.height !== height)
       Object.assign(canvas, { width, height });
   }

@@ -72,9 +72,8 @@ export class Cluster {
     /** @type {Region[]} */
     this.regions = Array.from({ length }, () => ({ load: 0, helpers: [], changedAt: -Infinity }));
     this.#enrol(first, first.id);
-    for (const [id, region] of this.regions.entries()) {
-      region.owner = this.servers.get(first.owners.find(([it]) => it === id)?.[1] ?? -1);
-    }
+    const owners = new Map(first.owners);
+    this.regions.forEach((region, id) => (region.owner = this.servers.get(owners.get(id) ?? -1)));
     this.tell("plain", `Watching ${plural(this.servers.size, "server")}`);
   }
 
@@ -153,7 +152,8 @@ export class Cluster {
     if (!server.wasAsked) return;
     const before = server.state;
     server.state = stateOf(server, pulses);
-    if (server.state !== (before || "serving")) {
+    const [was, is] = [before, server.state].map((it) => (it === "settling" ? "serving" : it));
+    if (is !== (was || "serving")) {
       this.tell(server.tone, `${server.name} is ${server.state}`);
     }
   }
@@ -161,18 +161,19 @@ export class Cluster {
   /** @param {Map<number, number>} owners */
   #reviewOwners(owners) {
     if (![...this.servers.values()].some((server) => server.state)) return;
-    /** @type {Map<Server | undefined, number>} */
+    /** @type {Map<Server | undefined, string[]>} */
     const gains = new Map();
     for (const [id, region] of this.regions.entries()) {
       const named = this.servers.get(owners.get(id) ?? -1);
       const owner = named?.state === "down" ? undefined : named;
       if (owner === region.owner) continue;
       Object.assign(region, { owner, changedAt: performance.now() });
-      gains.set(owner, (gains.get(owner) ?? 0) + 1);
+      gains.set(owner, [...(gains.get(owner) ?? []), `R${id}`]);
     }
-    for (const [owner, count] of gains) {
-      if (owner) this.tell("plain", `${owner.name} took ${plural(count, "region")}`);
-      else this.tell("bad", `No owner for ${plural(count, "region")}`);
+    for (const [owner, names] of gains) {
+      const regions = names.length > 3 ? plural(names.length, "region") : names.join(", ");
+      if (owner) this.tell("plain", `${owner.name} took ${regions}`);
+      else this.tell("bad", `No owner for ${regions}`);
     }
   }
 
@@ -180,19 +181,21 @@ export class Cluster {
   #reviewHelpers(id, region) {
     const helpers = this.answering.filter(({ pulse }) => pulse?.helping.includes(id));
     for (const { name } of helpers.filter((it) => !region.helpers.includes(it))) {
-      this.tell("plain", `${name} helps with region ${id}`);
+      this.tell("plain", `${name} helps with R${id}`);
     }
     for (const { name } of region.helpers.filter((it) => !helpers.includes(it))) {
-      this.tell("plain", `${name} left region ${id}`);
+      this.tell("plain", `${name} is done with R${id}`);
     }
     region.helpers = helpers;
   }
 }
 
 /** @param {Server} server @param {Pulse[]} pulses */
-function stateOf({ id, pulse, seat }, pulses) {
+function stateOf({ id, pulse, seat, state }, pulses) {
   if (!pulse) return pulses.some(({ peers }) => peers.includes(id)) ? "out of reach" : "down";
   if (seat.phase === "draining" || seat.phase === "restarting") return seat.phase;
-  if (!pulse.health.is_ready) return "catching up";
-  return pulse.is_overloaded ? "overloaded" : "serving";
+  if (pulse.is_overloaded) return "overloaded";
+  if (pulse.health.is_ready) return "serving";
+  // Every server is briefly not ready after any change to the map, and serves all the while.
+  return ["serving", "settling", "overloaded"].includes(state) ? "settling" : "catching up";
 }

@@ -1,5 +1,7 @@
-// The objects on the map. A server's answer goes to the GPU as it is, and the GPU glides each dot
-// from where it was. So a frame costs the page one call for each server, however many dots there are.
+// The objects on the map. They stay in the typed arrays that they came in, and each glides from
+// where it was.
+
+import { Raster } from "./raster.js";
 
 /** @import { Point } from "./answers.js" */
 /** @import { Camera } from "./camera.js" */
@@ -11,38 +13,9 @@ const MAX_GLIDE_MM = 100_000;
 const MAX_GLIDE_MS = 1000;
 const PICK_PX = 12;
 
-const VERTEX_SHADER = `#version 300 es
-layout(location = 0) in ivec4 row;
-layout(location = 1) in vec2 trail;
-uniform ivec2 centre;
-uniform vec2 screenPx;
-uniform float pxPerMm, leastPx, remaining;
-uniform vec4 objectColour, viewerColour;
-flat out vec4 colour;
-flat out float radiusPx, hollowness;
-void main() {
-  // Whole millimetres are subtracted first, since a float can't hold a place on a large land.
-  vec2 offset = vec2(row.xy - centre) + trail * remaining;
-  gl_Position = vec4(offset * pxPerMm * 2.0 / screenPx, 0.0, 1.0);
-  float truePx = float(row.z) * pxPerMm / 2.0;
-  radiusPx = clamp(truePx, leastPx * (row.w == 1 ? 2.0 : 1.0), 500.0);
-  gl_PointSize = 2.0 * radiusPx + 1.0;
-  // So that what stands inside a large object can be seen.
-  hollowness = row.w == 1 ? 0.0 : smoothstep(2.0, 5.0, radiusPx);
-  colour = row.w == 1 ? viewerColour : objectColour;
-  colour.a *= row.w == 1 ? 1.0 : clamp(sqrt(truePx / leastPx), 0.45, 1.0);
-}`;
-
-const FRAGMENT_SHADER = `#version 300 es
-precision highp float;
-flat in vec4 colour;
-flat in float radiusPx, hollowness;
-out vec4 pixel;
-void main() {
-  float depthPx = radiusPx - length(gl_PointCoord - 0.5) * (2.0 * radiusPx + 1.0);
-  float fill = mix(1.0, max(0.1, 0.6 - 0.5 * abs(depthPx - 0.5)), hollowness);
-  pixel = vec4(colour.rgb, 1.0) * colour.a * fill * clamp(depthPx + 0.5, 0.0, 1.0);
-}`;
+/** More dots than this are drawn smaller, and at one pixel to the point however fine the screen. */
+const CROWD = 20_000;
+const [GREY, WHITE] = ["#99a8c4", "#f2f6ff"];
 
 /** The dots of one server, or of the walker's set. */
 class Layer {
@@ -55,10 +28,9 @@ class Layer {
   loadedAt = -Infinity;
   glideMs = 1;
 
-  /** @param {WebGL2RenderingContext} gl @param {string} colour */
-  constructor(gl, colour) {
+  /** @param {string} colour Its viewers'. */
+  constructor(colour) {
     this.colour = colour;
-    this.buffers = { rows: gl.createBuffer(), trails: gl.createBuffer() };
   }
 
   get length() {
@@ -104,6 +76,22 @@ class Layer {
     };
   }
 
+  /**
+   * @param {Raster} raster @param {number} now
+   * @param {import("./raster.js").Ink & { kind: number }} ink Kind 1 is viewers, and 0 the rest.
+   */
+  draw(raster, now, ink) {
+    const { rows, trails, length } = this;
+    const remaining = this.remaining(now);
+    raster.dip(ink);
+    for (let dot = 0; dot < length; dot++) {
+      if (rows[dot * ROW + IS_VIEWER] !== ink.kind) continue;
+      const x = (rows[dot * ROW + X] ?? 0) + (trails[dot * 2] ?? 0) * remaining;
+      const y = (rows[dot * ROW + Y] ?? 0) + (trails[dot * 2 + 1] ?? 0) * remaining;
+      raster.dot(x, y, rows[dot * ROW + SIZE] ?? 0);
+    }
+  }
+
   /** @param {number} id */
   find(id) {
     let [low, high] = [0, this.length];
@@ -117,18 +105,13 @@ class Layer {
 }
 
 export class Dots {
-  /** By server. The set's layer is last, and while it is there the rest are dimmed. */
+  /** By server. While the walker's set is there too, the rest are dimmed. */
   layers = /** @type {Map<number | "set", Layer>} */ (new Map());
-  #gl;
-  #program;
+  #raster;
 
-  /** @param {WebGL2RenderingContext} gl */
-  constructor(gl) {
-    this.#gl = gl;
-    this.#program = link(gl);
-    [0, 1].forEach((attribute) => gl.enableVertexAttribArray(attribute));
-    gl.enable(gl.BLEND);
-    gl.blendFunc(gl.ONE, gl.ONE_MINUS_SRC_ALPHA);
+  /** @param {CanvasRenderingContext2D} pen */
+  constructor(pen) {
+    this.#raster = new Raster(pen);
   }
 
   /**
@@ -136,23 +119,15 @@ export class Dots {
    * @param {Float64Array<ArrayBuffer>} answer How many objects there were, and then the rows.
    */
   load(source, colour, answer) {
-    const gl = this.#gl;
-    const layer = this.layers.get(source) ?? new Layer(gl, colour);
+    const layer = this.layers.get(source) ?? new Layer(colour);
     this.layers.set(source, layer);
     layer.offered = answer[0] ?? 0;
     layer.load(answer.subarray(1));
-    for (const name of /** @type {const} */ (["rows", "trails"])) {
-      gl.bindBuffer(gl.ARRAY_BUFFER, layer.buffers[name]);
-      gl.bufferData(gl.ARRAY_BUFFER, layer[name], gl.STREAM_DRAW);
-    }
   }
 
-  /** @param {number | "set"} source */
-  drop(source) {
-    Object.values(this.layers.get(source)?.buffers ?? {}).forEach((it) =>
-      this.#gl.deleteBuffer(it),
-    );
-    this.layers.delete(source);
+  /** The servers' layers. */
+  get mirrored() {
+    return [...this.layers].flatMap(([source, layer]) => (source === "set" ? [] : layer));
   }
 
   /** Where an object is drawn, if it is. @param {number} id @param {number} now */
@@ -181,51 +156,25 @@ export class Dots {
 
   /** @param {Camera} camera @param {number} now */
   draw(camera, now) {
-    const gl = this.#gl;
-    const uniform = (/** @type {string} */ name) => gl.getUniformLocation(this.#program, name);
-    camera.cover(/** @type {HTMLCanvasElement} */ (gl.canvas));
-    gl.viewport(0, 0, gl.canvas.width, gl.canvas.height);
-    gl.clearColor(9 / 255, 13 / 255, 20 / 255, 1);
-    gl.clear(gl.COLOR_BUFFER_BIT);
-    gl.uniform2i(uniform("centre"), camera.x, camera.y);
-    gl.uniform2f(uniform("screenPx"), gl.canvas.width, gl.canvas.height);
-    gl.uniform1f(uniform("pxPerMm"), camera.pxPerMm * devicePixelRatio);
-
-    const set = this.layers.get("set");
-    for (const layer of [...this.layers.values()].sort((a, b) => +(a === set) - +(b === set))) {
-      const objectColour = layer === set ? [1, 1, 1, 1] : [0.6, 0.66, 0.77, set ? 0.4 : 0.75];
-      gl.uniform4fv(uniform("objectColour"), objectColour);
-      gl.uniform4fv(uniform("viewerColour"), [...channels(layer.colour), 1]);
-      gl.uniform1f(uniform("leastPx"), (layer === set ? 1.6 : 1) * devicePixelRatio);
-      gl.uniform1f(uniform("remaining"), layer.remaining(now));
-      gl.bindBuffer(gl.ARRAY_BUFFER, layer.buffers.rows);
-      gl.vertexAttribIPointer(0, 4, gl.INT, ROW * 4, X * 4);
-      gl.bindBuffer(gl.ARRAY_BUFFER, layer.buffers.trails);
-      gl.vertexAttribPointer(1, 2, gl.FLOAT, false, 0, 0);
-      gl.drawArrays(gl.POINTS, 0, layer.length);
+    const [raster, mirrored, set] = [this.#raster, this.mirrored, this.layers.get("set")];
+    const isCrowded = mirrored.reduce((sum, layer) => sum + layer.length, 0) > CROWD;
+    raster.begin(camera, isCrowded ? 1 : devicePixelRatio);
+    const objects = {
+      kind: 0,
+      colour: GREY,
+      opacity: set ? 0.35 : 0.7,
+      leastPx: isCrowded ? 0 : 0.9,
+    };
+    for (const layer of mirrored) layer.draw(raster, now, objects);
+    for (const layer of mirrored) {
+      layer.draw(raster, now, {
+        kind: 1,
+        colour: layer.colour,
+        opacity: set ? 0.8 : 1,
+        leastPx: isCrowded ? 1 : 1.8,
+      });
     }
+    set?.draw(raster, now, { kind: 0, colour: WHITE, opacity: 1, leastPx: isCrowded ? 0.8 : 1.4 });
+    raster.finish();
   }
-}
-
-/** @param {WebGL2RenderingContext} gl */
-function link(gl) {
-  const program = gl.createProgram();
-  for (const source of [VERTEX_SHADER, FRAGMENT_SHADER]) {
-    const kind = source === VERTEX_SHADER ? gl.VERTEX_SHADER : gl.FRAGMENT_SHADER;
-    const shader = /** @type {WebGLShader} */ (gl.createShader(kind));
-    gl.shaderSource(shader, source);
-    gl.compileShader(shader);
-    gl.attachShader(program, shader);
-  }
-  gl.linkProgram(program);
-  if (!gl.getProgramParameter(program, gl.LINK_STATUS)) {
-    throw new Error(`the map's shaders don't link: ${gl.getProgramInfoLog(program)}`);
-  }
-  gl.useProgram(program);
-  return program;
-}
-
-/** @param {string} colour As in `#4fb8ff`. */
-function channels(colour) {
-  return [1, 3, 5].map((at) => parseInt(colour.slice(at, at + 2), 16) / 255);
 }

@@ -28,17 +28,9 @@ class Inspector {
 
   /** @param {Api} api @param {import("./answers.js").Pulse} pulse */
   constructor(api, pulse) {
-    const canvas = (/** @type {string} */ id) =>
-      /** @type {HTMLCanvasElement} */ (document.getElementById(id));
-    const gl = canvas("dots").getContext("webgl2", {
-      antialias: false,
-      alpha: false,
-      depth: false,
-    });
-    const pen = canvas("overlay").getContext("2d");
-    if (!gl || !pen) throw new Error("the map needs a browser with WebGL 2");
+    const pen = penOf("overlay");
     this.#api = api;
-    this.#dots = new Dots(gl);
+    this.#dots = new Dots(penOf("dots"));
     this.#camera = new Camera(pen.canvas, pulse.world.land, (at, { shiftKey }) => {
       const id = this.#dots.pick(at, this.#camera, shiftKey);
       this.#choose(shiftKey ? { viewerId: id } : { objectId: id });
@@ -104,7 +96,7 @@ class Inspector {
     this.#walker?.client.logOut().catch(() => {});
     if (this.#pick.viewerId === this.#walker?.id) this.#choose({ viewerId: 0 });
     this.#walker = undefined;
-    this.#dots.drop("set");
+    this.#dots.layers.delete("set");
     byId("walk").textContent = "Drop an avatar";
   }
 
@@ -112,15 +104,15 @@ class Inspector {
   async #fetchDots(server) {
     const [dots, { servers }] = [this.#dots, this.#cluster];
     // A crowd is all on one server, so each may have what the others leave, and at least its share.
-    const others = [...dots.layers].filter(([source]) => source !== server.id && source !== "set");
-    const left = others.reduce((left, [, layer]) => left - layer.length, MAX_DOTS);
+    const others = dots.mirrored.filter((layer) => layer !== dots.layers.get(server.id));
+    const left = others.reduce((left, layer) => left - layer.length, MAX_DOTS);
     const limit = Math.max(left, Math.floor(MAX_DOTS / servers.size));
     const query = Object.entries({ ...this.#camera.window(200), limit }).map((it) => it.join("="));
     const asked = server.pulse && this.#api.ask(server.origin, `dots?${query.join("&")}`);
     const answer = await asked?.then((response) => response.arrayBuffer()).catch(() => {});
     const isMember = servers.get(server.id) === server;
     if (answer && isMember) dots.load(server.id, server.colour, new Float64Array(answer));
-    else dots.drop(server.id);
+    else dots.layers.delete(server.id);
     return isMember;
   }
 
@@ -134,9 +126,7 @@ class Inspector {
     byId("why").replaceChildren(...panels.why(pick, cluster));
     byId("walker").replaceChildren(...panels.walker(this.#walker, cluster));
 
-    const layers = [...this.#dots.layers].flatMap(([source, layer]) =>
-      source === "set" ? [] : layer,
-    );
+    const layers = this.#dots.mirrored;
     const shown = layers.reduce((sum, layer) => sum + layer.length, 0);
     const offered = layers.reduce((sum, layer) => sum + layer.offered, 0);
     const share = shown < offered ? `the largest ${count(shown)} of ` : "";
@@ -156,6 +146,12 @@ class Inspector {
     if (walker) this.#overlay.drawWalker(walker, now);
     requestAnimationFrame((next) => this.#draw(next, now));
   }
+}
+
+/** @param {string} id */
+function penOf(id) {
+  const canvas = /** @type {HTMLCanvasElement} */ (document.getElementById(id));
+  return /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
 }
 
 /** @param {string} token */

@@ -24,7 +24,7 @@ export class Overlay {
   /** Starts a frame. @param {Cluster} cluster @param {number} now */
   drawLand(cluster, now) {
     const [pen, camera] = [this.#pen, this.#camera];
-    camera.cover(pen.canvas);
+    camera.cover(pen.canvas, devicePixelRatio);
     pen.reset();
     pen.scale(devicePixelRatio, devicePixelRatio);
     pen.font = "500 11px Inter, system-ui, sans-serif";

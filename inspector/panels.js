@@ -17,12 +17,13 @@ const BANDS = [
 export function totals({ servers, answering, flows }) {
   /** @param {string} figure @param {string} name */
   const total = (figure, name) => element("span", element("b", figure), faint(name));
-  const sum = (/** @type {number[]} */ all) => count(all.reduce((a, b) => a + b, 0));
+  const sum = (/** @type {number[]} */ all) => all.reduce((a, b) => a + b, 0);
+  const viewers = sum(answering.map(({ pulse }) => pulse?.health.viewers ?? 0));
   return [
     total(`${answering.length} of ${servers.size}`, "servers"),
-    total(sum(answering.map(({ pulse }) => pulse?.health.viewers ?? 0)), "viewers"),
-    total(sum(answering.map(({ load }) => load)), "load/s"),
-    total(sum([...flows.values()].map(({ perS }) => perS)), "handoffs/s"),
+    total(count(viewers), viewers === 1 ? "viewer" : "viewers"),
+    total(count(sum(answering.map(({ load }) => load))), "load/s"),
+    total(count(sum([...flows.values()].map(({ perS }) => perS))), "handoffs/s"),
   ];
 }
 

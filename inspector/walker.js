@@ -79,10 +79,12 @@ export class Walker {
 
   /** The set, packed as a server packs its dots. */
   rows() {
-    const objects = [...this.client.objects.values()].sort((a, b) => a.id - b.id);
-    const floats = new Float64Array(1 + (objects.length * ROW) / 2);
+    const { objects } = this.client;
+    const ids = new Float64Array([...objects.keys()]).sort();
+    const floats = new Float64Array(1 + (ids.length * ROW) / 2);
     const words = new Int32Array(floats.buffer, 8);
-    for (const [dot, { id, place, sizeMm }] of objects.entries()) {
+    for (let dot = 0; dot < ids.length; dot++) {
+      const { id, place, sizeMm } = /** @type {WorldObject} */ (objects.get(ids[dot] ?? 0));
       floats[1 + (dot * ROW) / 2] = id;
       words[dot * ROW + X] = place.x;
       words[dot * ROW + Y] = place.y;

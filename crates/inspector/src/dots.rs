@@ -105,7 +105,7 @@ impl Sample {
     }
 }
 
-/// Rows of 24 bytes, which the page hands to the GPU as they are: see `inspector/dots.js`.
+/// Rows of 24 bytes, which the page draws from as they are: see `inspector/dots.js`.
 impl IntoResponse for Sample {
     fn into_response(self) -> Response {
         let mut body = Vec::with_capacity(8 + 24 * self.dots.len());

@@ -16,7 +16,7 @@ macro_rules! files {
 
 const FILES: &[(&str, &str)] = files! {
     "index.html", "style.css", "icon.svg", "main.js", "api.js", "camera.js", "cluster.js", "dots.js",
-    "overlay.js", "panels.js", "pick.js", "text.js", "walker.js"
+    "overlay.js", "panels.js", "pick.js", "raster.js", "text.js", "walker.js"
 };
 
 /// The page holds a token, so it runs no script but its own. It may dial any server.

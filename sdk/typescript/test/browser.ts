@@ -6,11 +6,10 @@ import { chromium, type Page } from "playwright-core";
 /** A page of headless Chromium until the test ends, and whatever its scripts throw. */
 export async function openPage(t: TestContext): Promise<{ page: Page; errors: Error[] }> {
   const executablePath = process.env["CHROMIUM"] ?? `${execSync("command -v chromium")}`.trim();
-  // The second gives WebGL to a machine with no GPU.
-  const args = ["--allow-file-access-from-files", "--enable-unsafe-swiftshader"];
+  const args = ["--allow-file-access-from-files"];
   const browser = await chromium.launch({ executablePath, args });
   t.after(() => browser.close());
-  const page = await browser.newPage();
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
   const errors: Error[] = [];
   page.on("pageerror", (error) => errors.push(error));
   return { page, errors };

@@ -80,6 +80,13 @@ test("only an operator's token gets an answer", PATIENCE, async (t) => {
   await page.fill("#token", mint("operator", "olga"));
   await page.keyboard.press("Enter");
   await says(page, "servers", "16 regions");
+
+  // An operator has no avatar, so walking takes a player's token too.
+  await page.click("#walk");
+  await says(page, "events", /Your avatar: .*token/);
+  await page.fill("#player", mint("player", "ada", "--avatar", "7"));
+  await page.click("#walk");
+  await says(page, "walker", /server-0In its set1 object/);
   assert.deepEqual(errors, []);
 });
 
@@ -151,7 +158,7 @@ test("an avatar walks away from a cup, and still sees the tower", PATIENCE, asyn
   await page.keyboard.down("KeyD");
   await says(page, "walker", /2 objectsunder 50 cm0.*over 30 m1.*#2 left/);
   await page.click("#walk");
-  await says(page, "totals", /servers1viewers/);
+  await says(page, "totals", /servers1viewer/);
   assert.deepEqual(errors, []);
 });
 
@@ -159,7 +166,7 @@ test("it shows the server that it came from failing and coming back", PATIENCE, 
   const { cluster, page, errors } = await openTown(t);
   cluster.kill(cluster.servers[0]!, "SIGSTOP");
   await says(page, "servers", /server-0down0 regions/);
-  await says(page, "events", /server-[12] took \d+ region/);
+  await says(page, "events", /server-[12] took/);
   await says(page, "shown", /^3 dots/);
   cluster.kill(cluster.servers[0]!, "SIGCONT");
   await says(page, "servers", /server-0serving[1-9]\d* regions/);
