@@ -19,7 +19,6 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | The short cut needs the object in the mirror. Without it, a gateway stayed one region behind two other writers for nine round trips. | simulator, calm seed 19714, the only one of 35,000 | After three misses, regions pass the batch on behind the handoff. That seed's slowest answer fell from 197 to 129 ms |
 | A server in its first 100 ms, having heard no peer, welcomed clients that it couldn't serve. Counting domains, above, had brought this in. | simulator, seed 46998 | It starts out cut off |
 | With a million objects a server, one lost link froze every front for minutes. For each region's snapshot, the mirror searched all its objects for those left out. | importing 4 million objects into four servers | It keeps each region's ids (9c30706) |
-| With three misses first, a contested object's change could still be up to 11 ms overdue. | simulator, seeds 302085, 303088, 309342 and 309519, of 15,000 | Pursuit starts at the second miss, or at the first if the object is known to be contested |
 | **A client with a long backlog changed server 100 times a second, for ever.** Its old changes sent it to one server, and the newest place in its Hello sent it back, before any answer could be read. | simulator, never came to rest in seeds 104134 and 170654 | A client that was sent on twice is kept for 500 ms |
 | An avatar could expire up to a quarter of its grace early. The grace ran from the last touch, not from when the client went. | simulator, `late` in calm seed 170981 | A closing connection touches the avatar |
 | A server just back from a partition showed a new login a world 7 s old. | simulator, `stale` in seed 162025 | Until it has settled, newcomers are held to its clock |
@@ -29,3 +28,10 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **A deleted object came back at an older version.** After a blackout, a new server dropped what a viewer held in a region that had no feed yet. The object had in fact been deleted, and an old outbox then brought it back. | simulator, `order` in seed 185318, the only one of about 85,000 | Dropping for want of a feed raises the viewer's floor. The flicker itself remains |
 | A server just back from a partition refused a login at once, since the region had seemed stopped for 5 s. | simulator, `refused` in seed 203202 | Rejoining starts that count again |
 | A handoff waited out a 2 s back-off, because its target had been won back by the same server. | simulator, seed 214771 | Any new feed restarts the handoffs to its region |
+
+## Not fixed
+
+When two or three writers move one object between regions many times a second, a change can still be up to
+11 ms overdue: seeds 302085, 303088, 309342 and 309519, of 15,000 at 75357e8. The two that were traced spent
+the time chasing the object. Starting the pursuit at the first miss (0a334d6) cured those four, but failed 3
+of 3,000 fresh seeds, and was taken back.

@@ -13,8 +13,8 @@ use super::{
 };
 
 const MAX_BATCH_REQUESTS: usize = 8192;
-/// A first guess may well be wrong. A second miss suggests that the object is on the move.
-const MISSES_BEFORE_PURSUIT: u8 = 2;
+/// A first guess and the home may both be wrong. A third miss means that the object is on the move.
+const MISSES_BEFORE_PURSUIT: u8 = 3;
 const PURSUIT_HOPS: u8 = 16;
 /// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
 const FIRST_PATIENCE: Duration = Duration::from_millis(400);
@@ -294,7 +294,7 @@ impl Gateway {
                     if is_expected && *next == self.land.home_of(id) { asked } else { *next };
                 track.chase(sighting.filter(|(region, _)| *region != asked));
                 track.misses = track.misses.saturating_add(1);
-                if track.misses >= MISSES_BEFORE_PURSUIT || was_told && track.chased.is_some() {
+                if track.misses >= MISSES_BEFORE_PURSUIT {
                     self.outrun.insert((connection, subject));
                 }
                 self.misses += 1;
