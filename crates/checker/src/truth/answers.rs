@@ -11,10 +11,10 @@ use super::{
 use crate::{
     Promise, Terms,
     findings::Findings,
-    spans::{DEADLINE, NEVER, SECOND, Spans, Time, time},
+    spans::{DEADLINE, NEVER, SECOND, Span, Spans, Time, seconds, time},
 };
 
-/// How long a session must have waited in normal operation, before quitting, to be owed an answer.
+/// A change that has waited this long in normal operation was left unanswered.
 const PATIENCE: Time = SECOND;
 
 pub(super) fn check(
@@ -100,6 +100,12 @@ impl Judge<'_> {
         if !self.excused.touches(scheduled..answered) {
             findings.ack.record(answered - scheduled);
         }
+        if self.is_too_long(scheduled..answered) {
+            findings.broke(Promise::Refused, scheduled, || {
+                let (id, answered) = (self.track.id, seconds(answered));
+                format!("object {id}: {change} was left unanswered until {answered}")
+            });
+        }
     }
 
     fn refusal(
@@ -123,11 +129,7 @@ impl Judge<'_> {
             Refusal::WrongVersion => {
                 change.expected.is_some_and(|expected| may_be(&|version, _| version != expected))
             }
-            Refusal::Superseded => self.changes.iter().any(|other| {
-                other.verb == Verb::Login
-                    && other.writer != change.writer
-                    && other.scheduled <= change.answered + self.clock_error()
-            }),
+            Refusal::Superseded => self.may_be_superseded(change),
             Refusal::BadId | Refusal::OffLand | Refusal::BadSize | Refusal::DataTooLong => {
                 flaws(self.track.id, change, &self.terms.run.world.land).any(|flaw| flaw == refusal)
             }
@@ -138,6 +140,18 @@ impl Judge<'_> {
             }
         };
         (!is_fair).then(|| (Promise::Refused, format!("was refused as {refusal:?} without cause")))
+    }
+
+    /// Whether another session's login may have come after the writer's own, and before `change`.
+    fn may_be_superseded(&self, change: &Submission) -> bool {
+        let logins = || self.changes.iter().filter(|login| login.verb == Verb::Login);
+        let own = logins().find(|login| login.writer == change.writer);
+        let own_version = own.and_then(Submission::version).unwrap_or(0);
+        logins().any(|other| {
+            other.writer != change.writer
+                && other.version().map_or(other.is_open(), |version| version > own_version)
+                && other.scheduled <= change.answered + self.clock_error()
+        })
     }
 
     /// The versions that the object may have been at when `change` reached it.
@@ -155,11 +169,12 @@ impl Judge<'_> {
         let end = time(self.terms.run.end);
         match quit.filter(|quit| *quit < end) {
             None => !self.excused.touches(end..end + 1),
-            Some(quit) => self
-                .excused
-                .outside(change.scheduled..quit)
-                .any(|wait| wait.end - wait.start > PATIENCE),
+            Some(quit) => self.is_too_long(change.scheduled..quit),
         }
+    }
+
+    fn is_too_long(&self, wait: Span) -> bool {
+        self.excused.outside(wait).any(|part| part.end - part.start > PATIENCE)
     }
 
     fn clock_error(&self) -> Time {

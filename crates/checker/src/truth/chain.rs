@@ -12,7 +12,7 @@ use crate::{
     Promise, Terms,
     findings::Findings,
     normal::RECOVERY,
-    spans::{MS, NEVER, SECOND, Time, time},
+    spans::{DEADLINE, MS, NEVER, SECOND, Time, time},
 };
 
 /// The most stories that are tried for one version, before the object is reported as untraced.
@@ -274,6 +274,13 @@ impl Chain<'_> {
         }
         if let Some(alternatives) = self.track.alternatives.get_mut(&version) {
             *alternatives = vec![state];
+        }
+        // An unanswered change that was stored is owed on time, unless a fault may have held it up.
+        let excused = self.terms.normal.excused(&[&self.track]);
+        if self.guesses.iter().all(|guess| guess.scheduled == self.last().from)
+            && !excused.touches(state.from..state.from + DEADLINE)
+        {
+            self.track.states[version as usize] = state;
         }
         let expiry = self.guesses.iter().filter_map(|guess| self.expiry_after_reading(guess)).min();
         self.track

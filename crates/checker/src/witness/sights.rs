@@ -145,7 +145,7 @@ impl Reader<'_, '_> {
         }
 
         let mut frame =
-            Frame { at, avatar, version, eyes, terms: self.terms, findings: self.findings };
+            Frame { at, avatar, viewer, version, eyes, terms: self.terms, findings: self.findings };
         frame.findings.sightings += self.events.len() as u64;
         for (id, event) in self.events.drain(..) {
             if let Some(seen) = self.sights.seen.get_mut(&id) {
@@ -172,6 +172,7 @@ fn blame(track: &Track, version: u64) -> Promise {
 struct Frame<'a> {
     at: Time,
     avatar: ObjectId,
+    viewer: Option<&'a Track>,
     version: u64,
     /// Where that version of the avatar may be.
     eyes: &'a [State],
@@ -215,16 +216,21 @@ impl Frame<'_> {
         }
     }
 
-    /// The version that deleted an object, if that was acknowledged before it left the set and it
-    /// was in sight until then. Otherwise 0.
+    /// The version that deleted an object, if nothing else can be why it left the set. Otherwise 0.
     fn deletion(&self, track: &Track, held: u64) -> u64 {
         let is_in_sight = |state: &State| {
             state.is_present()
                 && self.eyes.iter().all(|eye| state.is_visible_from(eye, &self.terms.rule))
         };
+        // While flicker is excused, a deletion that is only scheduled may still be queued.
+        let is_normal = || {
+            let pair: Vec<&Track> = self.viewer.into_iter().chain([track]).collect();
+            !self.terms.normal.excused(&pair).touches(self.at..self.at + 1)
+        };
         let next = track.deletions.range(held..).next().filter(|(version, acknowledged)| {
-            let since_held = &track.states[held as usize..**version as usize];
-            **acknowledged <= self.at && since_held.iter().all(is_in_sight)
+            let (before, after) = track.states.split_at(**version as usize);
+            (**acknowledged <= self.at || after[0].from <= self.at && is_normal())
+                && before[held as usize..].iter().all(is_in_sight)
         });
         next.map_or(0, |(version, _)| *version)
     }

@@ -200,3 +200,15 @@ fn a_refusal_must_be_true_even_while_machines_fail() {
         story.serve().check(broken);
     }
 }
+
+#[test]
+fn a_session_is_superseded_by_a_later_login_and_not_by_an_earlier() {
+    for (refused_session, broken) in [(8, &[][..]), (9, &[Refused])] {
+        let mut story = town();
+        story.write(2000, GUEST, login(300_000)).session = 8;
+        story.write(3000, GUEST, login(300_000)).session = 9;
+        let refusal = Some(Err(Refusal::Superseded));
+        story.submit(4000, GUEST, move_to(301_000), refusal).session = refused_session;
+        story.serve().check(broken);
+    }
+}

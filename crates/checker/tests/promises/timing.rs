@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridian_checker::{Excuse, Fault, Promise::*, Scope};
-use meridian_world::{Edit, ObjectId, Refusal, RegionId};
+use meridian_world::{Edit, ObjectId, Refusal, RegionId, Version};
 
 use crate::story::*;
 
@@ -140,6 +140,39 @@ fn a_legal_change_or_login_that_is_not_accepted_is_refused() {
     let mut story = street().serve();
     story.turned_away.push((7, 9000));
     story.check(&[Refused]);
+}
+
+#[test]
+fn an_answer_that_takes_over_a_second_was_left_unanswered() {
+    for (answered_ms, broken) in [(10_000, &[][..]), (10_001, &[Refused])] {
+        let mut story = street();
+        story.write(9000, CART, move_to(210_000)).answer = Some((answered_ms, Ok(Version(5))));
+        story.serve().check(broken);
+    }
+}
+
+#[test]
+fn a_stored_change_is_owed_on_time_though_its_writer_did_not_wait() {
+    let mut story = street();
+    story.write(9000, CART, move_to(110_000)).answer = None;
+    story.quits.push((CART, 9010));
+    let mut story = story.serve_as_of(frozen(9000..16_000));
+    story.check(&[Late]);
+    story.run.faults.push(Fault { at: ms(9005), what: "pause server 1".into() });
+    story.check(&[]);
+}
+
+#[test]
+fn a_leave_shows_a_deletion_that_is_only_scheduled_unless_flicker_is_excused() {
+    let mut story = street();
+    story.write(9000, CART, move_to(110_000));
+    story.write(11_000, CART, Edit::Delete).answer = Some((11_240, Ok(Version(6))));
+    let mut story = story.serve();
+    story.frame(11_200).events =
+        vec![Event::Enter(story.version(CART, 5)), Event::Leave(ObjectId(CART))];
+    story.check(&[Order]);
+    story.run.faults.push(Fault { at: ms(10_000), what: "kill server 1".into() });
+    story.check(&[]);
 }
 
 #[test]
