@@ -1,6 +1,6 @@
 //! What the clients do: a few dozen things, which between them try everything that is hard.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use meridian_world::{
     Change, Data, Edit, MAX_HEIGHT_MM, MAX_SIZE_MM, Moment, ObjectId, Patch, Place, Pose, Rotation,
@@ -17,6 +17,17 @@ pub(crate) struct Role {
     pub replaced: Option<Moment>,
     /// In order of time. The session starts with the first.
     pub cues: Vec<(Moment, Cue)>,
+}
+
+impl Role {
+    /// All that it writes, its avatar included.
+    pub fn ids(&self) -> Vec<ObjectId> {
+        let ids = self.cues.iter().filter_map(|(_, cue)| match cue {
+            Cue::Submit(change) | Cue::SubmitGuarded(change) => Some(change.id),
+            _ => None,
+        });
+        ids.collect::<BTreeSet<_>>().into_iter().collect()
+    }
 }
 
 #[derive(Clone, Debug)]

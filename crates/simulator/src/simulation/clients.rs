@@ -176,7 +176,11 @@ impl Simulation<'_> {
                 Action::Open(id, to) => {
                     tracing::debug!(client = index, to, "dials");
                     let server = (0..self.servers.len()).find(|&server| url(server) == to);
-                    let pipe = self.dial(index, id, server.expect("servers name only each other"));
+                    let server = server.expect("servers name only each other");
+                    if let Some(role) = self.clients.all[index].role {
+                        self.note_dial(role, server);
+                    }
+                    let pipe = self.dial(index, id, server);
                     self.clients.all[index].pipes.insert(id, pipe);
                     continue;
                 }

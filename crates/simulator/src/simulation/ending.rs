@@ -1,10 +1,10 @@
 //! Once all is healed, the cluster must come to rest and show what it stored.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_checker::{Excuse, Run, Scope};
 use meridian_replication::Role;
-use meridian_world::{Moment, RegionId};
+use meridian_world::RegionId;
 
 use super::Simulation;
 use crate::{
@@ -104,19 +104,7 @@ impl Simulation<'_> {
                 scope: Scope::Everything,
             });
         }
-        run.excuses.extend(self.scenario.faults.iter().filter(|it| self.is_unnoticed(it)).map(
-            |(span, _)| Excuse { from: span.start, until: span.end, scope: Scope::Everything },
-        ));
+        run.excuses.extend(self.mischief.isolations.iter().cloned());
         run
-    }
-
-    /// A server that only clients can't reach looks well to the cluster, so each client that is
-    /// sent there has to find out for itself. That is the client's isolation, and costs it time.
-    fn is_unnoticed(&self, (span, fault): &(Range<Moment>, Fault)) -> bool {
-        let is_cut_too = |(other, fault): &(Range<Moment>, Fault)| {
-            other == span && matches!(fault, Fault::Cut { .. })
-        };
-        matches!(fault, Fault::CutFromClients { .. })
-            && !self.scenario.faults.iter().any(is_cut_too)
     }
 }

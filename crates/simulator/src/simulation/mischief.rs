@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
+use meridian_checker::{Excuse, Scope};
 use meridian_placement::{Map, Site, Standing, plan};
 use meridian_replication::MemoryDisk;
 use meridian_world::{Moment, ServerId};
@@ -9,7 +10,10 @@ use meridian_world::{Moment, ServerId};
 use super::{Simulation, agenda::Event, servers::Input};
 use crate::{
     Scenario,
-    scenario::faults::{Fault, Lie},
+    scenario::{
+        faults::{Fault, Lie},
+        workload::Role,
+    },
 };
 
 /// For this long after a restart, a leader may still take the old process's word for the new one's.
@@ -22,6 +26,8 @@ pub(super) struct Mischief {
     backups: BTreeMap<usize, MemoryDisk>,
     /// The server whose disk lied last.
     liar: Option<usize>,
+    /// The clients that dialled a server which only clients can't reach.
+    pub isolations: Vec<Excuse>,
 }
 
 impl Mischief {
@@ -149,6 +155,18 @@ impl Simulation<'_> {
         for server in 0..self.servers.len() {
             let news = Event::Server { server, incarnation: None, input: Input::Map };
             self.agenda.after(self.dice.millis(0..500), news);
+        }
+    }
+
+    /// A server that only clients can't reach looks well to the cluster, so each client that is
+    /// sent there has to find out for itself. That excuses this client, and nobody else.
+    pub(super) fn note_dial(&mut self, role: &Role, server: usize) {
+        let is_hidden = self.until(
+            |fault| matches!(fault, Fault::CutFromClients { servers } if servers.contains(&server)),
+        );
+        if is_hidden.is_some() && self.until(|fault| matches!(fault, Fault::Cut { .. })).is_none() {
+            let (now, scope) = (self.agenda.now, Scope::Objects(role.ids()));
+            self.mischief.isolations.push(Excuse { from: now, until: now, scope });
         }
     }
 
