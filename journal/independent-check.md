@@ -36,6 +36,6 @@ The first runs also raised three alarms that were not the server's doing.
   read it, so the test was wrong. It now keeps those answers, and the protocol's page says why.
 - A leave has no version, so the check took it for a deletion if one had been scheduled. That made the
   flicker above look like a deleted object's return. In a fault, the deletion must now have been acknowledged.
-- A new session gave its first server 300 ms, as the protocol's page advises. If that server was hung, the
-  avatar appeared to others over 250 ms after its login was scheduled. The audit's client now waits 50 ms.
-  A client that follows the advice still pays the 300 ms.
+- A new session gave its first server 300 ms. If that server was hung, the avatar appeared to others over
+  250 ms after its login was scheduled. The protocol's page gives a server only 50 ms to open its socket,
+  and now so does the audit's client.

@@ -61,9 +61,15 @@ pub(super) struct Link {
 
 impl Link {
     /// Connects, says Hello, and returns the answer too.
-    pub async fn greet(access: &Access, url: &str, hello: Bytes) -> Result<(Self, Bytes)> {
+    pub async fn greet(
+        access: &Access,
+        url: &str,
+        hello: Bytes,
+        on_open: impl FnOnce(),
+    ) -> Result<(Self, Bytes)> {
         let greeting = async {
             let mut link = Self::open(access, url).await?;
+            on_open();
             link.send(hello);
             let answer = link.receive().await.context("it closed without a word")?;
             Ok((link, answer))

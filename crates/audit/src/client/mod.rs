@@ -146,7 +146,7 @@ impl Session {
         let needed_us = self.connection.as_ref().map_or(0, |connection| {
             (connection.heard_us + SILENCE_US).min(connection.forget_until_us.unwrap_or(u64::MAX))
         });
-        needed_us.max(self.search.next_us)
+        needed_us.max(self.search.due_us())
     }
 
     fn search_if_due(&mut self) {
@@ -161,11 +161,11 @@ impl Session {
             self.note(Entry::Lost);
         }
         let url = self.search.choose();
-        self.say_hello(url);
+        self.search.attempt(url, self.hello(), true);
     }
 
-    fn say_hello(&mut self, url: String) {
-        let hello = wire::encode(Kind::Hello(Hello {
+    fn hello(&self) -> Bytes {
+        wire::encode(Kind::Hello(Hello {
             protocol: 1,
             token: self.search.access.token.clone(),
             ticket: self.ticket.clone(),
@@ -173,10 +173,7 @@ impl Session {
             near: self.near,
             detours: self.search.detours,
             next_sequence: self.next_unsent,
-        }));
-        // A login must reach other viewers in 250 ms, even if the first server tried is hung.
-        let is_first_try = self.ticket.is_empty() && self.search.detours == 0;
-        self.search.attempt(url, hello, if is_first_try { 50 * MS } else { 300 * MS });
+        }))
     }
 
     fn handle_greeting(&mut self, url: String, greeting: Result<(Link, Bytes)>) {
@@ -195,7 +192,7 @@ impl Session {
             (_, Some(close)) if close.is_final() => self.close = Some(close),
             (Some(redirect), _) if !self.search.is_shunned(&redirect.url) => {
                 self.search.detours += 1;
-                self.say_hello(redirect.url);
+                self.search.attempt(redirect.url, self.hello(), false);
             }
             (Some(_), _) => self.search.turn_back(),
             (None, close) => {
@@ -264,7 +261,7 @@ impl Session {
             (_, Some(close)) if close.is_final() => self.close = Some(close),
             (_, Some(close)) => self.hang_up(close.retry_after_ms),
             (Some(redirect), _) if !self.search.is_shunned(&redirect.url) => {
-                self.say_hello(redirect.url);
+                self.search.attempt(redirect.url, self.hello(), false);
             }
             _ => {}
         }

@@ -1,5 +1,10 @@
 //! Finding a server, as "Losing a server" in `docs/protocol.md` advises.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
 use anyhow::Result;
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -15,16 +20,27 @@ pub(super) struct Search {
     pub attempts: JoinSet<(String, Result<(Link, Bytes)>)>,
     pub detours: u32,
     /// When another attempt may race those that are under way.
-    pub next_us: u64,
+    next_us: u64,
     latest: String,
+    /// The end of the latest attempt's head start, once its socket is open.
+    head_start_us: Arc<AtomicU64>,
     shunned_until_us: HashMap<String, u64>,
     rng: StdRng,
 }
 
 impl Search {
     pub fn new(access: Access, rng: StdRng) -> Self {
-        let (attempts, latest, shunned_until_us) = Default::default();
-        Self { access, attempts, detours: 0, next_us: 0, latest, shunned_until_us, rng }
+        let (attempts, latest, head_start_us, shunned_until_us) = Default::default();
+        Self {
+            access,
+            attempts,
+            detours: 0,
+            next_us: 0,
+            latest,
+            head_start_us,
+            shunned_until_us,
+            rng,
+        }
     }
 
     /// Any server, but for choice one that hasn't failed lately.
@@ -39,14 +55,26 @@ impl Search {
         choice.map(|url| url.to_string()).unwrap_or_default()
     }
 
-    pub fn attempt(&mut self, url: String, hello: Bytes, patience_us: u64) {
-        self.next_us = now_us() + self.rng.random_range(patience_us..patience_us * 7 / 6);
+    /// An attempt has 300 ms, but a guess has only 50 ms to open its socket.
+    pub fn attempt(&mut self, url: String, hello: Bytes, is_guess: bool) {
+        let until_us = now_us() + self.rng.random_range(300..350) * MS;
+        self.next_us = if is_guess { now_us() + 50 * MS } else { until_us };
         self.latest.clone_from(&url);
-        let access = self.access.clone();
+        self.head_start_us = Arc::default();
+        let (access, head_start_us) = (self.access.clone(), self.head_start_us.clone());
         self.attempts.spawn(async move {
-            let greeting = Link::greet(&access, &url, hello).await;
+            let on_open = || head_start_us.store(until_us, Relaxed);
+            let greeting = Link::greet(&access, &url, hello, on_open).await;
             (url, greeting)
         });
+    }
+
+    pub fn due_us(&self) -> u64 {
+        if self.attempts.is_empty() {
+            self.next_us
+        } else {
+            self.next_us.max(self.head_start_us.load(Relaxed))
+        }
     }
 
     /// Counts a detour, and asks again shortly.
