@@ -124,8 +124,14 @@ impl Status {
             region.voters.len() < region.placement.len()
                 || servers.any(|id| named().any(|server| server.id == *id))
         });
-        let clients = named().filter_map(|server| Some(server.health.as_ref()?.clients));
-        Remainder { regions: regions.count(), clients: clients.sum() }
+        let live = || named().filter_map(|server| server.health.as_ref());
+        // A copy is dismissed only once the other disks know that it left. Until then, a
+        // recovery would wait for it.
+        let copies = live().map(|health| health.copies).max().unwrap_or(0);
+        Remainder {
+            regions: regions.count().max(copies),
+            clients: live().map(|it| it.clients).sum(),
+        }
     }
 
     fn find_problems(&self) -> Vec<String> {
