@@ -1,0 +1,59 @@
+# Changes to the fault tests, and a second reader's verdicts
+
+## Problem
+
+When a fault test fails, we fix the system. If the test was wrong, its replacement must be as strict,
+and someone who didn't write the change must check it. This is that check. The reader wrote none of the
+code or tests, and went through the history of the checker, the simulator, the bots and their plans, the
+audit, and the tests of the command line, replication and handoff, up to 75357e8.
+
+## Options
+
+A change **stands** if the test still asks all that is [promised](../docs/guarantees.md). Otherwise it was **too wide**, and was narrowed.
+
+## Choice
+
+| commit | what changed | why | verdict |
+| --- | --- | --- | --- |
+| f9bea1c | A leave shows a deletion only once that is acknowledged | Excused flicker looked like a deletion (seed 218) | **Too wide.** Frames often beat acknowledgements, so `order` went blind in normal time too. There a scheduled deletion counts again |
+| f9bea1c | The simulator waits longer at the end for a lowered budget | Seed 202 | Stands. It waits 250 ms times the promised stretch, and no longer than before at the default budget |
+| 8eb5e34 | A superseded session is owed nothing in time | It was held to its successor's place | Stands. It has no avatar, so it has no true set. Its frames are still checked, and the audit holds its close to 2 s |
+| f3528b6 | A server that only clients can't reach excused *everything* while that lasted | Logins and teleports there were late (seed 545) | **Too wide.** A machine that stays cut off excuses 5 s. Now each dial to it excuses that client alone, for 5 s. That remains a limit of the system |
+| 9c6d1af | An unanswered change that was stored is owed nothing in time | It sat in a paused server's socket (seed 12150) | **Too wide.** Its object went unchecked for the rest of the run, even with no fault. It is owed on time again, unless an excuse touches its 250 ms |
+| bca7d1e | An untraced avatar's frames aren't checked for visibility | Stale guesses made good frames look wrong (seed 30056) | Stands, as a counted blind spot: 120 of 5,000 runs have one. The old check compared with a wrong place |
+| bca7d1e | An earlier login may supersede a later | A fault held it up (seed 32263) | Stands. It applies only while the earlier login is unanswered |
+| a0e8a6c | The handoff model expects one version from a batch, not each in turn | A batch now makes one handoff | Stands. It tries batches of every length, so a version made twice is still met, and each answer is still exact |
+| 40c708d | Random faults skipped an old disk that names a wiped partner | A fork (seed 13595) | **Against the rule:** it hid a real fork. 2eb1e17 undid all of it, fixed the system, and kept the seed |
+| 40c708d | `Cluster::is_settled` also counts the voters | A disk lied before it had copies (seed 21717) | Stands. Nothing is promised for that disk, and converging now asks more |
+| 2eb1e17 | Two stories expect every server to be asked | The rule changed | Stands. Both still demand that the region stops, and one is harder |
+| ed160ec | The system's own `is_settled` comes later, and the test waits for it before a second disk lies | Stuck (seed 347670) | **Half a fix.** The test waited, but `meridian drain` didn't: it could say "stop them for good" while a recovery would still need their disks. It now waits until their copies are dismissed |
+| ff29691 | The waking story's bound is a third of what it was | It passed without its fix | Stricter |
+| 806ac8d | The audit doesn't resend what it saw refused as `UNAVAILABLE` | The resend was accepted | Stands. No client that lost an answer has read it, and the check itself is unchanged |
+| 806ac8d | In a fault, the audit's leave shows only an acknowledged deletion | As in f9bea1c | Stands. Normal time is as strict as before |
+| 48a42df | The audit's client gave its first server 50 ms for the whole greeting | A login through a hung server was late | **Too wide.** The SDKs give 50 ms to open the socket and 300 ms to greet, as `docs/protocol.md` has said since f3528b6. The audit now does the same |
+| 265fcae | The `lifetime` plan is 30 s shorter | Idle stretches | Stands. The steps are the same and closer together, and the two wipes are still 60 s apart |
+
+No seed was ever taken from a list, and no other limit, timing or workload was changed. Two replication
+stories were corrected before their first commit, so there was nothing to compare.
+
+**Reading the checker whole** showed two more places where it asked too little. Both are closed.
+
+- An answer could take any time at all. Now one that waits over a second of normal time is `refused`,
+  as it already was if its session quit. The promise names no time, so the second is ours.
+- `SUPERSEDED` was believed if anyone else had *ever* logged in as that avatar. Now that login must
+  have a later version than the session's own, or no answer.
+
+Each of the four changes to the checker has a story that the old checker fails. With all of this the
+fixed seeds pass, and so did `simulate 5000000 --count 5000`. These gaps stay:
+
+- A fault excuses 5 s for every viewer, and each cut of a flapping link is a new fault.
+- A storm in the simulator excuses all lateness until it ends, even where every region has a majority.
+- Once an excuse for an outage begins, an avatar that vanishes may be taken to have expired, however long its grace.
+- A run with fewer than 200 witnesses is still `valid`. The figure is beside it.
+
+The crowd's limits, the grazing rule, the 5 s and the choice of witnesses are as promised.
+
+## Wrong guesses
+
+Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the
+cure applied everywhere. The narrower cures pass the same seeds, so the extra width had bought nothing.
