@@ -19,6 +19,7 @@ use crate::{
 pub const SWEEPS_PER_GRACE: u8 = 4;
 
 const LOOKAHEAD: usize = 32;
+const USUAL_RECORD_BYTES: usize = 160;
 
 /// One replica's copy of one region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +61,9 @@ impl Region {
 
     /// The whole state, for [`Region::restore`].
     pub fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a region can be encoded")
+        // Its owner's commits wait for this, and growing a buffer of megabytes is slow.
+        let room = Vec::with_capacity(self.records.len() * USUAL_RECORD_BYTES);
+        postcard::to_extend(self, room).expect("a region can be encoded")
     }
 
     /// Panics on anything else than a snapshot: broken storage must stop the process.

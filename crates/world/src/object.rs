@@ -56,8 +56,15 @@ pub struct Pose {
 }
 
 /// Bytes that mean something only to the game. Cheap to clone.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
 pub struct Data(Arc<[u8]>);
+
+impl Serialize for Data {
+    /// In one piece. The derived code would go byte by byte.
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
 
 impl From<&[u8]> for Data {
     fn from(bytes: &[u8]) -> Self {

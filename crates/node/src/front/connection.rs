@@ -75,7 +75,9 @@ pub(super) struct Session {
     pub warned_of: Vec<RegionId>,
     /// The budget that the client asked for, or 0.
     pub budget_bytes_per_s: u32,
-    /// The work of its recent frames, smoothed.
+    /// How many changes had been taken when it was last weighed.
+    pub changes_weighed: u64,
+    /// The work of its recent frames and changes, smoothed.
     pub work: Work,
     pub is_throttled: bool,
     pub is_pushed_back: bool,

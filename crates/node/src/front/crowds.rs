@@ -16,6 +16,8 @@ use crate::message::{Presence, Work};
 
 /// A helper retires only after this long without being needed, and one at a time.
 const CALM: Duration = Duration::from_secs(3);
+/// A writer is a large piece of load, and takes this long to show in its new server's.
+const WRITER_MOVE: Duration = Duration::from_millis(700);
 
 /// Shares of a load, in percent. The gaps between them are what prevents oscillation.
 const INVITE_ABOVE_MEAN: Work = 120;
@@ -27,9 +29,13 @@ pub(super) struct Crowds {
     me: ServerId,
     /// A server with less load than this never asks for help.
     comfort: Work,
-    /// The work of this server's viewers in each region: as last counted, and being counted.
-    carried: BTreeMap<RegionId, Work>,
-    tally: BTreeMap<RegionId, Work>,
+    /// The work of this server's viewers in each region, and under `None` that of clients that only
+    /// write: as last counted, and being counted.
+    carried: BTreeMap<Option<RegionId>, Work>,
+    tally: BTreeMap<Option<RegionId>, Work>,
+    /// Every server that takes clients.
+    everyone: Team,
+    sheds_writers_from: Moment,
     helping: BTreeMap<RegionId, Help>,
     teams: BTreeMap<RegionId, Team>,
     invitations: Vec<(RegionId, ServerId)>,
@@ -80,12 +86,24 @@ fn percent(share: Work, of: Work) -> Work {
 
 impl Crowds {
     pub fn new(me: ServerId, comfort: Work) -> Self {
-        let (carried, tally, helping, teams, invitations, surplus) = Default::default();
-        Self { me, comfort, carried, tally, helping, teams, invitations, surplus }
+        let (carried, tally, everyone, sheds_writers_from) = Default::default();
+        let (helping, teams, invitations, surplus) = Default::default();
+        Self {
+            me,
+            comfort,
+            carried,
+            tally,
+            everyone,
+            sheds_writers_from,
+            helping,
+            teams,
+            invitations,
+            surplus,
+        }
     }
 
-    /// Counts one viewer. Each is counted once between two reviews.
-    pub fn count(&mut self, region: RegionId, work: Work) {
+    /// Counts one client. Each is counted once between two reviews.
+    pub fn count(&mut self, region: Option<RegionId>, work: Work) {
         *self.tally.entry(region).or_default() += work;
     }
 
@@ -112,9 +130,9 @@ impl Crowds {
         let mut servers: Vec<_> = peers.iter().copied().chain([(self.me, &mine)]).collect();
         servers.sort_unstable_by_key(|(server, _)| *server);
         self.form_teams(&servers, seats);
-        let everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
-        self.invite(&everyone, seats);
-        self.retire(now, everyone.mean());
+        self.everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
+        self.invite(seats);
+        self.retire(now);
 
         let mine = self.teams.values().filter(|team| team.has(self.me));
         let lightest = mine.map(Team::mean).min().unwrap_or(Work::MAX / 1000);
@@ -139,20 +157,22 @@ impl Crowds {
     }
 
     /// Asks for help with the regions that make up the heavier half of this server's load.
-    fn invite(&mut self, everyone: &Team, seats: &[ServerId]) {
+    fn invite(&mut self, seats: &[ServerId]) {
         self.invitations.clear();
-        let bearable = self.comfort.max(percent(INVITE_ABOVE_MEAN, everyone.mean()));
+        let bearable = self.comfort.max(percent(INVITE_ABOVE_MEAN, self.everyone.mean()));
         if self.load() <= bearable {
             return;
         }
-        let mut lightest_first = everyone.0.clone();
+        let mut lightest_first = self.everyone.0.clone();
         lightest_first.sort_unstable_by_key(|&(server, load)| (load, server));
-        let mut heaviest_first: Vec<_> = self.carried.iter().map(|(r, work)| (*work, *r)).collect();
+        let mut heaviest_first: Vec<_> =
+            self.carried.iter().filter_map(|(r, work)| Some((*work, (*r)?))).collect();
         heaviest_first.sort_unstable_by(|a, b| b.cmp(a));
 
-        let mut unhelped = self.load();
+        let all = self.load() - self.writing();
+        let mut unhelped = all;
         for (work, region) in heaviest_first {
-            if unhelped <= self.load() / 2 {
+            if unhelped <= all / 2 {
                 break;
             }
             unhelped -= work;
@@ -170,13 +190,14 @@ impl Crowds {
         }
     }
 
-    fn retire(&mut self, now: Moment, mean: Work) {
+    fn retire(&mut self, now: Moment) {
+        let mean = self.everyone.mean();
         let easy =
             percent(RETIRE_BELOW_COMFORT, self.comfort).max(percent(RETIRE_BELOW_MEAN, mean));
         let load = self.load();
         self.helping.retain(|region, help| {
             let Some(team) = self.teams.get(region).filter(|_| help.is_ready) else { return true };
-            let work = self.carried.get(region).copied().unwrap_or(0);
+            let work = self.carried.get(&Some(*region)).copied().unwrap_or(0);
             let others = team.0.len() as Work - 1;
             let is_spare = team.total() - (load - work) < easy * others
                 && team.0.last().is_some_and(|(newest, _)| *newest == self.me)
@@ -217,11 +238,25 @@ impl Crowds {
     }
 
     /// A lighter server for one of this server's viewers, if it should go.
-    pub fn shed(&mut self, region: RegionId, work: Work, lot: u64) -> Option<ServerId> {
+    pub fn shed_viewer(&mut self, region: RegionId, work: Work, lot: u64) -> Option<ServerId> {
         let team = self.teams.get(&region).filter(|_| self.surplus >= work)?;
         let lighter = team.draw(team.mean().min(self.load().saturating_sub(2 * work)), lot)?;
         self.surplus -= work;
         Some(lighter)
+    }
+
+    /// Another server for a client that only writes, if writers alone are too much for this one.
+    pub fn shed_writer(&mut self, now: Moment, work: Work, lot: u64) -> Option<ServerId> {
+        let is_worth_it = self.writing() > self.comfort && work > self.writing() / 32;
+        let ceiling = self.load().saturating_sub(2 * work);
+        let may_go = is_worth_it && now >= self.sheds_writers_from;
+        let lighter = self.everyone.draw(ceiling, lot).filter(|_| may_go)?;
+        self.sheds_writers_from = now + WRITER_MOVE;
+        Some(lighter)
+    }
+
+    fn writing(&self) -> Work {
+        self.carried.get(&None).copied().unwrap_or(0)
     }
 
     fn load(&self) -> Work {
@@ -268,9 +303,9 @@ mod tests {
                 for (n, (region, server)) in self.viewers.iter_mut().enumerate() {
                     let lot = (self.now.0 + n as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 8;
                     let crowds = &mut self.servers[server.0 as usize];
-                    crowds.count(*region, 1);
+                    crowds.count(Some(*region), 1);
                     let to = if server.0 == region.0 || crowds.is_helping(*region) {
-                        crowds.shed(*region, 1, lot)
+                        crowds.shed_viewer(*region, 1, lot)
                     } else {
                         crowds.server_for(*region, lot).or(Some(ServerId(region.0)))
                     };
@@ -311,6 +346,21 @@ mod tests {
         cluster.viewers = ordinary;
         cluster.run(400);
         assert!(cluster.said.iter().all(|said| said.helping.is_empty() && said.load == 300));
+    }
+
+    #[test]
+    fn a_server_with_too_many_writers_sheds_them_one_at_a_time() {
+        let mut cluster = Cluster::new();
+        cluster.servers[0].count(None, 3 * COMFORT);
+        cluster.run(1);
+        let (now, crowds) = (cluster.now, &mut cluster.servers[0]);
+        assert_eq!(
+            crowds.shed_writer(now, 3 * COMFORT, 5),
+            None,
+            "that would only move the problem"
+        );
+        assert!(crowds.shed_writer(now, COMFORT / 2, 5).is_some_and(|to| to != ServerId(0)));
+        assert_eq!(crowds.shed_writer(now, COMFORT / 2, 5), None);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Carries clients' errands to whichever region has the object, through handoffs and failovers.
 
-use std::{collections::BTreeMap, hint::black_box, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Answer, Batch, Command, Errand, WriterId};
 use meridian_world::{
@@ -12,6 +12,7 @@ use super::{
     track::{Pending, Subject, Track},
 };
 
+const LOOKAHEAD: usize = 64;
 const MAX_BATCH_REQUESTS: usize = 8192;
 /// A first guess and the home may both be wrong. A third miss means that the object is on the move.
 const MISSES_BEFORE_PURSUIT: u8 = 3;
@@ -122,18 +123,11 @@ impl Gateway {
         track.map_or(0, |track| track.queue.len())
     }
 
-    /// A hint that errands about these objects are coming. Their tracks are cold, and reading
-    /// several in a row lets the cache misses overlap.
-    pub fn expect(&self, connection: ConnectionId, ids: impl Iterator<Item = ObjectId>) {
-        let Some(writer) = self.writers.get(&connection) else { return };
-        for id in ids {
-            black_box(
-                writer
-                    .tracks
-                    .get(&Subject::Object(id))
-                    .map(|it| (it.region, it.used_at, it.queue.len())),
-            );
-        }
+    /// A hint that these tracks are about to be used. They are cold, and reading many in a row
+    /// lets the cache misses overlap.
+    pub fn expect(&self, tracks: impl Iterator<Item = TrackId>) {
+        let track = |(connection, subject)| self.writers.get(&connection)?.tracks.get(&subject);
+        tracks.filter_map(track).for_each(Track::warm);
     }
 
     /// `seen_in` says where the mirror last saw an object.
@@ -214,6 +208,9 @@ impl Gateway {
         let room = tracks.len().min(MAX_BATCH_REQUESTS);
         let (mut requests, mut runs) = (Vec::with_capacity(room), Vec::with_capacity(room));
         while let Some(id) = tracks.pop_if(|_| requests.len() < MAX_BATCH_REQUESTS) {
+            if runs.len().is_multiple_of(LOOKAHEAD) {
+                self.expect(tracks.iter().rev().take(LOOKAHEAD).copied());
+            }
             let Some(writer) = self.writers.get_mut(&id.0) else { continue };
             let track = writer.tracks.get_mut(&id.1).expect("a track with errands is kept");
             runs.push((id, track.fill(&mut requests, writer.id, writer.answers_read, clock)));
@@ -268,10 +265,13 @@ impl Gateway {
         };
         self.routes[flight.region.index()] = HEALTHY;
         let mut answers = answers.into_iter();
-        for (id, count) in flight.runs {
-            let mut run = answers.by_ref().take(count);
-            self.land_run(id, flight.region, &mut run, clients);
-            run.for_each(drop);
+        for runs in flight.runs.chunks(LOOKAHEAD) {
+            self.expect(runs.iter().map(|(id, _)| *id));
+            for &(id, count) in runs {
+                let mut run = answers.by_ref().take(count);
+                self.land_run(id, flight.region, &mut run, clients);
+                run.for_each(drop);
+            }
         }
     }
 
@@ -307,7 +307,7 @@ impl Gateway {
                 track.chased =
                     track.chased.map(|chased| outcome.map_or(chased, |made| made.max(chased)));
             }
-            let pending = track.queue.remove(0);
+            let pending = track.take_first();
             let number = pending.number;
             let ordinal = clients.reply(connection, pending, Some(answer));
             if is_change {

@@ -6,6 +6,7 @@ mod crowds;
 mod frames;
 mod gateway;
 mod inspection;
+mod load;
 mod requests;
 mod review;
 mod seal;

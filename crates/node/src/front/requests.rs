@@ -24,6 +24,8 @@ const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
 const MAX_HELD: usize = 250_000;
 /// Listing this many held objects counts as one message.
 const HELD_A_MESSAGE: usize = 10_000;
+/// What a viewer is taken to cost until its frames say otherwise.
+const NEWCOMER_WORK: u64 = 16 << 10;
 const MAX_READS_WAITING: usize = 256;
 /// After this many detours a client is kept, and not sent on again for [`PEACE`].
 const MAX_DETOURS: u32 = 3;
@@ -248,7 +250,7 @@ impl<O: Outlet> Front<O> {
             changes.push((change.sequence, Change::try_from(change)?));
         }
         self.gateway.set_answers_read(id, submit.answers_read);
-        self.gateway.expect(id, changes.iter().map(|(_, change)| change.id));
+        self.gateway.expect(changes.iter().map(|(_, change)| (id, Subject::Object(change.id))));
         changes
             .into_iter()
             .for_each(|(sequence, change)| self.take_change(now, id, sequence, change));
@@ -371,7 +373,8 @@ impl Session {
             stays_until,
             warned_of: Vec::new(),
             budget_bytes_per_s: 0,
-            work: 0,
+            changes_weighed: 0,
+            work: if ticket.avatar.is_some() { NEWCOMER_WORK } else { 0 },
             is_throttled: false,
             is_pushed_back: false,
             avatar,

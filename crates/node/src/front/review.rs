@@ -6,13 +6,7 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
-use super::{
-    ConnectionId, Front, Outlet, Relief,
-    connection::{Connection, Farewell},
-    frames::WRITE_WORK_BYTES,
-    track::Subject,
-};
-use crate::message::Work;
+use super::{ConnectionId, Front, Outlet, connection::Farewell, track::Subject};
 
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
@@ -30,12 +24,6 @@ const MAX_TOUCH_INTERVAL: Duration = Duration::from_secs(2);
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// How long a session that has lost its avatar may wait for its last answers.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
-/// A viewer that has just arrived is not shed again.
-const SETTLING_IN: Duration = Duration::from_secs(1);
-/// A larger frame is a set being filled, which says nothing of the frames to come.
-const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
-/// Enough for a crowded viewer's nearest objects.
-const STRAINED_BUDGET_BYTES_PER_S: u32 = 40_000;
 const MAX_BACKED_UP: Duration = Duration::from_secs(15);
 
 impl<O: Outlet> Front<O> {
@@ -67,6 +55,7 @@ impl<O: Outlet> Front<O> {
         }
         self.mind_avatar(now, id)?;
         self.usher(now, id);
+        self.set_budget(id);
         self.weigh(now, id);
         Ok(())
     }
@@ -80,42 +69,6 @@ impl<O: Outlet> Front<O> {
             (avatar.lost.is_some() || !is_mirrored).then_some(connection.id)
         });
         adrift.collect()
-    }
-
-    /// Sets a viewer's budget, counts its work, and sheds it if others of its crowd have less.
-    fn weigh(&mut self, now: Moment, id: ConnectionId) {
-        let Connection {
-            session: Some(session), viewer: Some(viewer), frame_bytes, notice, ..
-        } = &mut self.connections[id]
-        else {
-            return;
-        };
-        let is_strained = self.strain.relief() >= Relief::Rationing;
-        viewer.set_budget(match session.budget_bytes_per_s {
-            0 | STRAINED_BUDGET_BYTES_PER_S.. if is_strained => STRAINED_BUDGET_BYTES_PER_S,
-            asked => asked,
-        });
-        let is_throttled = is_strained || viewer.is_throttled();
-        if std::mem::replace(&mut session.is_throttled, is_throttled) != is_throttled {
-            notice.throttled = Some(is_throttled);
-            let count = &mut self.counters.throttled_viewers;
-            *count = if is_throttled { *count + 1 } else { *count - 1 };
-        }
-
-        let work = (WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(*frame_bytes)) as Work;
-        // A cut budget must not make a strained server look like one with room to spare.
-        let work = if is_strained { work.max(session.work) } else { work };
-        session.work = if session.work == 0 { work } else { (7 * session.work + work) / 8 };
-        let Some(place) = session.place() else { return };
-        self.seating.count(place, session.work);
-        let has_settled = session.watching_since.is_some_and(|then| now - then > SETTLING_IN);
-        if has_settled
-            && now >= session.stays_until
-            && session.redirected_at.is_none()
-            && let Some(server) = self.seating.shed(place, session.work, session.ticket.lot(now.0))
-        {
-            self.redirect(now, id, server);
-        }
     }
 
     /// Keeps the avatar alive and its place known, and ends a session that has lost it.
@@ -210,7 +163,7 @@ impl<O: Outlet> Front<O> {
         self.connections[id].speak(now, &mut Vec::new());
     }
 
-    fn redirect_with_next_frame(&mut self, id: ConnectionId, server: ServerId) {
+    pub(super) fn redirect_with_next_frame(&mut self, id: ConnectionId, server: ServerId) {
         let Some(member) = self.map.members.get(&server) else { return };
         self.connections[id].notice.redirect =
             Some(wire::Redirect { url: member.client_url.clone() });

@@ -131,14 +131,23 @@ impl Seating {
         }
     }
 
-    /// Counts a viewer's work, once between two reviews.
-    pub fn count(&mut self, place: Place, work: Work) {
-        self.crowds.count(self.region_for(place), work);
+    /// Counts a client's work, once between two reviews. A viewer is at `place`.
+    pub fn count(&mut self, place: Option<Place>, work: Work) {
+        self.crowds.count(place.map(|place| self.region_for(place)), work);
     }
 
-    /// A less loaded server for a viewer who is in the right place here, if it should go there.
-    pub fn shed(&mut self, place: Place, work: Work, lot: u64) -> Option<ServerId> {
-        self.crowds.shed(self.region_for(place), work, lot)
+    /// A less loaded server for a client that is in the right place here, if it should go there.
+    pub fn shed(
+        &mut self,
+        now: Moment,
+        place: Option<Place>,
+        work: Work,
+        lot: u64,
+    ) -> Option<ServerId> {
+        match place {
+            Some(place) => self.crowds.shed_viewer(self.region_for(place), work, lot),
+            None => self.crowds.shed_writer(now, work, lot),
+        }
     }
 
     /// What to tell the other servers.

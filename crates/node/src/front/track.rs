@@ -4,6 +4,8 @@
 //! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
+use std::{hint::black_box, mem::discriminant};
+
 use meridian_region::{Errand, Request, WriterId};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
 use smallvec::SmallVec;
@@ -84,6 +86,22 @@ impl Track {
             Request { writer, errand }
         }));
         run.len()
+    }
+
+    /// Removes the oldest errand, which has been answered.
+    pub fn take_first(&mut self) -> Pending {
+        let first = self.queue.remove(0);
+        if self.queue.is_empty() && self.queue.spilled() {
+            // Or one slow commit would cost this track an extra cache miss for ever.
+            self.queue = SmallVec::new();
+        }
+        first
+    }
+
+    /// Reads a little of each of its cache lines.
+    pub fn warm(&self) {
+        let first = self.queue.first().map(|it| (it.number, discriminant(&it.errand)));
+        black_box((self.region, self.used_at, self.unread.len(), first));
     }
 
     /// The connection's `ordinal`-th answer, counted from 0, is to this track's change `sequence`.

@@ -1,0 +1,71 @@
+//! What each client costs, and what is done about it when that is too much.
+
+use std::time::Duration;
+
+use meridian_world::Moment;
+
+use super::{
+    ConnectionId, Front, Outlet, Relief, connection::Connection, frames::WRITE_WORK_BYTES,
+};
+use crate::message::Work;
+
+/// A client that has just arrived is not shed again.
+const SETTLING_IN: Duration = Duration::from_secs(1);
+/// A larger frame is a set being filled, which says nothing of the frames to come.
+const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
+/// Enough for a crowded viewer's nearest objects.
+const STRAINED_BUDGET_BYTES_PER_S: u32 = 40_000;
+/// Carrying one change keeps the front's own thread as busy as this many bytes of frames do.
+const CHANGE_WORK: Work = 1000;
+
+impl<O: Outlet> Front<O> {
+    /// Gives a viewer the budget that it asked for, or less under strain, and says if that bites.
+    pub(super) fn set_budget(&mut self, id: ConnectionId) {
+        let Connection { session: Some(session), viewer: Some(viewer), notice, .. } =
+            &mut self.connections[id]
+        else {
+            return;
+        };
+        let is_strained = self.strain.relief() >= Relief::Rationing;
+        viewer.set_budget(match session.budget_bytes_per_s {
+            0 | STRAINED_BUDGET_BYTES_PER_S.. if is_strained => STRAINED_BUDGET_BYTES_PER_S,
+            asked => asked,
+        });
+        let is_throttled = is_strained || viewer.is_throttled();
+        if std::mem::replace(&mut session.is_throttled, is_throttled) != is_throttled {
+            notice.throttled = Some(is_throttled);
+            let count = &mut self.counters.throttled_viewers;
+            *count = if is_throttled { *count + 1 } else { *count - 1 };
+        }
+    }
+
+    /// Counts a client's work, and sheds it if this server has more than its share.
+    pub(super) fn weigh(&mut self, now: Moment, id: ConnectionId) {
+        let Connection { session: Some(session), viewer, frame_bytes, .. } =
+            &mut self.connections[id]
+        else {
+            return;
+        };
+        let changes = session.changes_taken
+            - std::mem::replace(&mut session.changes_weighed, session.changes_taken);
+        let frame =
+            viewer.as_ref().map(|_| WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(*frame_bytes));
+        let mut work = changes * CHANGE_WORK + frame.unwrap_or(0) as Work;
+        if self.strain.relief() >= Relief::Rationing {
+            // A cut budget must not make a strained server look like one with room to spare.
+            work = work.max(session.work);
+        }
+        session.work = (7 * session.work + work) / 8;
+        self.seating.count(session.place(), session.work);
+
+        let has_settled = session.watching_since.is_some_and(|then| now - then > SETTLING_IN);
+        if has_settled
+            && now >= session.stays_until
+            && session.redirected_at.is_none()
+            && let Some(server) =
+                self.seating.shed(now, session.place(), session.work, session.ticket.lot(now.0))
+        {
+            self.redirect_with_next_frame(id, server);
+        }
+    }
+}
