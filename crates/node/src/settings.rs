@@ -18,8 +18,8 @@ pub struct Settings {
     pub token_keys: Vec<TokenKey>,
     /// What no player may exceed.
     pub caps: Caps,
-    /// The time between two log entries of a region. They are made half-way between two steps,
-    /// when every gateway's batch has come.
+    /// The least time between two log entries of a region. Gateways send once a step, and all at
+    /// once, so most slots are empty.
     pub slot: Duration,
     /// A server asks others for help with a crowd only above this load. A viewer's load is the
     /// bytes of its frame, and 8 kB for the write. The default is about a third of a core.
@@ -52,7 +52,7 @@ impl Settings {
             secret,
             token_keys: Vec::new(),
             caps: Caps::default(),
-            slot: Duration::from_millis(20),
+            slot: Duration::from_millis(10),
             comfortable_load_bytes: 24 << 20,
             replication: meridian_replication::Config::new(me, incarnation),
             view: meridian_view::Config::default(),

@@ -1,13 +1,13 @@
 //! The three loops that carry input to the logic, and its output away.
 
 use std::{
-    iter,
+    io, iter,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{Receiver, SyncSender},
     },
-    thread,
+    thread::{self, Thread},
     time::Duration,
 };
 
@@ -53,12 +53,21 @@ pub struct Shared {
     rounds: Mutex<Rounds>,
     map: Mutex<Arc<Map>>,
     host: Waker,
+    host_thread: OnceLock<Thread>,
 }
 
 impl Shared {
     pub fn new(map: Arc<Map>, host: Waker) -> Self {
-        let (is_stopping, is_ready, rounds) = Default::default();
-        Self { clock: Clock::start(), is_stopping, is_ready, rounds, map: Mutex::new(map), host }
+        let (is_stopping, is_ready, rounds, host_thread) = Default::default();
+        Self {
+            clock: Clock::start(),
+            is_stopping,
+            is_ready,
+            rounds,
+            map: Mutex::new(map),
+            host,
+            host_thread,
+        }
     }
 
     pub fn set_map(&self, map: Arc<Map>) {
@@ -72,6 +81,12 @@ impl Shared {
     fn end_round(&self, began: Moment, which: fn(&mut Rounds) -> &mut Timings) {
         let took = self.clock.now() - began;
         which(&mut self.rounds.lock().expect("no holder panics")).record(took);
+    }
+
+    /// Wakes the host thread, whether it is napping or waiting for packets.
+    fn wake_host(&self) -> io::Result<()> {
+        self.host_thread.get().inspect(|thread| thread.unpark());
+        self.host.wake()
     }
 
     /// Brings `map` up to date, and says whether that changed it.
@@ -100,7 +115,7 @@ impl DiskThread {
                 .write(&[write])
                 .context("the server has stopped, since it can't save changes")?;
             _ = self.saved.send(id);
-            shared.host.wake()?;
+            shared.wake_host()?;
             shared.end_round(began, |rounds| &mut rounds.save);
         }
         Ok(())
@@ -122,6 +137,7 @@ pub struct HostThread {
 
 impl HostThread {
     pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
+        shared.host_thread.get_or_init(thread::current);
         let mut events = Events::with_capacity(1024);
         while !shared.is_stopping.load(Relaxed) {
             let idle = self.host.next_timeout() - shared.clock.now();
@@ -143,7 +159,8 @@ impl HostThread {
             shared.end_round(now, |rounds| &mut rounds.host_turn);
             if !(self.host.is_hurried() || self.peers.has_unread()) {
                 let now = shared.clock.now();
-                thread::sleep(now.next_beat(NAP, Duration::ZERO) - now);
+                let nap = now.next_beat(NAP, Duration::ZERO) - now;
+                thread::park_timeout(nap);
             }
         }
         Ok(())
@@ -221,7 +238,7 @@ impl FrontThread {
 
     fn tell_host(&mut self, shared: &Shared) -> Result<()> {
         if offer(&self.to_host, || self.front.poll_host()) {
-            shared.host.wake()?;
+            shared.wake_host()?;
         }
         Ok(())
     }

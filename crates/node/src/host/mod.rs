@@ -173,12 +173,12 @@ impl Host {
         self.now = now;
         self.clock = self.clock.max(wall_clock);
         if now >= self.next_tick {
-            self.next_tick = now.next_beat(TICK, TICK / 2);
+            self.next_tick = now.next_beat(TICK, self.settings.slot);
             self.tick();
         }
         if now >= self.next_slot {
             let slot = if self.is_hurried() { HURRIED_SLOT } else { self.settings.slot };
-            self.next_slot = now.next_beat(slot, slot / 2);
+            self.next_slot = now.next_beat(slot, Duration::ZERO);
             self.close_slot();
         }
     }
