@@ -15,7 +15,7 @@ mod message;
 mod postmarks;
 mod settings;
 
-pub use front::{ConnectionId, Front, FrontCounters, Outlet, Relief, Workers};
+pub use front::{ConnectionId, CrowdCounters, Front, FrontCounters, Outlet, Relief, Workers};
 pub use host::{Host, HostCounters};
 pub use message::{ToFront, ToHost};
 #[cfg(feature = "planted-bugs")]

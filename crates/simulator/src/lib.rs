@@ -16,7 +16,7 @@ use std::{
 
 use meridian_checker::{History, Report};
 
-pub use crate::scenario::{Bug, Scenario, Weather};
+pub use crate::scenario::{Bug, FIRST_SEED_WITH_CROWDS, Scenario, Weather};
 use crate::simulation::Simulation;
 
 /// How often each rare path was taken, by name.

@@ -16,6 +16,9 @@ use indicatif::ProgressBar;
 use meridian_simulator::{Bug, Scenario, Verdict};
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the whole cluster in virtual time under faults, and checks every promise.
 #[derive(Parser)]
 struct Args {

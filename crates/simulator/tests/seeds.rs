@@ -1,7 +1,7 @@
 //! The seeds that every change must pass, and proof that the simulator can catch a bug.
 
 use meridian_checker::Promise;
-use meridian_simulator::{Bug, Scenario, Weather};
+use meridian_simulator::{Bug, FIRST_SEED_WITH_CROWDS, Scenario, Weather};
 use rayon::prelude::*;
 
 fn check(seeds: Vec<u64>) {
@@ -16,6 +16,11 @@ fn check(seeds: Vec<u64>) {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     check((0..100).collect());
+}
+
+#[test]
+fn the_first_seeds_with_crowds_keep_every_promise() {
+    check((FIRST_SEED_WITH_CROWDS..).take(100).collect());
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub struct FrontCounters {
     pub frame_bytes: u64,
     /// Logins refused for overload.
     pub refused_logins: u64,
+    /// How it has helped with crowds, and been helped.
+    pub crowds: CrowdCounters,
     /// What is giving way now.
     pub relief: Relief,
     /// Connections open now.
@@ -45,6 +47,17 @@ pub struct FrontCounters {
     pub feed_lag: Timings,
     pub(super) refusals: [u64; CODES],
     pub(super) closes: [u64; CODES],
+}
+
+/// What a front has done about crowds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CrowdCounters {
+    /// Times that it began to help with another server's region.
+    pub joined: u64,
+    /// Viewers sent to a lighter server of their team.
+    pub shed: u64,
+    /// Times that it stopped helping, being no longer needed.
+    pub retired: u64,
 }
 
 impl FrontCounters {

@@ -12,6 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_world::{Moment, RegionId, ServerId};
 
+use super::CrowdCounters;
 use crate::message::{Presence, Work};
 
 /// A helper retires only after this long without being needed, and one at a time.
@@ -41,6 +42,7 @@ pub(super) struct Crowds {
     invitations: Vec<(RegionId, ServerId)>,
     /// How much may be shed before the next count.
     surplus: Work,
+    pub counters: CrowdCounters,
 }
 
 struct Help {
@@ -86,7 +88,7 @@ fn percent(share: Work, of: Work) -> Work {
 
 impl Crowds {
     pub fn new(me: ServerId, comfort: Work) -> Self {
-        let (carried, tally, everyone, sheds_writers_from) = Default::default();
+        let (carried, tally, everyone, sheds_writers_from, counters) = Default::default();
         let (helping, teams, invitations, surplus) = Default::default();
         Self {
             me,
@@ -99,6 +101,7 @@ impl Crowds {
             teams,
             invitations,
             surplus,
+            counters,
         }
     }
 
@@ -122,7 +125,10 @@ impl Crowds {
             self.helping.entry(region).or_insert(help).needed_at = now;
         }
         self.helping.retain(|&region, help| {
-            help.is_ready |= is_mirrored(region);
+            if !help.is_ready && is_mirrored(region) {
+                help.is_ready = true;
+                self.counters.joined += 1;
+            }
             seats.get(region.index()).is_some_and(|&seat| seat != self.me)
         });
 
@@ -194,7 +200,7 @@ impl Crowds {
         let mean = self.everyone.mean();
         let easy =
             percent(RETIRE_BELOW_COMFORT, self.comfort).max(percent(RETIRE_BELOW_MEAN, mean));
-        let load = self.load();
+        let (load, helped) = (self.load(), self.helping.len());
         self.helping.retain(|region, help| {
             let Some(team) = self.teams.get(region).filter(|_| help.is_ready) else { return true };
             let work = self.carried.get(&Some(*region)).copied().unwrap_or(0);
@@ -208,6 +214,7 @@ impl Crowds {
             help.team_size = team.0.len();
             now - help.needed_at < CALM
         });
+        self.counters.retired += (helped - self.helping.len()) as u64;
     }
 
     /// This server is no longer fit to help anyone.
@@ -242,6 +249,7 @@ impl Crowds {
         let team = self.teams.get(&region).filter(|_| self.surplus >= work)?;
         let lighter = team.draw(team.mean().min(self.load().saturating_sub(2 * work)), lot)?;
         self.surplus -= work;
+        self.counters.shed += 1;
         Some(lighter)
     }
 

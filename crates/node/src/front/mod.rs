@@ -26,7 +26,7 @@ use meridian_world::{Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp,
 
 pub use self::{
     connection::{ConnectionId, Outlet},
-    counters::FrontCounters,
+    counters::{CrowdCounters, FrontCounters},
     frames::Workers,
     strain::Relief,
 };
@@ -292,6 +292,7 @@ impl<O: Outlet> Front<O> {
             retried_batches: self.gateway.retries,
             misses: self.gateway.misses,
             feed_gaps: self.mirror.gaps(),
+            crowds: self.seating.crowd_counters(),
             relief: self.strain.relief(),
             connections: self.connections.len(),
             waiting_errands: self.gateway.waiting,

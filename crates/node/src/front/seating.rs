@@ -13,7 +13,7 @@ use meridian_feed::Interest;
 use meridian_placement::{Map, Standing};
 use meridian_world::{Area, Land, Moment, Place, RegionId, ServerId};
 
-use super::crowds::Crowds;
+use super::{CrowdCounters, crowds::Crowds};
 use crate::message::{Presence, Work};
 
 /// A viewer stays with its server this far past the border, so that pacing along one costs nothing.
@@ -153,6 +153,10 @@ impl Seating {
     /// What to tell the other servers.
     pub fn presence(&self) -> Presence {
         self.crowds.presence(self.is_open)
+    }
+
+    pub fn crowd_counters(&self) -> CrowdCounters {
+        self.crowds.counters
     }
 
     /// For each region, the usual server for its viewers.

@@ -16,6 +16,9 @@ use crate::dice::Dice;
 /// By then a new cluster is ready, and clients begin.
 pub(crate) const OPENING: Moment = Moment(2_500_000);
 
+/// Crowds came later than the first seeds, which must go on asking what they always did.
+pub const FIRST_SEED_WITH_CROWDS: u64 = 1_000_000;
+
 /// One run's world, clients and faults.
 #[derive(Debug)]
 pub struct Scenario {
@@ -27,6 +30,8 @@ pub struct Scenario {
     /// Each server's machine, which is its failure domain.
     pub(crate) machines: Vec<usize>,
     pub(crate) min_log_bytes: usize,
+    /// With a crowd, low enough that a few viewers are too many for one server.
+    pub(crate) comfortable_load_bytes: Option<u64>,
     pub(crate) most_latency_us: u32,
     pub(crate) most_fsync_us: u32,
     pub(crate) roles: Vec<Role>,
@@ -89,20 +94,26 @@ impl Scenario {
             // A storm's damage may show best with nothing written over it.
             Weather::Storm => healed + Duration::from_secs(dice.pick(&[0, 0, 1, 7])),
         };
-        Self {
+        let mut scenario = Self {
             weather,
             bug: None,
             roles: workload::draw(&mut Dice::new(dice.any()), &world, OPENING..quiet),
             world,
             machines,
             min_log_bytes: dice.scale(1 << 10..=1 << 17) as usize,
+            comfortable_load_bytes: None,
             most_latency_us: dice.scale(100..=2000),
             most_fsync_us: dice.scale(200..=8000),
             faults,
             healed,
             quiet,
             luck: dice.any(),
+        };
+        if seed >= FIRST_SEED_WITH_CROWDS && dice.chance(15) {
+            scenario.roles.extend(workload::draw_crowd(&mut dice, &scenario.world, OPENING..quiet));
+            scenario.comfortable_load_bytes = Some(dice.scale(10_000..=100_000).into());
         }
+        scenario
     }
 }
 
@@ -131,6 +142,9 @@ impl fmt::Display for Scenario {
             "{weather:?}: {columns}x{rows} regions of {region_side_mm} mm, threshold {threshold}, grace {avatar_grace_ms} ms"
         )?;
         writeln!(f, "{} clients; servers on machines {machines:?}", roles.len())?;
+        if let Some(bytes) = self.comfortable_load_bytes {
+            writeln!(f, "A crowd, and servers that want help above a load of {bytes} bytes")?;
+        }
         let seconds = |moment: Moment| moment.0 as f64 / 1e6;
         for (span, fault) in &self.faults {
             writeln!(

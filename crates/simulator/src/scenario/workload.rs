@@ -64,6 +64,18 @@ pub(super) fn draw(dice: &mut Dice, world: &World, span: Range<Moment>) -> Vec<R
     cast.roles
 }
 
+/// Viewers who gather at one spot, of whom some, or all, leave before the end.
+pub(super) fn draw_crowd(dice: &mut Dice, world: &World, span: Range<Moment>) -> Vec<Role> {
+    const FIRST_ID: u32 = 1000;
+    let mut cast = Cast { dice, world, span, roles: Vec::new() };
+    let (spot, leaving_percent) = (cast.place(), cast.dice.pick(&[0, 50, 100]));
+    for id in FIRST_ID..FIRST_ID + cast.dice.roll(15..=30) {
+        let does_leave = cast.dice.chance(leaving_percent);
+        cast.fan(ObjectId(id.into()), spot, does_leave);
+    }
+    cast.roles
+}
+
 /// How a thing gets about.
 #[derive(Clone, Copy)]
 enum Gait {
@@ -115,6 +127,25 @@ impl Cast<'_> {
             role.replaced = Some(login_at).filter(|at| *at < self.span.end);
             self.roles.push(role);
         }
+    }
+
+    /// One of a crowd. It moves seldom, since every move costs the whole crowd a sighting.
+    fn fan(&mut self, id: ObjectId, spot: Place, does_leave: bool) {
+        let gait = Gait::Wandering { step_mm: 1000 };
+        let mut pose = Pose { place: self.step(gait, spot), ..self.pose() };
+        let submit = |edit| Cue::Submit(Change { id, edit, expected: None });
+        let mut role = Role { avatar: Some((id, pose.place)), ..Role::default() };
+        let mut at = (self.span.start + self.dice.millis(0..1000)).min(self.span.end);
+        let stay = if does_leave { self.dice.millis(2000..8000) } else { self.span.end - at };
+        let leave_at = self.span.end.min(at + stay);
+        role.cues.push((at, submit(Edit::Login(pose, self.data()))));
+        at = at + self.dice.millis(0..3000);
+        while at < leave_at {
+            role.cues.push((at, submit(Edit::Update(self.patch(gait, &mut pose)))));
+            at = at + self.dice.millis(0..3000);
+        }
+        role.cues.extend(does_leave.then(|| (leave_at, submit(Edit::Delete))));
+        self.roles.push(role);
     }
 
     /// One writer's dealings with one object. A viewer may be the writer, and carry its

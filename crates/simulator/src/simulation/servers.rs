@@ -73,6 +73,9 @@ impl Simulation<'_> {
         tracing::debug!(server, "starts");
         let mut settings = Settings::new(ServerId(server as u32), incarnation, [7; 32]);
         settings.replication.min_log_bytes = self.scenario.min_log_bytes;
+        if let Some(bytes) = self.scenario.comfortable_load_bytes {
+            settings.comfortable_load_bytes = bytes;
+        }
         #[cfg(feature = "planted-bugs")]
         self.scenario.bug.into_iter().for_each(|bug| plant(bug, &mut settings));
         let stored = self.servers[server].disk.stored();
@@ -221,6 +224,9 @@ impl Simulation<'_> {
             ("viewers: redirected", front.redirects),
             ("viewers: resumed on a new connection", front.resumes),
             ("viewers: held back by their floor", front.holdbacks),
+            ("crowds: teams joined", front.crowds.joined),
+            ("crowds: viewers shed", front.crowds.shed),
+            ("crowds: helpers retired", front.crowds.retired),
             ("feeds restarted after a gap", front.feed_gaps),
         ];
         of_replicas.chain(of_node).for_each(|(path, times)| self.count(path, times));
