@@ -48,6 +48,8 @@ pub struct Figures {
     pub broken_sessions: BTreeMap<String, u64>,
     #[serde(flatten)]
     pub report: Report,
+    #[serde(skip)]
+    pub(crate) run: Run,
 }
 
 impl Figures {
@@ -90,6 +92,7 @@ impl Figures {
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
             report,
+            run: run.clone(),
         }
     }
 

@@ -6,7 +6,7 @@ use hdrhistogram::Histogram;
 use meridian_world::ObjectId;
 
 use crate::{
-    Percentiles, Promise, Report,
+    Percentiles, Promise, Report, Timelines,
     normal::Pause,
     spans::{MS, NEVER, SECOND, Time, seconds},
 };
@@ -25,6 +25,7 @@ pub(crate) struct Findings {
     pub login: Lags,
     pub state_age: Lags,
     pub ack: Lags,
+    pub timelines: Timelines,
     longest_pause: Option<Pause>,
     pub witnesses: u64,
     pub crowded_witnesses: u64,
@@ -83,6 +84,7 @@ impl Findings {
         self.login.add(other.login);
         self.state_age.add(other.state_age);
         self.ack.add(other.ack);
+        self.timelines.add(other.timelines);
         self.paused(other.longest_pause);
         self.witnesses += other.witnesses;
         self.crowded_witnesses += other.crowded_witnesses;
@@ -132,6 +134,7 @@ impl Findings {
             timed_changes: self.timed_changes,
             timed_handoffs: self.timed_handoffs,
             untraced_objects: self.untraced_objects,
+            timelines: self.timelines,
         }
     }
 }

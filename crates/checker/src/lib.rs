@@ -15,6 +15,7 @@ mod report;
 mod rule;
 mod run;
 mod spans;
+mod timeline;
 mod truth;
 mod witness;
 
@@ -26,6 +27,7 @@ pub use crate::{
     recorder::{ChangeLog, Recorder, SightLog},
     report::{Percentiles, Promise, Report},
     run::{Excuse, Fault, Run, Scope},
+    timeline::{Timeline, Timelines},
 };
 
 /// Checks every change, every witness and the stored world, on all cores.

@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
+use crate::Timelines;
+
 /// A promise that can be broken. The first seven hold whatever fails; the rest in normal operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&str")]
@@ -112,6 +114,9 @@ pub struct Report {
     pub timed_handoffs: u64,
     /// Objects with so many unanswered changes that their later states could not be worked out.
     pub untraced_objects: u64,
+    /// The lags again, over time.
+    #[serde(skip)]
+    pub timelines: Timelines,
 }
 
 impl Report {

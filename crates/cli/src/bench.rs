@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
-use meridian_bots::{Bench, Credentials, FaultPlan, Hiring, LocalVenue, Venue, Witnesses};
+use meridian_bots::{Bench, Credentials, FaultPlan, Hiring, LocalVenue, Page, Venue, Witnesses};
 use meridian_workloads::{Recipe, Script, Workload};
 use tempfile::TempDir;
 
@@ -48,6 +48,9 @@ pub struct Args {
     /// Write the figures to this file too.
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Write a page of HTML that plots lag over time, with the faults marked.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
     #[command(flatten)]
     local: Local,
     #[command(flatten)]
@@ -130,9 +133,14 @@ pub fn run(args: Args) -> Result<()> {
 
     let figures = figures?;
     print!("{figures}");
+    let write = |path: &Path, text: String| {
+        fs::write(path, text).with_context(|| format!("can't write {}", path.display()))
+    };
     if let Some(path) = &args.json {
-        let json = serde_json::to_string_pretty(&figures)? + "\n";
-        fs::write(path, json).with_context(|| format!("can't write {}", path.display()))?;
+        write(path, serde_json::to_string_pretty(&figures)? + "\n")?;
+    }
+    if let Some(path) = &args.report {
+        write(path, Page(&figures).to_string())?;
     }
     figures.failure().map_or(Ok(()), |failure| bail!(failure))
 }

@@ -64,7 +64,12 @@ fn check_workload(name: &str) {
 fn check_faults(folder: &Path, plan: &str, seconds: u32, faults: u64) {
     let words =
         format!("churn --side 3 --scale 0.01 --seconds {seconds} --servers 4 --faults {plan}");
-    assert_eq!(check_in(folder, &words)["faults_injected"], faults);
+    assert_eq!(check_in(folder, &(words + " --report run.html"))["faults_injected"], faults);
+    let page = fs::read_to_string(folder.join("run.html")).unwrap();
+    let plots: Vec<_> = page.split("<svg").skip(1).collect();
+    assert_eq!(plots.len(), 3);
+    assert!(plots.iter().all(|plot| plot.matches("class='fault'").count() as u64 == faults));
+    assert!(!plots[2].contains("points=''"), "no ack is plotted");
 }
 
 fn check_plan(name: &str, seconds: u32, faults: u64) {

@@ -97,6 +97,7 @@ impl Judge<'_> {
             findings.timed_handoffs +=
                 u64::from(land.region_at(from.place) != land.region_at(to.place));
         }
+        findings.timelines.ack.record(scheduled..answered);
         if !self.excused.touches(scheduled..answered) {
             findings.ack.record(answered - scheduled);
         }

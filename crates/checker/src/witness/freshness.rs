@@ -32,6 +32,7 @@ impl Witness<'_> {
 
             let delivered = newer.iter().take(next.unwrap_or(0).saturating_sub(held) as usize);
             for state in delivered.filter(|state| state.is_present() && state.from >= entered) {
+                findings.timelines.state_age.record(state.from..until);
                 if !excused.touches(state.from..until) {
                     findings.state_age.record(until - state.from);
                 }

@@ -46,10 +46,12 @@ impl Witness<'_> {
 
             let is_lasting = span.end - span.start >= DEADLINE;
             let wait = misses.first().filter(|miss| is_lasting && miss.start == span.start);
-            if let Some(wait) =
-                wait.filter(|wait| self.timed(wait) == **wait && !excused.touches((*wait).clone()))
-            {
-                let is_flip = before != Verdict::Either && wait.start >= login_at + LOGIN_DEADLINE;
+            let wait = wait.filter(|wait| self.timed(wait) == **wait);
+            let is_flip = before != Verdict::Either && span.start >= login_at + LOGIN_DEADLINE;
+            if let Some(wait) = wait.filter(|_| is_flip) {
+                findings.timelines.sight_lag.record(wait.clone());
+            }
+            if let Some(wait) = wait.filter(|wait| !excused.touches((*wait).clone())) {
                 if is_flip {
                     findings.sight_lag.record(wait.end - wait.start);
                 }
