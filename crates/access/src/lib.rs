@@ -5,6 +5,8 @@
 //! says nothing about whether the object exists.
 
 mod caps;
+#[cfg(test)]
+mod fuzz;
 mod grant;
 mod signature;
 mod token;

@@ -51,6 +51,7 @@ impl Page<'_> {
         self.gauge("map_revision", "The map that it follows", map.revision as usize)?;
         self.gauge("planned_copies", "The fewest copies that the map gives any region", map.copies())?;
         self.gauge("servers_unreachable", "Members that it can't reach by any path", unreachable)?;
+        self.counter("unsound_messages", "Messages from peers dropped as nonsense", vitals.host.unsound_messages)?;
         self.counter("relayed_packets", "Packets carried for servers that lost each other", vitals.host.relayed_packets)
     }
 

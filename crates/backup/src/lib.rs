@@ -2,6 +2,8 @@
 
 mod export;
 mod file;
+#[cfg(test)]
+mod fuzz;
 mod import;
 
 use std::{collections::BTreeMap, time::Duration};

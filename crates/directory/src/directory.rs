@@ -132,7 +132,10 @@ impl Directory {
 
     pub(crate) fn read_ledger(&self) -> Result<Option<(Ledger, Revision)>, Error> {
         let Some(entry) = self.read_key(LEDGER)? else { return Ok(None) };
-        Ok(Some((document::decode("the directory's ledger", &entry.value)?, entry.revision)))
+        let what = "the directory's ledger";
+        let ledger: Ledger = document::decode(what, &entry.value)?;
+        ledger.check(what)?;
+        Ok(Some((ledger, entry.revision)))
     }
 
     /// Writes the ledger if it is as it was read, and the coordinator's key is still at `fence`.

@@ -5,7 +5,7 @@ use std::{
     fmt,
 };
 
-use meridian_placement::{Map, Member, Servers, Site, Standing};
+use meridian_placement::{COPIES, Map, Member, Servers, Site, Standing};
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,25 @@ impl Ledger {
         let founders = founders.iter().map(seat).collect();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { founders, ..ledger }
+    }
+
+    /// Refuses one that no coordinator could have written. `what` names it in the error.
+    pub(crate) fn check(&self, what: &str) -> Result<(), Error> {
+        let is_seated = |servers: &Servers| {
+            let seated: BTreeSet<_> =
+                servers.iter().filter(|id| self.seats.contains_key(id)).collect();
+            seated.len() == servers.len() && (1..=COPIES).contains(&servers.len())
+        };
+        let problem = if World::from_toml(&self.world.to_toml()).is_err() {
+            "its world is not a legal one"
+        } else if self.plan.len() != self.world.land.region_count() {
+            "its plan is for another number of regions"
+        } else if !self.plan.iter().all(is_seated) {
+            "its plan puts a region on servers that it doesn't list"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Damaged { what: what.to_owned(), problem: problem.to_owned() })
     }
 
     /// What servers go by.

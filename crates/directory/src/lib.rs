@@ -10,6 +10,8 @@ mod document;
 mod election;
 mod error;
 mod folder;
+#[cfg(test)]
+mod fuzz;
 mod ledger;
 mod membership;
 mod report;

@@ -68,7 +68,8 @@ impl Membership {
         incarnation: u64,
     ) -> Result<Self, Error> {
         let cache = data.join("membership.json");
-        let known: Option<Known> = match folder::load(&cache) {
+        let check = |known: Known| known.ledger.check(&cache.to_string_lossy()).map(|()| known);
+        let known = match folder::load(&cache).and_then(|known| known.map(check).transpose()) {
             Err(Error::Damaged { what, problem }) => {
                 tracing::warn!("{what} is damaged ({problem}); the directory will replace it");
                 None

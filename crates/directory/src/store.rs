@@ -15,6 +15,8 @@ pub(crate) use etcd::Etcd;
 pub use etcd::EtcdTls;
 pub use remote::EmbeddedService;
 pub(crate) use remote::Remote;
+#[cfg(test)]
+pub(crate) use remote::Request;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;

@@ -12,7 +12,7 @@ use std::{
 
 use meridian_region::Departure;
 use meridian_world::{
-    Data, HashMap, HashSet, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
+    Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
 };
 
 use crate::{
@@ -56,6 +56,7 @@ pub struct Source {
 
 #[derive(Debug)]
 pub(crate) struct Merge<K> {
+    land: Land,
     objects: HashMap<ObjectId, Mirrored<K>>,
     regions: Vec<Progress>,
     /// When objects that are gone were last heard of.
@@ -91,10 +92,10 @@ struct Progress {
 }
 
 impl<K: Copy> Merge<K> {
-    pub fn new(region_count: usize) -> Self {
+    pub fn new(land: Land) -> Self {
         let (objects, graves, grave_order, floor, horizon, withheld, handoffs) = Default::default();
-        let regions = vec![Progress::default(); region_count];
-        Self { objects, regions, graves, grave_order, floor, horizon, withheld, handoffs }
+        let regions = vec![Progress::default(); land.region_count()];
+        Self { land, objects, regions, graves, grave_order, floor, horizon, withheld, handoffs }
     }
 
     pub fn passed(&self, region: RegionId) -> Stamp {
@@ -105,20 +106,19 @@ impl<K: Copy> Merge<K> {
         self.objects.len()
     }
 
-    /// Takes in a snapshot, or the page that follows the region's last one.
-    pub fn apply(
-        &mut self,
-        now: Moment,
-        page: &Page,
-        scene: &mut impl Scene<Key = K>,
-    ) -> postcard::Result<()> {
+    /// Takes in a snapshot, or the page that follows the region's last one. Returns whether
+    /// all of it made sense.
+    pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = page.kind == PageKind::Snapshot;
         self.regions[page.region.index()].snapshots += u32::from(is_snapshot);
-        let mut unread = page.events().peekable();
+        let mut unread = page.events(self.land).peekable();
         let mut events = Vec::with_capacity(LOOKAHEAD);
         while unread.peek().is_some() {
-            unread.by_ref().take(LOOKAHEAD).try_for_each(|event| event.map(|e| events.push(e)))?;
+            for event in unread.by_ref().take(LOOKAHEAD) {
+                let Some(event) = event else { return false };
+                events.push(event);
+            }
             for event in &events {
                 self.objects
                     .get(&event.id())
@@ -134,7 +134,7 @@ impl<K: Copy> Merge<K> {
         self.regions[page.region.index()].passed = page.stamp;
         self.release(page, scene);
         scene.set_passed(page.region, page.stamp);
-        Ok(())
+        true
     }
 
     fn take_event(&mut self, now: Moment, page: &Page, e: Event, scene: &mut impl Scene<Key = K>) {

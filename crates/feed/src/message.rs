@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
-use meridian_world::{ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{Land, MAX_DATA_BYTES, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Interest;
@@ -107,6 +107,13 @@ impl<'a> Event<'a> {
         *id
     }
 
+    fn fits(&self, land: &Land) -> bool {
+        let Self::Present { pose, data, departure, .. } = self else { return true };
+        pose.fits(land)
+            && data.is_none_or(|data| data.len() <= MAX_DATA_BYTES)
+            && departure.is_none_or(|departure| land.has(departure.target))
+    }
+
     pub fn append_to(&self, events: &mut Vec<u8>) {
         postcard::to_io(self, events).expect("a Vec has room for anything");
     }
@@ -117,12 +124,13 @@ impl Page {
         Self { region, stamp, kind, events: events.into(), admitted: Vec::new() }
     }
 
-    /// The events in order. An error ends them.
-    pub fn events(&self) -> impl Iterator<Item = postcard::Result<Event<'_>>> {
+    /// The events in order. One that is garbled, or can't happen on `land`, is `None`, and the last.
+    pub fn events(&self, land: Land) -> impl Iterator<Item = Option<Event<'_>>> {
         let mut rest = &self.events[..];
         std::iter::from_fn(move || {
             let unread = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
-            Some(postcard::take_from_bytes(unread).map(|(event, after)| {
+            let read = postcard::take_from_bytes::<Event>(unread).ok();
+            Some(read.filter(|(event, _)| event.fits(&land)).map(|(event, after)| {
                 rest = after;
                 event
             }))

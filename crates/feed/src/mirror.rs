@@ -47,7 +47,7 @@ impl<K: Copy> Mirror<K> {
             next_subscription: seed,
             streams,
             feeds: vec![Feed::default(); land.region_count()],
-            merge: Merge::new(land.region_count()),
+            merge: Merge::new(*land),
             awaited,
             new_owners,
             gaps,
@@ -122,7 +122,7 @@ impl<K: Copy> Mirror<K> {
             _ => return true,
         }
         feed.asked_at = None;
-        self.merge.apply(now, page, scene).is_ok()
+        self.merge.apply(now, page, scene)
     }
 
     fn resubscribe(&mut self, now: Moment, server: ServerId) {

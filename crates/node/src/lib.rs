@@ -9,6 +9,8 @@
 //! input and `poll_*` gives output. The real server and the simulator are two shells around this.
 
 mod front;
+#[cfg(test)]
+mod fuzz;
 mod host;
 mod mesh;
 mod message;

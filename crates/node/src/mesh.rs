@@ -29,22 +29,22 @@ pub(crate) fn beat_interval(servers: usize) -> Duration {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Packet {
+pub(crate) enum Packet {
     Direct(Letter),
     Relay { to: ServerId, letter: Letter },
     Relayed { from: ServerId, letter: Letter },
 }
 
 #[derive(Serialize, Deserialize)]
-struct Letter {
+pub(crate) struct Letter {
     incarnation: u64,
     /// The process that it is for, so that a copy can't be read again after a restart.
     addressee: Option<u64>,
     /// Rises, so that copies and latecomers are known, whichever path they took.
-    number: u64,
+    pub number: u64,
     clock: Stamp,
     beat: Option<Beat>,
-    messages: Vec<Message>,
+    pub messages: Vec<Message>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

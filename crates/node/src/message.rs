@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use meridian_feed::{Delivery, ToPublisher};
-use meridian_region::Answer;
-use meridian_world::{RegionId, ServerId, Stamp};
+use meridian_region::{Answer, Command};
+use meridian_world::{Land, RegionId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// From any server to any other, or to itself. Any one may be lost.
@@ -17,6 +17,19 @@ impl Message {
     /// Whether it is better lost than late. An old subscription would displace a newer one.
     pub fn needs_order(&self) -> bool {
         matches!(self, Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_)))
+    }
+
+    /// Peers are trusted not to lie, but not to be free of bugs: one server's nonsense must not
+    /// bring down the rest. A mirror checks deliveries itself, as it reads them.
+    pub fn is_sound(&self, land: &Land) -> bool {
+        match self {
+            Self::Host(ForHost::Replication(message)) => land.has(message.region()),
+            Self::Host(ForHost::Propose(_, command)) => Command::is_sound(command, land),
+            Self::Front(ForFront::Answers { answers, .. }) => {
+                answers.iter().all(|it| it.fits(land))
+            }
+            Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_)) => true,
+        }
     }
 }
 

@@ -1,11 +1,11 @@
 //! What a region's log holds, and what a region answers.
 
 use meridian_world::{
-    Change, Object, ObjectId, Outcome, Place, Refusal, RegionId, ServerId, Stamp,
+    Change, Land, Object, ObjectId, Outcome, Place, Refusal, RegionId, ServerId, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Pace, Shipment};
+use crate::{Pace, Shipment, handoff::MAX_PARCELS};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct WriterId(pub u64);
 
 /// One log entry: a stamp, and all the commands of one slot.
 ///
-/// Commands stay as their senders encoded them, so an owner proposes without reading them.
+/// Commands stay as their senders encoded them.
 #[derive(Debug)]
 pub struct Entry;
 
@@ -74,6 +74,23 @@ impl Command {
     /// This command as a part of an [`Entry`].
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a command can be encoded")
+    }
+
+    /// Whether `encoded` is one command that is safe to apply on `land`. One that is not must stay
+    /// out of the log: it would stop every replica, and again at each restart.
+    pub fn is_sound(encoded: &[u8], land: &Land) -> bool {
+        let Ok((command, [])) = postcard::take_from_bytes(encoded) else { return false };
+        match command {
+            Self::Serve(batch) | Self::Pursue { batch, .. } => {
+                batch.requests.iter().all(|request| match &request.errand {
+                    Errand::Change { change, .. } => change.validate(land).is_ok(),
+                    Errand::Touch(_) | Errand::Read(_) | Errand::Scan => true,
+                })
+            }
+            Self::Admit(shipment) => shipment.fits(land),
+            Self::Confirm { target, admitted } => land.has(target) && admitted < MAX_PARCELS,
+            Self::Report | Self::Sweep => true,
+        }
     }
 }
 
@@ -151,6 +168,18 @@ pub enum Answer {
     Scanned(Box<Contents>),
     /// Nothing was done, since the record isn't here. Try this region next.
     Elsewhere(RegionId),
+}
+
+impl Answer {
+    /// Whether every region and place that a gateway would go by is on `land`.
+    pub fn fits(&self, land: &Land) -> bool {
+        match self {
+            Self::Changed(_, region) | Self::Elsewhere(region) => land.has(*region),
+            Self::Touched(Ok(place)) => land.contains(*place),
+            Self::Read(Some(object)) => object.pose.fits(land),
+            Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
+        }
+    }
 }
 
 /// All that a region holds.

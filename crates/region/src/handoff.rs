@@ -6,13 +6,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_world::{ObjectId, RegionId, Stamp};
+use meridian_world::{Land, ObjectId, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Departure, record::Record, whereabouts::Hint};
 
 /// Keeps a backlog from becoming one huge log entry at the target.
 const MAX_SHIPMENT_PARCELS: usize = 4096;
+/// More than any channel will ever carry, and far from overflowing.
+pub(crate) const MAX_PARCELS: u64 = 1 << 62;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Parcel {
@@ -34,6 +36,14 @@ impl Shipment {
     /// The sequence number after this shipment's last.
     pub fn end(&self) -> u64 {
         self.first + self.parcels.len() as u64
+    }
+
+    pub(crate) fn fits(&self, land: &Land) -> bool {
+        let fits = |parcel: &Parcel| match parcel {
+            Parcel::Record { record, .. } => record.fits(land),
+            Parcel::Hints(hints) => hints.iter().all(|(_, hint)| land.has(hint.region)),
+        };
+        land.has(self.source) && self.first < MAX_PARCELS && self.parcels.iter().all(fits)
     }
 }
 

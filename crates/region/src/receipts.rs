@@ -75,7 +75,9 @@ impl Receipts {
         let doomed: Vec<Receipt> = newest_first
             .filter(|(receipt, _)| seen.insert(receipt.writer))
             .skip(USUAL_WRITERS - 1)
-            .filter(|(r, depth)| *depth >= MAX_RECEIPTS || r.stamp.0 + QUIET_US < now.0)
+            .filter(|(r, depth)| {
+                *depth >= MAX_RECEIPTS || r.stamp.0 < now.0.saturating_sub(QUIET_US)
+            })
             .map(|(receipt, _)| *receipt)
             .collect();
         for newest in doomed {

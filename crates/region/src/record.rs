@@ -1,7 +1,8 @@
 //! All that is known of one id, and how a change alters it.
 
 use meridian_world::{
-    Change, Data, Edit, Land, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId, Version,
+    Change, Data, Edit, Land, MAX_DATA_BYTES, Object, ObjectId, Outcome, Place, Pose, Refusal,
+    RegionId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,11 @@ impl Record {
     /// The region in which this record belongs.
     pub fn residence(&self, id: ObjectId, land: &Land) -> RegionId {
         self.pose().map_or_else(|| land.home_of(id), |pose| land.region_at(pose.place))
+    }
+
+    pub fn fits(&self, land: &Land) -> bool {
+        let fits = |body: &Body| body.pose.fits(land) && body.data.len() <= MAX_DATA_BYTES;
+        self.body.iter().all(fits) && self.gait.iter().all(|gait| land.contains(gait.place))
     }
 
     pub fn pose(&self) -> Option<Pose> {
@@ -113,7 +119,7 @@ impl Record {
     /// Counts one more silent sweep against an avatar, and returns the count.
     pub fn count_silence(&mut self) -> Option<u8> {
         let login = self.body.as_mut()?.login.as_mut()?;
-        login.silent_sweeps += 1;
+        login.silent_sweeps = login.silent_sweeps.saturating_add(1);
         Some(login.silent_sweeps)
     }
 }

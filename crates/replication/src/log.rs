@@ -73,7 +73,7 @@ impl Log {
 
     /// Whether an entry at `index` would follow or replace one that is held, above the snapshot.
     pub fn can_append_at(&self, index: u64) -> bool {
-        (self.snapshot_index() + 1..=self.last().index + 1).contains(&index)
+        index > self.snapshot_index() && index - 1 <= self.last().index
     }
 
     /// Adds `entry`, in place of any at its index and beyond.

@@ -5,6 +5,8 @@
 //! that the other end has given up is simply overtaken.
 
 mod address;
+#[cfg(test)]
+mod fuzz;
 mod greeting;
 mod link;
 #[cfg(test)]

@@ -32,7 +32,7 @@ pub(crate) enum Message {
 }
 
 impl Message {
-    fn within<'a>(&'a self, read: &'a [u8]) -> &'a [u8] {
+    pub fn within<'a>(&'a self, read: &'a [u8]) -> &'a [u8] {
         match self {
             Self::InPlace(range) => &read[range.clone()],
             Self::Assembled(bytes) => bytes,

@@ -6,6 +6,8 @@
 //! only for what the kernel would not take, or for a message that has half arrived.
 
 mod framing;
+#[cfg(test)]
+mod fuzz;
 mod socket;
 mod stream;
 mod tls;

@@ -41,7 +41,9 @@ impl Upgrade {
         let head_bytes = match &self.accept_key {
             Some(key) => check_response(&self.received, key)?,
             None => {
-                answer_request(&self.received, stream).map_err(|error| refuse(&error, stream))?
+                let answer = answer_request(&self.received).map_err(|it| refuse(&it, stream))?;
+                answer.iter().for_each(|(_, response)| stream.send(&[IoSlice::new(response)]));
+                answer.map(|(length, _)| length)
             }
         };
         if head_bytes.unwrap_or(self.received.len()) > MAX_HEAD_BYTES {
@@ -51,7 +53,7 @@ impl Upgrade {
     }
 }
 
-fn check_response(received: &[u8], accept_key: &str) -> Result<Option<usize>, Ended> {
+pub(crate) fn check_response(received: &[u8], accept_key: &str) -> Result<Option<usize>, Ended> {
     let parsed = client::Response::try_parse(received).map_err(Ended::malformed)?;
     let Some((length, response)) = parsed else { return Ok(None) };
     let status = response.status();
@@ -63,12 +65,12 @@ fn check_response(received: &[u8], accept_key: &str) -> Result<Option<usize>, En
     Ok(Some(length))
 }
 
-fn answer_request(received: &[u8], stream: &mut Stream) -> tungstenite::Result<Option<usize>> {
+/// Once a request is whole, its length and the response.
+pub(crate) fn answer_request(received: &[u8]) -> tungstenite::Result<Option<(usize, Vec<u8>)>> {
     let Some((length, request)) = server::Request::try_parse(received)? else { return Ok(None) };
     let mut response = Vec::new();
     server::write_response(&mut response, &server::create_response(&request)?)?;
-    stream.send(&[IoSlice::new(&response)]);
-    Ok(Some(length))
+    Ok(Some((length, response)))
 }
 
 fn refuse(error: &tungstenite::Error, stream: &mut Stream) -> Ended {

@@ -1,5 +1,8 @@
 //! A script as a folder of two files. docs/scripts.md gives the format.
 
+#[cfg(test)]
+mod fuzz;
+
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, BufWriter, Write},
@@ -46,7 +49,9 @@ impl Script {
     /// Reads a script folder, and checks everything in it.
     pub fn read(folder: &Path) -> Result<Self, ScriptError> {
         let mut script = read_world(&folder.join(WORLD_FILE))?;
-        script.tracks = read_moves(&folder.join(MOVES_FILE), &script.world.land)?;
+        let file = folder.join(MOVES_FILE);
+        let moves = BufReader::new(File::open(&file).map_err(ScriptError::io(&file))?);
+        script.tracks = read_moves(&file, moves, &script.world.land)?;
         Ok(script)
     }
 
@@ -92,8 +97,8 @@ fn read_world(file: &Path) -> Result<Script, ScriptError> {
     Ok(Script { world, warmup_ms: warmup_ms.into_inner(), duration_ms, tracks: Vec::new() })
 }
 
-fn read_moves(file: &Path, land: &Land) -> Result<Vec<Track>, ScriptError> {
-    let mut lines = BufReader::new(File::open(file).map_err(ScriptError::io(file))?).lines();
+fn read_moves(file: &Path, moves: impl BufRead, land: &Land) -> Result<Vec<Track>, ScriptError> {
+    let mut lines = moves.lines();
     let header = lines.next().transpose().map_err(ScriptError::io(file))?.unwrap_or_default();
     if header.trim_start_matches('\u{feff}').trim() != HEADER {
         return Err(ScriptError::invalid(file, 1, format!("the header must be `{HEADER}`")));

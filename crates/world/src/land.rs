@@ -51,14 +51,22 @@ impl Land {
         (0..self.columns * self.rows).map(RegionId)
     }
 
+    /// Whether there is such a region.
+    pub fn has(&self, region: RegionId) -> bool {
+        region.index() < self.region_count()
+    }
+
     /// The whole land.
+    #[inline]
     pub fn area(&self) -> Area {
         Area { min: [0, 0], max: [self.columns, self.rows].map(|n| n * self.region_side_mm - 1) }
     }
 
     /// Whether an object may be at `place`.
+    #[inline]
     pub fn contains(&self, place: Place) -> bool {
-        self.area().contains(place) && place.z <= MAX_HEIGHT_MM
+        let [max_x, max_y] = self.area().max;
+        place.x <= max_x && place.y <= max_y && place.z <= MAX_HEIGHT_MM
     }
 
     /// The region under `place`, which must be on the land.

@@ -4,6 +4,8 @@
 
 mod change;
 mod config;
+#[cfg(test)]
+mod fuzz;
 mod land;
 mod object;
 mod place;

@@ -4,7 +4,7 @@ use std::{ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Place, number};
+use crate::{Land, Place, number};
 
 /// The largest legal size. The smallest is 1 mm.
 pub const MAX_SIZE_MM: u32 = 500_000;
@@ -29,7 +29,7 @@ number! {
 impl Version {
     /// The version that the next accepted change gets.
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }
 
@@ -53,6 +53,14 @@ pub struct Pose {
     pub size_mm: u32,
     /// Which way it faces.
     pub rotation: Rotation,
+}
+
+impl Pose {
+    /// Whether an object on `land` may have it.
+    #[inline]
+    pub fn fits(&self, land: &Land) -> bool {
+        land.contains(self.place) && (1..=MAX_SIZE_MM).contains(&self.size_mm)
+    }
 }
 
 /// Bytes that mean something only to the game. Cheap to clone.

@@ -48,6 +48,6 @@ number! {
 impl Stamp {
     /// The lowest stamp above this one.
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }

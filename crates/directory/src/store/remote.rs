@@ -27,7 +27,7 @@ const MAX_LINE_BYTES: u64 = 16 << 20;
 const MAX_CONNECTIONS: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
-enum Request {
+pub(crate) enum Request {
     Read(String),
     Commit(Commit),
     Wait(String, Revision),

@@ -76,6 +76,8 @@ pub struct HostCounters {
     pub dropped_commands: u64,
     /// Packets carried between two servers that had lost each other.
     pub relayed_packets: u64,
+    /// Messages from other servers that made no sense. Any at all means a bug.
+    pub unsound_messages: u64,
     /// From proposing an entry until it is committed.
     pub commit_time: Timings,
     /// Other servers that can be reached now.
@@ -135,7 +137,12 @@ impl Host {
         let Some((from, clock, messages)) = self.mesh.handle_packet(from, &packet) else { return };
         self.clock = self.clock.max(clock);
         for message in messages {
-            self.receive(from, clock, message);
+            if message.is_sound(&self.map.world.land) {
+                self.receive(from, clock, message);
+            } else {
+                tracing::warn!(server = %from, "dropped a message that makes no sense");
+                self.counters.unsound_messages += 1;
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 mod cluster;
 mod disk;
 mod faults;
+mod fuzz;
 mod ledger;
 mod model;
 mod stories;

@@ -62,22 +62,27 @@ impl Link {
     /// Reads once, and returns the packets that this completes.
     pub fn receive(&mut self, buffer: &mut Buffer) -> Result<Vec<Bytes>, Ended> {
         self.partial.extend_from_slice(self.stream.read(buffer)?);
-        let (mut packets, mut rest) = (Vec::new(), &self.partial[..]);
-        while let Some((length, body)) = rest.split_first_chunk() {
-            let length = u32::from_le_bytes(*length) as usize;
-            if length > MAX_PACKET_BYTES {
-                return Err(Ended::TooLong { limit_bytes: MAX_PACKET_BYTES });
-            }
-            let Some((packet, next)) = body.split_at_checked(length) else { break };
-            // Copied, so that one entry kept in a log doesn't keep a whole read alive.
-            packets.push(Bytes::copy_from_slice(packet));
-            rest = next;
-        }
-        if !packets.is_empty() {
-            self.partial = rest.to_vec();
-        }
-        Ok(packets)
+        take_packets(&mut self.partial)
     }
+}
+
+/// Removes the whole packets from the front of `partial`.
+pub fn take_packets(partial: &mut Vec<u8>) -> Result<Vec<Bytes>, Ended> {
+    let (mut packets, mut rest) = (Vec::new(), &partial[..]);
+    while let Some((length, body)) = rest.split_first_chunk() {
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > MAX_PACKET_BYTES {
+            return Err(Ended::TooLong { limit_bytes: MAX_PACKET_BYTES });
+        }
+        let Some((packet, next)) = body.split_at_checked(length) else { break };
+        // Copied, so that one entry kept in a log doesn't keep a whole read alive.
+        packets.push(Bytes::copy_from_slice(packet));
+        rest = next;
+    }
+    if !packets.is_empty() {
+        *partial = rest.to_vec();
+    }
+    Ok(packets)
 }
 
 pub fn append_packet(batch: &mut Vec<u8>, packet: &[u8]) {

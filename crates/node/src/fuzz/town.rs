@@ -1,0 +1,210 @@
+//! Two real servers and a few real sessions in one thread: the source of valid inputs, and the
+//! target of the others. Each region has one copy, so no Raft passes between the servers.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use meridian_access::{Claims, Grant, Role, TokenKey};
+use meridian_client::{self as client, Action, Session};
+use meridian_placement::{Map, Member, Standing};
+use meridian_replication::Stored;
+use meridian_world::{
+    Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
+};
+
+use crate::{ConnectionId, Front, Host, Outlet, Settings, Workers};
+
+const WORLD: &str = "name = 'town'\nregions = [2, 2]\nregion_side_m = 100\nthreshold = 0.02";
+const STEP: Duration = Duration::from_millis(20);
+const ADA: ObjectId = ObjectId(100);
+const CARTS: u64 = 5;
+
+#[derive(Default)]
+pub struct Pipe(Vec<Vec<u8>>);
+
+impl Outlet for Pipe {
+    fn send(&mut self, message: &[u8]) {
+        self.0.push(message.to_vec());
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        0
+    }
+}
+
+struct Inline;
+
+impl Workers for Inline {
+    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
+        jobs.iter_mut().for_each(work);
+    }
+}
+
+/// One connection of a session, and what was said on it.
+pub struct Line {
+    pub server: usize,
+    end: ConnectionId,
+    pub requests: Vec<Vec<u8>>,
+}
+
+pub struct Guest {
+    pub session: Session,
+    pub lines: BTreeMap<u32, Line>,
+    pub heard: Vec<(Moment, client::ConnectionId, Vec<u8>)>,
+}
+
+pub struct Town {
+    pub now: Moment,
+    pub hosts: [Host; 2],
+    pub fronts: [Front<Pipe>; 2],
+    /// The service that drives the carts, and then the player.
+    pub guests: Vec<Guest>,
+    /// Packets on their way, by sender. [`Town::step`] delivers those that are left here.
+    pub packets: Vec<(usize, Bytes)>,
+}
+
+fn key() -> TokenKey {
+    TokenKey::parse(b"thirty-two bytes that stay secret").unwrap()
+}
+
+fn pose(x_m: u64, y_m: u64, size_mm: u32) -> Pose {
+    let [x, y] = [x_m, y_m].map(|metres| metres as u32 % 200 * 1000);
+    Pose { place: Place::new(x, y, 0), size_mm, ..Pose::default() }
+}
+
+fn session(grant: Grant, now: Moment) -> Session {
+    let avatar = grant.avatar.map(|id| (id, pose(90, 90, 1).place));
+    let token = key().mint("town", &Claims { grant, expires_s: 9999, starts_s: 0 }).unwrap();
+    Session::new(client::Config { token, avatar, ..client::Config::new(["0"]) }, 1, now)
+}
+
+/// A player who asks for one of everything, and ends up on the other server.
+pub fn player(now: Moment) -> Session {
+    let (avatar, objects) = (Some(ADA), Some((ObjectId(101), ObjectId(109))));
+    let mut session = session(Grant { avatar, objects, ..Grant::new("ada", Role::Player) }, now);
+    let patch = Patch { size_mm: Some(900), data: Some(b"hat"[..].into()), ..Patch::default() };
+    for (id, edit, expected) in [
+        (ADA, Edit::Login(pose(90, 90, 1800), b"ada"[..].into()), None),
+        (ObjectId(101), Edit::Create(pose(110, 90, 500), b"cup"[..].into()), None),
+        (ObjectId(101), Edit::Update(patch), Some(meridian_world::Version(1))),
+        (ObjectId(101), Edit::Delete, None),
+    ] {
+        session.submit(Change { id, edit, expected }).unwrap();
+    }
+    session.read(ADA).and(session.scan(RegionId(1))).unwrap();
+    session
+}
+
+impl Town {
+    /// A town whose servers are ready, and whose carts are about to move.
+    pub fn new() -> Self {
+        let member = |id: u32| Member {
+            peer_address: String::new(),
+            client_url: id.to_string(),
+            domain: String::new(),
+            standing: Standing::Serving,
+        };
+        let members = (0..2).map(|id| (ServerId(id), member(id))).collect();
+        let founders = (0..2).map(|id| (ServerId(id), id.into())).collect();
+        let map = Arc::new(Map::found(7, World::from_toml(WORLD).unwrap(), members, founders));
+        let settings = [0, 1].map(|id| {
+            let mut settings = Settings::new(ServerId(id), id.into(), [7; 32]);
+            settings.token_keys.push(key());
+            settings.caps.speed_mm_per_s = 10_000.try_into().ok();
+            settings
+        });
+        let now = Moment(0);
+        let hosts =
+            settings.each_ref().map(|it| Host::new(it, map.clone(), Stored::default(), now));
+        let fronts = settings.each_ref().map(|it| Front::new(it, map.clone(), now));
+        let mut town = Self { now, hosts, fronts, guests: Vec::new(), packets: Vec::new() };
+        while !town.fronts.iter().all(Front::is_ready) {
+            town.step();
+        }
+        let mut service = session(Grant::new("carts", Role::Service), town.now);
+        for id in (1..=CARTS).map(ObjectId) {
+            let edit = Edit::Create(pose(id.0 * 40, 95, 1500), b"cart"[..].into());
+            service.submit(Change { id, edit, expected: None }).unwrap();
+        }
+        service.read(ObjectId(1)).and(service.scan(RegionId(3))).unwrap();
+        town.admit(service);
+        town.admit(player(town.now));
+        town
+    }
+
+    fn admit(&mut self, session: Session) {
+        self.guests.push(Guest { session, lines: BTreeMap::new(), heard: Vec::new() });
+    }
+
+    /// Moves a cart, often over a border.
+    pub fn drive(&mut self, turn: u64) {
+        let place = Some(pose(turn * 37, turn * 23, 1).place);
+        let edit = Edit::Update(Patch { place, ..Patch::default() });
+        let change = Change { id: ObjectId(1 + turn % CARTS), edit, expected: None };
+        _ = self.guests[0].session.submit(change);
+    }
+
+    /// Has the player go to the far corner.
+    pub fn travel(session: &mut Session) {
+        let edit = Edit::Update(Patch { place: Some(pose(190, 190, 1).place), ..Patch::default() });
+        _ = session.submit(Change { id: ADA, edit, expected: None });
+    }
+
+    pub fn step(&mut self) {
+        for (from, packet) in mem::take(&mut self.packets) {
+            self.hosts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
+        }
+        self.now = self.now + STEP;
+        let now = self.now;
+        self.guests.iter_mut().for_each(|guest| guest.step(now, &mut self.fronts));
+        for (at, (host, front)) in self.hosts.iter_mut().zip(&mut self.fronts).enumerate() {
+            std::iter::from_fn(|| host.poll_front()).for_each(|news| front.handle_host(now, news));
+            front.handle_wall_clock(Stamp(now.0));
+            front.step(now, &Inline);
+            std::iter::from_fn(|| front.poll_closed()).for_each(drop);
+            std::iter::from_fn(|| front.poll_host()).for_each(|it| host.handle_front(now, it));
+            host.handle_timeout(now, Stamp(now.0));
+            while let Some(write) = host.poll_write() {
+                host.handle_saved(now, write.id());
+            }
+            let packets = std::iter::from_fn(|| host.poll_packet());
+            self.packets.extend(packets.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));
+        }
+    }
+}
+
+impl Guest {
+    fn step(&mut self, now: Moment, fronts: &mut [Front<Pipe>; 2]) {
+        for (&number, line) in &self.lines {
+            let id = client::ConnectionId(number);
+            let Some(pipe) = fronts[line.server].outlet_mut(line.end) else {
+                self.session.handle_closed(now, id, "it was closed");
+                continue;
+            };
+            for message in pipe.0.drain(..) {
+                self.session.handle_message(now, id, &message, |set, it| set.apply(it, |_| {}));
+                self.heard.push((now, id, message));
+            }
+        }
+        while let Some(action) = self.session.poll_action() {
+            match action {
+                Action::Open(id, url) => {
+                    let server = url.parse().unwrap();
+                    let front: &mut Front<_> = &mut fronts[server];
+                    let end = front.handle_connect(now, Pipe::default());
+                    self.lines.insert(id.0, Line { server, end, requests: Vec::new() });
+                    self.session.handle_opened(id);
+                }
+                Action::Send(id, request) => {
+                    let line = self.lines.get_mut(&id.0).unwrap();
+                    fronts[line.server].handle_message(now, line.end, &request);
+                    line.requests.push(request);
+                }
+                Action::Close(id) => {
+                    let Line { server, end, .. } = self.lines[&id.0];
+                    fronts[server].handle_disconnect(end);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,27 @@
+use meridian_fuzz::{Grammar, fuzz_decoder};
+use meridian_world::{ServerId, World};
+
+use super::{
+    greeting::Greeting,
+    link::{append_packet, take_packets},
+};
+
+#[test]
+fn links_and_greetings() {
+    let world = "name = 'town'\nregions = [4, 2]\nregion_side_m = 256\nthreshold = 0.02";
+    let ours = Greeting { cluster: 7, world: World::from_toml(world).unwrap(), from: ServerId(0) };
+    let mut valid = Vec::new();
+    append_packet(&mut valid, &Greeting { from: ServerId(1), ..ours.clone() }.encode());
+    append_packet(&mut valid, b"a packet");
+    fuzz_decoder("links and greetings", Grammar::Varints, &[valid], |input| {
+        let (mut partial, mut packets) = (Vec::new(), Vec::new());
+        for read in input.chunks(29) {
+            partial.extend(read);
+            let Ok(completed) = take_packets(&mut partial) else { return false };
+            packets.extend(completed);
+        }
+        // A mutant whose length is wrong is still worth a look.
+        _ = ours.check(input.get(4..).unwrap_or_default(), None);
+        packets.first().is_some_and(|first| ours.check(first, None).is_ok())
+    });
+}
