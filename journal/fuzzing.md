@@ -1,0 +1,56 @@
+# Fuzzing, and how far to trust a peer
+
+## Problem
+
+Every decoder had to stand ten million hostile inputs. Most are private, and the dangerous part is
+what a server does with a value after it has decoded it.
+
+The first run also settled a question that had been left open. Owners proposed commands without reading
+them, and with six seeds of six the fuzzer soon had a garbled one committed. That stops every replica
+of the region, and again at each restart, since it is in the log. Peers are authenticated, but one
+server with a bug could have ended a region for good.
+
+## Options
+
+**The fuzzer.** libFuzzer would bring coverage guidance, but it needs a public entry to each decoder
+and a separate instrumented build, and it does best on targets with no state. It was not tried.
+Instead `crates/fuzz` mutates valid inputs by their grammar, and each target is an ordinary test beside
+its decoder. Three targets take their inputs from two real servers and two real sessions, which run
+on after each mutant. To show that mutants get past the first checks, each run prints the share that
+was accepted: 9 to 50%.
+
+**A peer's commands.**
+
+| | cost of a change | a garbled command |
+| --- | --- | --- |
+| Propose it unread | nothing | stops the region for ever |
+| Skip it when it is applied | nothing | is harmless if it doesn't decode, but a damaged log would then pass in silence |
+| Check it as it arrives | 84 ns, if it came from another server | is dropped and counted, like a lost packet |
+
+Applying the same change takes 149 ns on each of three replicas. Both are medians over 300 batches of
+4,000 moves, in the test profile, on a machine at load 50.
+
+## Choice
+
+Check as it arrives (`Message::is_sound`). At 400,000 changes a second, all from other servers, that
+would be 0.03 cores in the whole cluster. Answers and feeds are held to the land in the same way.
+
+Raft's own messages are checked for form, and no further. A leader that sends a well-formed lie about
+the log breaks an invariant, and that still stops the process on purpose.
+
+The fuzzer also found:
+
+- A ledger that was valid JSON, but named an unknown server or an impossible land, panicked whoever read
+  it. It has no checksum, and people can edit etcd. It is now refused as damaged.
+- A log record with the highest possible index overflowed an addition.
+
+No mutant of a client's bytes broke anything. Stamps and versions now saturate too, as a precaution.
+
+## Wrong guesses
+
+- Peers' packets made a server allocate up to 360 MB at once. Feeds with places off the land seemed
+  the likely cause, and checking them changed nothing. It was the fuzzer: each mutant carried a copy of
+  every message in its packet, each copy was answered, and so packets grew at every step. A mutant now
+  carries one message.
+- A megabyte seemed ample for a snapshot of a few hundred bytes. serde believes a map's length up to a
+  megabyte of entries, which took 1.6 MB. That is a bound, so the allowance became 2 MB.
