@@ -103,6 +103,7 @@ impl Bench {
         let end = conductor.settle()?;
 
         let Conductor { crew, saboteur, meter, .. } = conductor;
+        watcher(Progress::at(Stage::Collecting))?;
         let (totals, clock_error_us) = crew.finish()?;
         let Injected { faults, excuses } = self.injected(saboteur, &clock, start)?;
         // A server that never came back would otherwise go unnoticed behind the other two copies.

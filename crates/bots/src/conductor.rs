@@ -45,6 +45,7 @@ pub enum Stage {
     Timed,
     Settling,
     Scanning,
+    Collecting,
     Checking,
 }
 

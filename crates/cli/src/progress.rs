@@ -71,6 +71,7 @@ fn name(stage: Stage) -> &'static str {
         Stage::Timed => "measuring",
         Stage::Settling => "settling",
         Stage::Scanning => "reading the world",
+        Stage::Collecting => "collecting logs",
         Stage::Checking => "checking",
     }
 }
