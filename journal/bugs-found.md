@@ -28,6 +28,8 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **A deleted object came back at an older version.** After a blackout, a new server dropped what a viewer held in a region that had no feed yet. The object had in fact been deleted, and an old outbox then brought it back. | simulator, `order` in seed 185318, the only one of about 85,000 | Dropping for want of a feed raises the viewer's floor. The flicker itself remains |
 | A server just back from a partition refused a login at once, since the region had seemed stopped for 5 s. | simulator, `refused` in seed 203202 | Rejoining starts that count again |
 | A handoff waited out a 2 s back-off, because its target had been won back by the same server. | simulator, seed 214771 | Any new feed restarts the handoffs to its region |
+| **Half the world stayed stopped after a blackout.** A disk had been restored from a copy, unsynced, and the power loss left its label and its ledger empty. The server refused to start, and after a blackout a region waits for all three of its servers. | real power loss on six machines, in three clusters of three | Either file's damage is treated like a damaged log: the server starts, and is refilled (9046844) |
+| The bench threw a whole history away unchecked if one region couldn't be read back. | the same run | That region counts as `diverged`, and the rest is checked (9690516) |
 
 ## Not fixed
 
