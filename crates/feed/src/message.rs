@@ -115,7 +115,7 @@ impl<'a> Event<'a> {
     }
 
     pub fn append_to(&self, events: &mut Vec<u8>) {
-        postcard::to_io(self, events).expect("a Vec has room for anything");
+        meridian_region::append(self, events);
     }
 }
 

@@ -204,7 +204,8 @@ impl Mesh {
     }
 
     fn post(&mut self, to: ServerId, packet: &Packet) {
-        let bytes = postcard::to_stdvec(packet).expect("a packet can be encoded");
+        let mut bytes = Vec::new();
+        meridian_region::append(packet, &mut bytes);
         self.packets.push_back((to, bytes.into()));
     }
 

@@ -73,7 +73,9 @@ pub enum Command {
 impl Command {
     /// This command as a part of an [`Entry`].
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a command can be encoded")
+        let mut bytes = Vec::new();
+        crate::append(self, &mut bytes);
+        bytes
     }
 
     /// Whether `encoded` is one command that is safe to apply on `land`. One that is not must stay

@@ -10,6 +10,7 @@
 
 mod command;
 mod effects;
+mod encoding;
 mod gait;
 mod handoff;
 mod receipts;
@@ -19,6 +20,7 @@ mod whereabouts;
 
 pub use command::{Answer, Batch, Command, Contents, Entry, Errand, Request, WriterId};
 pub use effects::{Departure, Effects, Transition, Unheard};
+pub use encoding::append;
 pub use gait::Pace;
 pub use handoff::{Admission, Shipment};
 pub use region::{Region, SWEEPS_PER_GRACE};

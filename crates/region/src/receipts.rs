@@ -64,6 +64,10 @@ impl Receipts {
         }
         self.kept.retain(|kept| kept.writer != receipt.writer || kept.sequence >= oldest_retry);
         self.kept.push(receipt);
+        if self.kept.len() == 1 {
+            // Or one slow answer would cost this record an extra cache miss for ever.
+            self.kept.shrink_to_fit();
+        }
     }
 
     fn make_room_for_a_writer(&mut self, now: Stamp) {

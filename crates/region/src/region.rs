@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Batch, Command, Contents, Departure, Effects, Entry, Errand, Request, Shipment,
-    Transition,
+    Transition, append,
     handoff::{Inbox, Outbox, Parcel},
     receipts::Receipt,
     record::Record,
@@ -61,9 +61,11 @@ impl Region {
 
     /// The whole state, for [`Region::restore`].
     pub fn snapshot(&self) -> Vec<u8> {
-        // Its owner's commits wait for this, and growing a buffer of megabytes is slow.
-        let room = Vec::with_capacity(self.records.len() * USUAL_RECORD_BYTES);
-        postcard::to_extend(self, room).expect("a region can be encoded")
+        // Its owner's commits wait for this. So send for all the data at once, and never grow.
+        black_box(self.owned().filter_map(|object| object.after?.1.first().copied()).max());
+        let mut snapshot = Vec::with_capacity(self.records.len() * USUAL_RECORD_BYTES);
+        append(self, &mut snapshot);
+        snapshot
     }
 
     /// Panics on anything else than a snapshot: broken storage must stop the process.

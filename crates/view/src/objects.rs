@@ -27,6 +27,8 @@ pub(crate) struct Entry {
 struct Life {
     born: Step,
     removed: Option<Step>,
+    /// Whether a viewer has ever stood at it.
+    is_avatar: bool,
 }
 
 impl Entry {
@@ -59,6 +61,7 @@ pub(crate) struct Objects {
     keys: HashMap<ObjectId, Key>,
     lingering: VecDeque<(Step, Key)>,
     free: Vec<Key>,
+    pub has_lost_an_avatar: bool,
 }
 
 impl Objects {
@@ -124,7 +127,7 @@ impl Objects {
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
         let entry = Entry { object, source, history, data_version };
-        let life = Life { born: now, removed: None };
+        let life = Life { born: now, removed: None, is_avatar: false };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
         } else {
@@ -134,7 +137,12 @@ impl Objects {
         key
     }
 
+    pub fn mark_avatar(&mut self, key: Key) {
+        self.lives[key as usize].is_avatar = true;
+    }
+
     pub fn remove(&mut self, key: Key, now: Step) {
+        self.has_lost_an_avatar |= self.lives[key as usize].is_avatar;
         self.lives[key as usize].removed = Some(now);
         self.lingering.push_back((now, key));
     }

@@ -57,6 +57,11 @@ impl View {
         Some(self.objects.entry(key).object.pose.place)
     }
 
+    /// Whether, since the last call, the mirror has lost an avatar that a viewer was seeing from.
+    pub fn take_has_lost_an_avatar(&mut self) -> bool {
+        std::mem::take(&mut self.objects.has_lost_an_avatar)
+    }
+
     /// Whether the object is in the viewer's set under a handle. This searches the set.
     pub fn is_held(&self, viewer: &Viewer, id: ObjectId) -> bool {
         let key =
@@ -117,6 +122,7 @@ impl View {
 
     fn aim(&mut self, viewer: &mut Viewer) {
         viewer.avatar_key = self.objects.find(viewer.avatar, viewer.avatar_key);
+        viewer.avatar_key.into_iter().for_each(|key| self.objects.mark_avatar(key));
         viewer.due = self.now + self.config.tick();
         let Some(place) = self.place_of(viewer) else { return };
         viewer.eye.aim(place);

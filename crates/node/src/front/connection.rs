@@ -101,6 +101,10 @@ pub(super) struct Avatar {
 }
 
 impl<O> Connection<O> {
+    pub fn has_lost_its_avatar(&self) -> bool {
+        self.session.as_ref().and_then(|session| session.avatar.as_ref()?.lost).is_some()
+    }
+
     /// Gives the answer to a change, and returns how many were given before it.
     pub fn answer(&mut self, sequence: u64, outcome: Outcome) -> u64 {
         self.notice.push_answer(sequence, outcome);

@@ -81,6 +81,8 @@ pub struct Front<O> {
     connections: Connections<O>,
     /// Viewers that may hold objects of which the mirror has yet to hear.
     arrivals: Vec<ConnectionId>,
+    /// Viewers that may have no avatar to see from.
+    adrift: Vec<ConnectionId>,
     gateway: Gateway,
     seating: Seating,
     strain: Strain,
@@ -112,6 +114,7 @@ impl<O: Outlet> Front<O> {
             last_writer: settings.incarnation,
             connections: Connections::new(),
             arrivals: Vec::new(),
+            adrift: Vec::new(),
             gateway: Gateway::new(settings.me, map.world.land, settings.incarnation),
             seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
             strain: Strain::default(),
@@ -151,7 +154,13 @@ impl<O: Outlet> Front<O> {
             }
             News::Message(_, _, ForFront::Answers { batch, answers }) => {
                 let (connections, world) = (&mut self.connections, &self.map.world);
-                let mut clients = Recipients { now, connections, view: &self.view, world };
+                let mut clients = Recipients {
+                    now,
+                    connections,
+                    view: &self.view,
+                    world,
+                    adrift: &mut self.adrift,
+                };
                 self.gateway.handle_answers(batch, answers, &mut clients);
             }
             News::Peers(peers) => {
@@ -253,7 +262,8 @@ impl<O: Outlet> Front<O> {
             self.tell_host(HostErrand::Owners { owners, are_new: true });
         }
         let (connections, world) = (&mut self.connections, &self.map.world);
-        let mut clients = Recipients { now, connections, view: &self.view, world };
+        let mut clients =
+            Recipients { now, connections, view: &self.view, world, adrift: &mut self.adrift };
         let batches = self.gateway.flush((now, self.clock), |r| self.mirror.owner(r), &mut clients);
         for (owner, region, command) in batches {
             let command = command.encode().into();
@@ -334,11 +344,7 @@ impl<O: Outlet> Front<O> {
                 self.end(now, id, Some(farewell));
             }
         }
-        for id in self.adrift() {
-            if let Err(farewell) = self.mind_avatar(now, id) {
-                self.end(now, id, Some(farewell));
-            }
-        }
+        self.mind_the_adrift(now);
     }
 
     fn tend_feeds(&mut self, now: Moment) {
@@ -378,6 +384,7 @@ struct Recipients<'a, O> {
     connections: &'a mut Connections<O>,
     view: &'a View,
     world: &'a World,
+    adrift: &'a mut Vec<ConnectionId>,
 }
 
 impl<O> Clients for Recipients<'_, O> {
@@ -391,7 +398,9 @@ impl<O> Clients for Recipients<'_, O> {
             connection.give_reading(pending.number, Err(Refusal::Forbidden));
             return 0;
         }
-        connection.reply(self.now, pending, answer)
+        let ordinal = connection.reply(self.now, pending, answer);
+        self.adrift.extend(connection.has_lost_its_avatar().then_some(to));
+        ordinal
     }
 
     fn warn(&mut self, to: ConnectionId, stopped: RegionId) {

@@ -220,6 +220,7 @@ impl<O: Outlet> Front<O> {
             connection.frame_bytes = super::frames::FIRST_FRAME_BYTES;
             avatar.arriving = Some(floor);
             self.arrivals.push(id);
+            self.adrift.push(id);
         }
         Ok(())
     }

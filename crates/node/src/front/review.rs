@@ -60,19 +60,30 @@ impl<O: Outlet> Front<O> {
         Ok(())
     }
 
-    /// Viewers whose avatars are lost or out of the mirror's sight. Their sets are growing old, so
-    /// they can't wait for their turn to be reviewed.
-    pub(super) fn adrift(&mut self) -> Vec<ConnectionId> {
-        let adrift = self.connections.iter_mut().filter_map(|connection| {
-            let avatar = connection.session.as_ref()?.avatar.as_ref()?;
-            let is_mirrored = self.view.place_of(connection.viewer.as_ref()?).is_some();
-            (avatar.lost.is_some() || !is_mirrored).then_some(connection.id)
+    /// Minds the viewers whose avatars are lost or out of the mirror's sight. Their sets are growing
+    /// old, so they can't wait for their turn to be reviewed.
+    pub(super) fn mind_the_adrift(&mut self, now: Moment) {
+        if self.view.take_has_lost_an_avatar() {
+            self.adrift.extend(self.connections.iter_mut().map(|connection| connection.id));
+        }
+        let mut adrift = std::mem::take(&mut self.adrift);
+        adrift.retain(|&id| {
+            let Some(connection) = self.connections.get(id) else { return false };
+            let is_unseen = |viewer| self.view.place_of(viewer).is_none();
+            connection.has_lost_its_avatar() || connection.viewer.as_ref().is_some_and(is_unseen)
         });
-        adrift.collect()
+        adrift.sort_unstable();
+        adrift.dedup();
+        for &id in &adrift {
+            if let Err(farewell) = self.mind_avatar(now, id) {
+                self.end(now, id, Some(farewell));
+            }
+        }
+        self.adrift = adrift;
     }
 
     /// Keeps the avatar alive and its place known, and ends a session that has lost it.
-    pub(super) fn mind_avatar(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
+    fn mind_avatar(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
         let connection = &mut self.connections[id];
         let (Some(session), Some(viewer)) = (&mut connection.session, &connection.viewer) else {
             return Ok(());
