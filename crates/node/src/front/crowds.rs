@@ -256,7 +256,7 @@ impl Crowds {
     /// Another server for a client that only writes, if writers alone are too much for this one.
     pub fn shed_writer(&mut self, now: Moment, work: Work, lot: u64) -> Option<ServerId> {
         let is_worth_it = self.writing() > self.comfort && work > self.writing() / 32;
-        let ceiling = self.load().saturating_sub(2 * work);
+        let ceiling = self.load().saturating_sub(work + work / 2);
         let may_go = is_worth_it && now >= self.sheds_writers_from;
         let lighter = self.everyone.draw(ceiling, lot).filter(|_| may_go)?;
         self.sheds_writers_from = now + WRITER_MOVE;

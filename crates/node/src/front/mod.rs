@@ -55,6 +55,9 @@ const REDIRECTS_PER_STEP: usize = 10;
 /// So many errands waiting for regions are a strain, and so many more are the limit.
 const BACKLOG_ERRANDS: usize = 1 << 17;
 const MAX_WAITING_ERRANDS: usize = 1 << 19;
+/// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
+/// waiting for the other. In pieces, they all work at the same time.
+const CHANGES_PER_STEP: usize = 16_384;
 /// A writer with fewer than this waiting is never pushed back.
 const LIGHT_WRITER_ERRANDS: usize = 64;
 /// A region that has no owner by then doesn't keep a new server from opening.
@@ -87,6 +90,8 @@ pub struct Front<O> {
     seating: Seating,
     strain: Strain,
     spare_redirects: usize,
+    /// The changes taken since the last step.
+    intake: usize,
     mirror: Mirror<Key>,
     view: View,
     benches: Vec<Bench>,
@@ -119,6 +124,7 @@ impl<O: Outlet> Front<O> {
             seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
             strain: Strain::default(),
             spare_redirects: 0,
+            intake: 0,
             mirror,
             view: View::new(&map.world, settings.view),
             benches: Vec::new(),
@@ -223,7 +229,8 @@ impl<O: Outlet> Front<O> {
     pub fn wants_input(&self, id: ConnectionId) -> bool {
         let session = self.connections.get(id).and_then(|open| open.session.as_ref());
         let is_coping = self.strain.relief() < Relief::PushingBack;
-        let has_room = (is_coping && self.gateway.waiting < MAX_WAITING_ERRANDS)
+        let room = if is_coping { MAX_WAITING_ERRANDS } else { BACKLOG_ERRANDS };
+        let has_room = (self.gateway.waiting < room && self.intake < CHANGES_PER_STEP)
             || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS;
         has_room
             && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
@@ -251,6 +258,7 @@ impl<O: Outlet> Front<O> {
         self.settle_arrivals(now);
         self.write_frames(now, workers);
         self.tend_feeds(now);
+        self.intake = 0;
     }
 
     /// Sends clients' changes to their regions. [`Front::step`] does so too, but a shell that calls
