@@ -24,7 +24,9 @@ impl Message {
     pub fn is_sound(&self, land: &Land) -> bool {
         match self {
             Self::Host(ForHost::Replication(message)) => land.has(message.region()),
-            Self::Host(ForHost::Propose(_, command)) => Command::is_sound(command, land),
+            Self::Host(ForHost::Propose(_, command) | ForHost::Rush(_, command)) => {
+                Command::is_sound(command, land)
+            }
             Self::Front(ForFront::Answers { answers, .. }) => {
                 answers.iter().all(|it| it.fits(land))
             }
@@ -39,6 +41,8 @@ pub(crate) enum ForHost {
     /// An encoded command for the region's log. A server that isn't the owner drops it.
     Propose(RegionId, Bytes),
     Feed(ToPublisher),
+    /// Like `Propose`, for a command that is chasing an object and can't wait out a slot at each stop.
+    Rush(RegionId, Bytes),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

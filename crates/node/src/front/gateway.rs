@@ -14,8 +14,8 @@ use super::{
 
 const LOOKAHEAD: usize = 64;
 const MAX_BATCH_REQUESTS: usize = 8192;
-/// A first guess and the home may both be wrong. A third miss means that the object is on the move.
-const MISSES_BEFORE_PURSUIT: u8 = 3;
+/// Each pursuit is a command of its own. Further tracks that have missed are sent again in batches.
+const MAX_PURSUITS_A_STEP: usize = 256;
 const PURSUIT_HOPS: u8 = 16;
 /// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
 const FIRST_PATIENCE: Duration = Duration::from_millis(400);
@@ -48,9 +48,11 @@ pub(super) struct Gateway {
     /// Each track with errands is either ready, or in exactly one flight.
     ready: BTreeMap<RegionId, Vec<TrackId>>,
     flights: BTreeMap<u64, Flight>,
-    /// The ready tracks whose object keeps getting away from them.
+    /// The ready tracks that have just missed their object.
     outrun: HashSet<TrackId>,
     routes: Vec<Route>,
+    /// The last known owner of each region.
+    owners: BTreeMap<RegionId, ServerId>,
     next_batch: u64,
     pub waiting: usize,
     pub retries: u64,
@@ -68,6 +70,8 @@ struct Writer {
 struct Flight {
     region: RegionId,
     owner: ServerId,
+    /// It may pass through any region, and not just the one that it was sent to.
+    is_pursuit: bool,
     give_up_at: Moment,
     runs: Vec<(TrackId, usize)>,
 }
@@ -82,7 +86,8 @@ const HEALTHY: Route = Route { patience: FIRST_PATIENCE, ownerless_since: None }
 
 impl Gateway {
     pub fn new(me: ServerId, land: Land, seed: u64) -> Self {
-        let (writers, ready, flights, outrun, waiting, retries, misses) = Default::default();
+        let (writers, ready, flights, outrun, owners, waiting, retries, misses) =
+            Default::default();
         let (routes, next_batch) = (vec![HEALTHY; land.region_count()], seed >> 1);
         Self {
             me,
@@ -92,6 +97,7 @@ impl Gateway {
             flights,
             outrun,
             routes,
+            owners,
             next_batch,
             waiting,
             retries,
@@ -178,11 +184,11 @@ impl Gateway {
                 continue;
             };
             for id in self.take_outrun(&mut tracks) {
-                let batch = self.launch((now, clock), region, owner, &mut vec![id]);
+                let batch = self.launch((now, clock), (region, owner), true, &mut vec![id]);
                 batches.push((owner, region, Command::Pursue { batch, hops_left: PURSUIT_HOPS }));
             }
             while !tracks.is_empty() {
-                let batch = self.launch((now, clock), region, owner, &mut tracks);
+                let batch = self.launch((now, clock), (region, owner), false, &mut tracks);
                 batches.push((owner, region, Command::Serve(batch)));
             }
         }
@@ -190,7 +196,7 @@ impl Gateway {
         batches
     }
 
-    /// Removes and returns the tracks that have missed their object too often.
+    /// Removes and returns the tracks that have just missed their object.
     fn take_outrun(&mut self, tracks: &mut Vec<TrackId>) -> Vec<TrackId> {
         if self.outrun.is_empty() {
             return Vec::new();
@@ -201,8 +207,8 @@ impl Gateway {
     fn launch(
         &mut self,
         (now, clock): (Moment, Stamp),
-        region: RegionId,
-        owner: ServerId,
+        (region, owner): (RegionId, ServerId),
+        is_pursuit: bool,
         tracks: &mut Vec<TrackId>,
     ) -> Batch {
         let room = tracks.len().min(MAX_BATCH_REQUESTS);
@@ -217,7 +223,8 @@ impl Gateway {
         }
         let give_up_at = now + self.routes[region.index()].patience;
         self.next_batch += 1;
-        self.flights.insert(self.next_batch, Flight { region, owner, give_up_at, runs });
+        self.flights
+            .insert(self.next_batch, Flight { region, owner, is_pursuit, give_up_at, runs });
         Batch { gateway: self.me, number: self.next_batch, sent: clock, requests }
     }
 
@@ -293,14 +300,12 @@ impl Gateway {
                 track.region =
                     if is_expected && *next == self.land.home_of(id) { asked } else { *next };
                 track.chase(sighting.filter(|(region, _)| *region != asked));
-                track.misses = track.misses.saturating_add(1);
-                if track.misses >= MISSES_BEFORE_PURSUIT {
+                if self.outrun.len() < MAX_PURSUITS_A_STEP {
                     self.outrun.insert((connection, subject));
                 }
                 self.misses += 1;
                 break;
             }
-            track.misses = 0;
             let is_change = matches!(answer, Answer::Changed(..));
             if let Answer::Changed(outcome, region) = answer {
                 track.region = region;
@@ -321,10 +326,13 @@ impl Gateway {
         }
     }
 
-    /// Whatever went to an earlier owner of `region` is sent again at once.
+    /// Whatever may have gone to an earlier owner of `region` is sent again at once.
     pub fn handle_new_owner(&mut self, region: RegionId, owner: ServerId) {
         self.routes[region.index()] = HEALTHY;
-        self.recall(|flight| flight.region == region && flight.owner != owner);
+        let has_moved = self.owners.insert(region, owner) != Some(owner);
+        self.recall(|flight| {
+            (flight.region == region && flight.owner != owner) || (flight.is_pursuit && has_moved)
+        });
     }
 
     /// This server has rejoined the others. Regions that seemed stopped may only have been unheard.

@@ -42,8 +42,6 @@ pub(super) struct Track {
     pub is_told: bool,
     /// Another writer moves the object too: the newest version that the mirror was followed to.
     pub chased: Option<Version>,
-    /// How many batches in a row have missed the object.
-    pub misses: u8,
     pub queue: SmallVec<[Pending; 1]>,
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
     unread: SmallVec<[(u64, u64); 2]>,
@@ -53,7 +51,7 @@ pub(super) struct Track {
 impl Track {
     pub fn new(now: Moment, guess: RegionId) -> Self {
         let (queue, unread) = Default::default();
-        Self { region: guess, is_told: false, chased: None, misses: 0, queue, unread, used_at: now }
+        Self { region: guess, is_told: false, chased: None, queue, unread, used_at: now }
     }
 
     /// Pointers lead through every place where a contested object has been, a round trip each.

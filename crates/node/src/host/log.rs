@@ -96,7 +96,9 @@ impl Host {
         self.counters.entries += 1;
         self.dispatch_parcels(id);
         // After the parcels, so that each arrives behind the object that it is after.
-        pursuits.into_iter().for_each(|(region, command)| self.command(region, &command));
+        for (region, command) in pursuits {
+            self.tell_owner(region, ForHost::Rush(region, command.encode().into()));
+        }
         for source in sources {
             let admitted = self.regions[&id].admitted(source);
             self.command(source, &Command::Confirm { target: id, admitted });
@@ -116,9 +118,13 @@ impl Host {
     }
 
     fn command(&mut self, region: RegionId, command: &Command) {
+        self.tell_owner(region, ForHost::Propose(region, command.encode().into()));
+    }
+
+    fn tell_owner(&mut self, region: RegionId, message: ForHost) {
         let owner = self.owners[region.index()].or(self.map.servers_of(region).first().copied());
         if let Some(owner) = owner {
-            self.send(owner, Message::Host(ForHost::Propose(region, command.encode().into())));
+            self.send(owner, Message::Host(message));
         }
     }
 }

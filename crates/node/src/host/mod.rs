@@ -314,6 +314,11 @@ impl Host {
                 self.replicas.handle_message(self.now, from, message);
             }
             Message::Host(ForHost::Propose(region, command)) => self.enqueue(region, &command),
+            Message::Host(ForHost::Rush(region, command)) => {
+                self.enqueue(region, &command);
+                let soon = self.now.next_beat(HURRIED_SLOT, Duration::ZERO);
+                self.next_slot = self.next_slot.min(soon);
+            }
             Message::Host(ForHost::Feed(request)) => self.serve_mirror(from, request),
         }
     }
