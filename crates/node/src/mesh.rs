@@ -23,6 +23,9 @@ const LINK_SILENCE: Duration = Duration::from_millis(300);
 /// A server this quiet on every path is gone.
 const PEER_SILENCE: Duration = Duration::from_millis(700);
 
+/// A lost letter is reported for this many heartbeats, since the report may be lost too.
+const LOSS_BEATS: u32 = 3;
+
 /// The time between heartbeats. It grows with the cluster, so that their cost to a server doesn't.
 pub(crate) fn beat_interval(servers: usize) -> Duration {
     Duration::from_micros(1500 * servers as u64).max(Duration::from_millis(100))
@@ -42,6 +45,8 @@ pub(crate) struct Letter {
     addressee: Option<u64>,
     /// Rises, so that copies and latecomers are known, whichever path they took.
     pub number: u64,
+    /// The number of the last letter to the same server, so that a loss shows.
+    previous: u64,
     clock: Stamp,
     beat: Option<Beat>,
     pub messages: Vec<Message>,
@@ -53,6 +58,8 @@ struct Beat {
     deaf_to: Vec<ServerId>,
     /// Servers with which it has no direct link that works both ways.
     cut_from: Vec<ServerId>,
+    /// Servers from which a letter has lately gone missing.
+    missed: Vec<ServerId>,
     presence: Presence,
 }
 
@@ -62,6 +69,11 @@ struct Peer {
     /// rather than time means that our own pause isn't blamed on others.
     link_credit: u32,
     credit: u32,
+    /// Heartbeats left for which a lost letter from it is reported.
+    loss_credit: u32,
+    /// The numbers of the last letters that were sent to it, and that came from it.
+    last_sent: u64,
+    last_received: u64,
     beat: Beat,
     /// The process last heard from.
     incarnation: Option<u64>,
@@ -124,12 +136,15 @@ impl Mesh {
         for peer in self.peers.values_mut() {
             peer.link_credit = peer.link_credit.saturating_sub(1);
             peer.credit = peer.credit.saturating_sub(1);
+            peer.loss_credit = peer.loss_credit.saturating_sub(1);
         }
         let those = |is_lost: &dyn Fn(&Peer) -> bool| {
             self.peers.iter().filter(|(_, peer)| is_lost(peer)).map(|(id, _)| *id).collect()
         };
         let deaf_to = those(&|peer| peer.link_credit == 0);
-        self.beat = Beat { deaf_to, cut_from: those(&|peer| !self.is_linked(peer)), presence };
+        let cut_from = those(&|peer| !self.is_linked(peer));
+        self.beat =
+            Beat { deaf_to, cut_from, missed: those(&|peer| peer.loss_credit > 0), presence };
         self.owed_a_beat.extend(self.peers.keys());
         self.owed_a_letter.extend(self.peers.keys());
     }
@@ -138,6 +153,12 @@ impl Mesh {
     pub fn reachable(&self) -> impl Iterator<Item = (ServerId, &Presence)> {
         let there = |(id, peer): &(&ServerId, &Peer)| peer.credit > 0 && self.path(**id).is_some();
         self.peers.iter().filter(there).map(|(id, peer)| (*id, &peer.beat.presence))
+    }
+
+    /// The servers that can be reached, but to or from which a letter has lately been lost.
+    pub fn lossy(&self) -> impl Iterator<Item = ServerId> {
+        let has_lost = |peer: &Peer| peer.loss_credit > 0 || peer.beat.missed.contains(&self.me);
+        self.reachable().map(|(id, _)| id).filter(move |id| has_lost(&self.peers[id]))
     }
 
     pub fn handle_packet(&mut self, neighbour: ServerId, packet: &[u8]) -> Option<Mail> {
@@ -160,6 +181,9 @@ impl Mesh {
         };
         let peer = self.peers.get_mut(&from)?;
         peer.credit = credit;
+        if letter.previous > std::mem::replace(&mut peer.last_received, letter.number) {
+            peer.loss_credit = LOSS_BEATS + 1;
+        }
         if let Some(beat) = letter.beat {
             peer.beat = beat;
         }
@@ -187,8 +211,16 @@ impl Mesh {
             let (incarnation, addressee, number) =
                 (self.incarnation, peer.incarnation, self.next_number);
             self.next_number += 1;
-            let letter =
-                |beat, messages| Letter { incarnation, addressee, number, clock, beat, messages };
+            let previous = std::mem::replace(&mut peer.last_sent, number);
+            let letter = |beat, messages| Letter {
+                incarnation,
+                addressee,
+                number,
+                previous,
+                clock,
+                beat,
+                messages,
+            };
             match self.path(to).filter(|&first_hop| first_hop != to) {
                 None => self.post(to, &Packet::Direct(letter(beat, messages))),
                 Some(relay) => {
@@ -262,6 +294,25 @@ mod tests {
         check(&[(0, 1)], &[1, 2], 1);
         check(&[(1, 0)], &[1, 2], 1);
         check(&[(0, 1), (1, 0)], &[1, 2], 1);
+    }
+
+    #[test]
+    fn both_ends_soon_know_of_a_lost_letter_and_later_forget_it() {
+        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
+        let mut meshes = [0, 1].map(|id| Mesh::new(ServerId(id), 7));
+        meshes.iter_mut().for_each(|mesh| mesh.set_members(&members));
+        let mut worried_by_round = Vec::new();
+        for round in 0..10 {
+            for from in [0, 1] {
+                meshes[from].beat(Presence::default());
+                let (_, packet) = meshes[from].poll_packet(Stamp(0)).unwrap();
+                if (round, from) != (2, 0) {
+                    meshes[1 - from].handle_packet(ServerId(from as u32), &packet);
+                }
+            }
+            worried_by_round.push(meshes.iter().flat_map(Mesh::lossy).count());
+        }
+        assert_eq!(worried_by_round, [0, 0, 0, 2, 2, 2, 0, 0, 0, 0]);
     }
 
     #[test]

@@ -99,4 +99,6 @@ pub(crate) enum News {
     Message(ServerId, Stamp, ForFront),
     /// Every other server that can be reached.
     Peers(Vec<(ServerId, Presence)>),
+    /// A letter to or from this server has lately been lost.
+    Loss(ServerId),
 }

@@ -20,6 +20,8 @@ const PURSUIT_HOPS: u8 = 16;
 /// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
 const FIRST_PATIENCE: Duration = Duration::from_millis(400);
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
+/// For a batch that is known to have travelled a link that was losing letters.
+const PATIENCE_AFTER_LOSS: Duration = Duration::from_millis(150);
 /// A region with no owner for longer than any failover takes has lost its majority.
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// How long the route to an object that isn't being changed is remembered.
@@ -72,7 +74,8 @@ struct Flight {
     owner: ServerId,
     /// It may pass through any region, and not just the one that it was sent to.
     is_pursuit: bool,
-    give_up_at: Moment,
+    sent_at: Moment,
+    patience: Duration,
     runs: Vec<(TrackId, usize)>,
 }
 
@@ -172,7 +175,7 @@ impl Gateway {
         owner_of: impl Fn(RegionId) -> Option<ServerId>,
         clients: &mut impl Clients,
     ) -> Vec<(ServerId, RegionId, Command)> {
-        let overdue = self.recall(|flight| now >= flight.give_up_at);
+        let overdue = self.recall(|flight| now - flight.sent_at >= flight.patience);
         for region in overdue {
             let patience = &mut self.routes[region.index()].patience;
             *patience = LAST_PATIENCE.min(2 * *patience);
@@ -221,10 +224,12 @@ impl Gateway {
             let track = writer.tracks.get_mut(&id.1).expect("a track with errands is kept");
             runs.push((id, track.fill(&mut requests, writer.id, writer.answers_read, clock)));
         }
-        let give_up_at = now + self.routes[region.index()].patience;
+        let patience = self.routes[region.index()].patience;
         self.next_batch += 1;
-        self.flights
-            .insert(self.next_batch, Flight { region, owner, is_pursuit, give_up_at, runs });
+        self.flights.insert(
+            self.next_batch,
+            Flight { region, owner, is_pursuit, sent_at: now, patience, runs },
+        );
         Batch { gateway: self.me, number: self.next_batch, sent: clock, requests }
     }
 
@@ -333,6 +338,14 @@ impl Gateway {
         self.recall(|flight| {
             (flight.region == region && flight.owner != owner) || (flight.is_pursuit && has_moved)
         });
+    }
+
+    /// A letter to or from `server` was lost, and may have been a batch or its answer.
+    pub fn handle_loss(&mut self, server: ServerId) {
+        for flight in self.flights.values_mut().filter(|it| it.owner == server || it.is_pursuit) {
+            flight.patience = PATIENCE_AFTER_LOSS;
+            self.routes[flight.region.index()].patience = FIRST_PATIENCE;
+        }
     }
 
     /// This server has rejoined the others. Regions that seemed stopped may only have been unheard.

@@ -169,6 +169,9 @@ impl<O: Outlet> Front<O> {
                 };
                 self.gateway.handle_answers(batch, answers, &mut clients);
             }
+            // With a backlog the cause is likely a full queue, which retries would only keep full.
+            News::Loss(_) if self.gateway.waiting > BACKLOG_ERRANDS => {}
+            News::Loss(server) => self.gateway.handle_loss(server),
             News::Peers(peers) => {
                 let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
                 self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());

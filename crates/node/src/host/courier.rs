@@ -18,7 +18,7 @@ pub(super) struct Courier {
 struct Lane {
     confirmed: u64,
     sent: u64,
-    resend_at: Moment,
+    waiting_since: Moment,
     patience: Duration,
 }
 
@@ -31,17 +31,14 @@ impl Courier {
             let fresh = |sent: u64| Lane {
                 confirmed,
                 sent: sent.max(confirmed),
-                resend_at: now + FIRST_PATIENCE,
+                waiting_since: now,
                 patience: FIRST_PATIENCE,
             };
             let mut lane = match old_lanes.remove(&target) {
                 None => fresh(0),
                 Some(lane) if lane.confirmed < confirmed => fresh(lane.sent),
-                Some(lane) if now < lane.resend_at => lane,
-                Some(lane) => {
-                    let patience = LAST_PATIENCE.min(2 * lane.patience);
-                    Lane { resend_at: now + patience, patience, ..fresh(0) }
-                }
+                Some(lane) if now - lane.waiting_since < lane.patience => lane,
+                Some(lane) => Lane { patience: LAST_PATIENCE.min(2 * lane.patience), ..fresh(0) },
             };
             if lane.sent - confirmed < MAX_UNCONFIRMED_PARCELS
                 && let Some(shipment) = region.ship(target, lane.sent)
@@ -52,6 +49,13 @@ impl Courier {
             self.lanes.insert(target, lane);
         }
         shipments
+    }
+
+    /// Parcels for these targets may have been lost, so their retries stop backing off.
+    pub fn hasten(&mut self, is_meant: impl Fn(RegionId) -> bool) {
+        for (_, lane) in self.lanes.iter_mut().filter(|(target, _)| is_meant(**target)) {
+            lane.patience = FIRST_PATIENCE;
+        }
     }
 
     /// `target` has a new owner, who has been sent nothing.

@@ -278,6 +278,14 @@ impl Host {
         self.reachable = reachable;
         self.publisher.keep_alive();
         self.to_front.push_back(ToFront { clock: self.clock, news: News::Peers(peers) });
+        self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
+    }
+
+    /// Retries back off in case silence means overload. After a known loss they needn't.
+    fn mend_loss(&mut self, server: ServerId) {
+        let is_there = |region: RegionId| self.owners[region.index()] == Some(server);
+        self.owned.values_mut().for_each(|owned| owned.courier.hasten(is_there));
+        self.to_front.push_back(ToFront { clock: self.clock, news: News::Loss(server) });
     }
 
     /// Acts on all that replication and the publisher have ready.
