@@ -1,0 +1,57 @@
+# Splitting a crowd
+
+## Problem
+
+A region's viewers go to one server, and the concert puts 20,000 in one region. Their frames cost
+about ten cores. One server can spread frames over threads, but it reads its sockets and takes in
+its feeds on one, and that thread is nearly full at 3,500 such viewers. The crowd comes with no
+notice, may have any shape, and must stay exact while it is moved. The directory may be down.
+
+## Options
+
+Both designs share the rest: a server with more than its comfort (about a third of a core) and 120%
+of the cluster's mean invites the least loaded others into the region's *team*. They differ in which
+member gets which viewer.
+
+- **By area** (f2ec138, removed in 3204ee1). Tiles of 25 m are dealt to the members by rendezvous
+  hashing, and a viewer keeps its server for 3 m past a tile's edge. Neighbours share a server, and so
+  share the index's work. This was the design brief's plan.
+- **By load.** Any member keeps any viewer. A newcomer is drawn toward the lighter members, and a
+  member above 115% of the team's mean sheds a few viewers at a time.
+
+`meridian bench WORKLOAD --servers 4`, 8 to 10 s each, on 16 cores of a busy machine, so the counts of
+violations say little:
+
+| workload, seed | design | cores | busiest | changes of server a second | sight lag p99.9 | `late` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `concert --fans 6000`, 71 | area | 5.88 | 2.16 | 78 | 982 ms | 63,917 |
+| | load | 5.19 | 1.82 | 10 | 216 ms | 0 |
+| `concert --fans 6000`, 72 | area | 5.34 | 1.85 | 112 | 206 ms | 0 |
+| | load | 5.33 | 1.66 | 10 | 259 ms | 214 |
+| `crowd-spot --fans 5000`, 73 | area | 3.11 | 1.69 | 19 | 168 ms | 0 |
+| | load | 3.15 | 0.87 | 10 | 168 ms | 0 |
+
+A split by area with cuts that follow the crowd would be more even than hashed tiles. It was not
+built: it still moves everyone who walks over a cut, and it still can't split one spot.
+
+## Choice
+
+By load. Area saved no CPU that we could measure, moved eight to eleven times as many viewers in
+the concert, and left one server with twice the work on a spot. Load needs no geometry, so borders,
+corners, towers and spots are all the same case.
+
+Nobody leads a team. Each helper announces itself in its heartbeats and retires by itself, so when the
+region's usual server dies the others simply carry on. A helper retires only if the team would then be
+under 60% of comfort or 105% of the mean, and only one does so in any 3 s. That gap is what prevents
+oscillation. The test in `crowds.rs` holds five shapes to "no move at all in a steady minute".
+
+## Wrong guesses
+
+- **That sharing by cell would favour area.** Cells are 50 m, so the concert has about 36, and a
+  quarter of the crowd still puts dozens of viewers in each.
+- **That viewers are all of the load.** The first balanced concert still failed, on one server only.
+  Timing each part of its step showed why: the connections that drive the concert's objects were all
+  there, and carrying 280,000 changes a second took 35% of its front thread. Changes now count as load,
+  and a server that has too many sheds whole writers too.
+- **That a cut budget is harmless to the count.** It shrinks frames, so a strained server looked like
+  the one with most room. A strained server's viewers now keep their last weight.

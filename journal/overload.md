@@ -1,0 +1,36 @@
+# Overload
+
+## Problem
+
+Past capacity a server must slow distant objects, then refuse logins, then push back on writers, and
+recover by itself. It has to know that it is overloaded without mistaking a pause or one bad moment
+for it, and no remedy may itself keep the overload going.
+
+## Options
+
+**The signal.** CPU share says nothing when the server is confined or its neighbours are busy. What
+viewers feel is whether steps come on time, so *strain* is the time spent with steps more than a tick
+apart, or with 131,000 changes waiting, less twice the time spent keeping up. One late step counts for
+200 ms at most. The three remedies begin at 0.8, 2 and 3 s of it.
+
+**Pushing back.** `meridian bench stampede --fans 500 --servers 4 --seconds 10`: 604,000 changes a
+second, most of them to one region. The logs were in memory, on 12 cores of a busy machine.
+
+| design | acknowledgement p50 | p99 | memory |
+| --- | --- | --- | --- |
+| A heavy writer is read again only when all its changes are answered (two runs) | 720, 724 ms | 1,230, 1,110 ms | 1,966, 2,306 MB |
+| **At most 16,384 changes are taken in a step, and the backlog is capped** (5c2ae74) | 73 ms | 232 ms | 1,459 MB |
+
+## Choice
+
+The bold row, in `crates/node/src/front/{strain,load}.rs`. Under the first remedy budgets fall to
+40 kB/s, which still carries a crowded viewer's nearest objects. Frames need no remedy of their own: a
+viewer is owed states rather than a queue, so a slow server just sends fewer.
+
+## Wrong guesses
+
+We took the first design's 720 ms for lack of CPU, and then for page faults. But no thread was full,
+and keeping freed memory changed nothing. After one hiccup, the whole backlog was read in one step. It
+then went through gateway, owner, followers and disk as one lump, each waiting for the one before,
+which took about as long as the next lump took to gather. The lump also counted as strain, so the
+remedy was never lifted. A backlog has to be taken in pieces for the path to stay a pipeline.
