@@ -16,6 +16,8 @@ mod mesh;
 mod message;
 mod postmarks;
 mod settings;
+#[cfg(test)]
+mod town;
 
 pub use front::{ConnectionId, CrowdCounters, Front, FrontCounters, Outlet, Relief, Workers};
 pub use host::{Host, HostCounters};

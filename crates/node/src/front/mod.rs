@@ -12,6 +12,8 @@ mod review;
 mod seal;
 mod seating;
 mod strain;
+#[cfg(test)]
+mod tests;
 mod track;
 mod warden;
 

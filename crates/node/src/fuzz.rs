@@ -1,7 +1,5 @@
 //! Mutants of real traffic, fed to real fronts, hosts and sessions that then go on running.
 
-mod town;
-
 use std::{collections::VecDeque, mem};
 
 use meridian_client::Action;
@@ -10,10 +8,10 @@ use meridian_protocol::frame::Skimmer;
 use meridian_region::Region;
 use meridian_world::{Moment, ServerId};
 
-use self::town::{Pipe, Town, player};
 use crate::{
     mesh::{Letter, Packet},
     message::{ForHost, Message},
+    town::{Pipe, Town, player},
 };
 
 const TRAVEL_TURN: u64 = 15;

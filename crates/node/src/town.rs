@@ -1,5 +1,5 @@
-//! Two real servers and a few real sessions in one thread: the source of valid inputs, and the
-//! target of the others. Each region has one copy, so no Raft passes between the servers.
+//! Two real servers and a few real sessions in one thread, for tests and fuzzers.
+//! Each region has one copy, so no Raft passes between the servers.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{self as client, Action, Session};
 use meridian_placement::{Map, Member, Standing};
+use meridian_protocol::{split_message, wire::Notice};
 use meridian_replication::Stored;
 use meridian_world::{
     Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
@@ -28,7 +29,13 @@ impl Outlet for Pipe {
     }
 
     fn backlog_bytes(&self) -> usize {
-        0
+        self.0.iter().map(Vec::len).sum()
+    }
+}
+
+impl Pipe {
+    pub fn last_notice(&self) -> Option<Notice> {
+        Some(split_message(self.0.last()?).ok()?.0)
     }
 }
 
@@ -49,16 +56,22 @@ pub struct Line {
 
 pub struct Guest {
     pub session: Session,
+    /// It neither reads nor writes.
+    pub is_asleep: bool,
     pub lines: BTreeMap<u32, Line>,
     pub heard: Vec<(Moment, client::ConnectionId, Vec<u8>)>,
 }
 
 pub struct Town {
     pub now: Moment,
+    /// The time from one step to the next.
+    pub stride: Duration,
     pub hosts: [Host; 2],
     pub fronts: [Front<Pipe>; 2],
     /// The service that drives the carts, and then the player.
     pub guests: Vec<Guest>,
+    /// Connections that the servers have closed, with what was left unread on them.
+    pub farewells: Vec<Pipe>,
     /// Packets on their way, by sender. [`Town::step`] delivers those that are left here.
     pub packets: Vec<(usize, Bytes)>,
 }
@@ -117,7 +130,15 @@ impl Town {
         let hosts =
             settings.each_ref().map(|it| Host::new(it, map.clone(), Stored::default(), now));
         let fronts = settings.each_ref().map(|it| Front::new(it, map.clone(), now));
-        let mut town = Self { now, hosts, fronts, guests: Vec::new(), packets: Vec::new() };
+        let mut town = Self {
+            now,
+            stride: STEP,
+            hosts,
+            fronts,
+            guests: Vec::new(),
+            farewells: Vec::new(),
+            packets: Vec::new(),
+        };
         while !town.fronts.iter().all(Front::is_ready) {
             town.step();
         }
@@ -132,8 +153,13 @@ impl Town {
         town
     }
 
-    fn admit(&mut self, session: Session) {
-        self.guests.push(Guest { session, lines: BTreeMap::new(), heard: Vec::new() });
+    pub fn admit(&mut self, session: Session) {
+        self.guests.push(Guest {
+            session,
+            is_asleep: false,
+            lines: BTreeMap::new(),
+            heard: Vec::new(),
+        });
     }
 
     /// Moves a cart, often over a border.
@@ -154,14 +180,15 @@ impl Town {
         for (from, packet) in mem::take(&mut self.packets) {
             self.hosts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
         }
-        self.now = self.now + STEP;
+        self.now = self.now + self.stride;
         let now = self.now;
-        self.guests.iter_mut().for_each(|guest| guest.step(now, &mut self.fronts));
+        let awake = self.guests.iter_mut().filter(|guest| !guest.is_asleep);
+        awake.for_each(|guest| guest.step(now, &mut self.fronts));
         for (at, (host, front)) in self.hosts.iter_mut().zip(&mut self.fronts).enumerate() {
             std::iter::from_fn(|| host.poll_front()).for_each(|news| front.handle_host(now, news));
             front.handle_wall_clock(Stamp(now.0));
             front.step(now, &Inline);
-            std::iter::from_fn(|| front.poll_closed()).for_each(drop);
+            self.farewells.extend(std::iter::from_fn(|| front.poll_closed()));
             std::iter::from_fn(|| front.poll_host()).for_each(|it| host.handle_front(now, it));
             host.handle_timeout(now, Stamp(now.0));
             while let Some(write) = host.poll_write() {

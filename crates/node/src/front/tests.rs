@@ -1,0 +1,91 @@
+//! Clients that are too slow for a server, and servers that are too slow for their clients.
+
+use std::time::Duration;
+
+use meridian_protocol::{
+    split_message,
+    wire::{Notice, close::Reason},
+};
+use meridian_world::{Change, Edit, ObjectId, Patch};
+
+use crate::town::{Guest, Town, player};
+
+const SERVICE: usize = 0;
+const PLAYER: usize = 1;
+/// The cart that stands in the player's sight.
+const CART: ObjectId = ObjectId(2);
+
+/// Runs the town while the cart gets a kilobyte of new data in every step.
+fn run(town: &mut Town, span_ms: u64) {
+    let end = town.now + Duration::from_millis(span_ms);
+    while town.now < end {
+        let data = Some(town.now.0.to_le_bytes().repeat(125)[..].into());
+        let edit = Edit::Update(Patch { data, ..Patch::default() });
+        town.guests[SERVICE].session.submit(Change { id: CART, edit, expected: None }).unwrap();
+        town.step();
+    }
+}
+
+fn notices(guest: &Guest) -> impl Iterator<Item = Notice> {
+    guest.heard.iter().map(|(.., message)| split_message(message).unwrap().0)
+}
+
+/// A town whose player has just read nothing for so long, and the bytes that it then found.
+fn after_a_sleep(span_ms: u64) -> (Town, usize) {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    town.guests[PLAYER].is_asleep = true;
+    run(&mut town, span_ms);
+    assert!(town.guests[SERVICE].session.unanswered() < 10, "the writer was held up");
+    town.guests[PLAYER].is_asleep = false;
+    town.guests[PLAYER].heard.clear();
+    town.step();
+    let found = town.guests[PLAYER].heard.iter().map(|(.., message)| message.len()).sum();
+    (town, found)
+}
+
+#[test]
+fn a_client_that_stops_reading_is_owed_the_newest_state_and_no_queue() {
+    let (mut town, found_bytes) = after_a_sleep(12_000);
+    assert!((32_000..36_000).contains(&found_bytes), "of 120,000 it found {found_bytes}");
+    let last_written = town.now.0 - 40_000;
+    (0..10).for_each(|_| town.step());
+    let cart = town.guests[PLAYER].session.set().get(CART).unwrap();
+    assert_eq!(cart.data[..8], last_written.to_le_bytes());
+}
+
+#[test]
+fn a_client_that_never_reads_again_is_closed_with_the_reason() {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    town.guests[PLAYER].is_asleep = true;
+    run(&mut town, 20_000);
+    let last = town.farewells.last().and_then(|pipe| pipe.last_notice()?.close);
+    assert_eq!(last.map(|close| close.reason()), Some(Reason::TooSlow));
+}
+
+#[test]
+fn a_server_that_falls_behind_throttles_then_refuses_logins_and_then_recovers() {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    let usual = std::mem::replace(&mut town.stride, Duration::from_millis(150));
+    run(&mut town, 1800);
+    let throttled =
+        |town: &Town| notices(&town.guests[PLAYER]).filter_map(|it| it.throttled).last();
+    assert_eq!(throttled(&town), Some(true));
+
+    run(&mut town, 1000);
+    town.farewells.clear();
+    town.admit(player(town.now));
+    run(&mut town, 600);
+    let close = town.farewells[0].last_notice().unwrap().close.unwrap();
+    assert!(close.reason() == Reason::Busy && close.retry_after_ms > 0);
+
+    town.guests.pop();
+    town.stride = usual;
+    run(&mut town, 5000);
+    assert_eq!(throttled(&town), Some(false));
+    town.admit(player(town.now));
+    run(&mut town, 500);
+    assert!(notices(&town.guests[2]).any(|notice| notice.welcome.is_some()));
+}
