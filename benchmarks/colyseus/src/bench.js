@@ -12,7 +12,7 @@ import { squaresOf } from "./squares.js";
 const SETTLING_MS = 3000;
 const CLOCK_TICKS_PER_S = 100;
 
-const defaults = { "room-side-m": "256", servers: "4", workers: "4", witnesses: "50" };
+const defaults = { "room-side-m": "128", servers: "8", workers: "4", witnesses: "50" };
 const { values: options, positionals } = parseArgs({
   allowPositionals: true,
   options: Object.fromEntries(
