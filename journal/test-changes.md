@@ -5,7 +5,7 @@
 When a fault test fails, we fix the system. If the test was wrong, its replacement must be as strict,
 and someone who didn't write the change must check it. This is that check. The reader wrote none of the
 code or tests, and went through the history of the checker, the simulator, the bots and their plans, the
-audit, and the tests of the command line, replication and handoff, up to 75357e8.
+audit, and the tests of the command line, replication and handoff, up to a96b8d7.
 
 ## Options
 
@@ -32,8 +32,13 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | 806ac8d | In a fault, the audit's leave shows only an acknowledged deletion | As in f9bea1c | Stands. Normal time is as strict as before |
 | 48a42df | The audit's client gave its first server 50 ms for the whole greeting | A login through a hung server was late | **Too wide.** The SDKs give 50 ms to open the socket and 300 ms to greet, as `docs/protocol.md` has said since f3528b6. The audit now does the same |
 | 265fcae | The `lifetime` plan is 30 s shorter | Idle stretches | Stands. The steps are the same and closer together, and the two wipes are still 60 s apart |
+| 753aa71 | Four failing seeds were commented out of the simulator's list | Their fix was taken back | **Against the rule**, though openly. a96b8d7 fixed the system and put them back |
+| 7249096 | A bench stops if a fault falls due before the plan's operations are done | Wipes hit a cluster in mid-restart | Stands. The run fails |
+| 9690516 | A region that can't be read back is `diverged`, and the rest is checked | The bench gave up without a verdict | Stricter |
+| 09ee246 | Seeds from 1,000,000 may have a crowd | New coverage | Stands. Every seed that had failed is below that, and asks what it did |
+| none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reader didn't see the logs. No excuse is longer, both counts are published, and both fail |
 
-No seed was ever taken from a list, and no other limit, timing or workload was changed. Two replication
+No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.
 
 **Reading the checker whole** showed two more places where it asked too little. Both are closed.
@@ -44,7 +49,7 @@ stories were corrected before their first commit, so there was nothing to compar
   have a later version than the session's own, or no answer.
 
 Each of the four changes to the checker has a story that the old checker fails. With all of this the
-fixed seeds pass, and so did `simulate 5000000 --count 5000`. These gaps stay:
+fixed seeds pass, and so did `simulate 5000000 --count 5000` at the time, before such seeds had crowds. These gaps stay:
 
 - A fault excuses 5 s for every viewer, and each cut of a flapping link is a new fault.
 - A storm in the simulator excuses all lateness until it ends, even where every region has a majority.
