@@ -4,7 +4,7 @@ import { mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { crc32 } from "node:zlib";
 
-import { type Client, RefusedError, type World, type WorldObject } from "../src/node.js";
+import type { Client, World, WorldObject } from "../src/node.js";
 import type { Change } from "../src/world.js";
 
 const nowUs = () => Math.round(performance.now() * 1000);
@@ -25,10 +25,6 @@ function fields({ place, sizeMm, rotation, data, expectedVersion }: Change): str
   return all.map((field) => field ?? "-").join(" ");
 }
 
-function camelCase(name: string): string {
-  return name.toLowerCase().replace(/(?:^|_)(.)/g, (_, letter) => letter.toUpperCase());
-}
-
 export class History {
   #logs = new Map<string, string[]>();
   #faults: string[] = [];
@@ -40,13 +36,8 @@ export class History {
     return async (change, send) => {
       const name = `${session} ${++lastSequence}`;
       log.push(`${change.verb} ${nowUs()} ${name} ${change.id} ${fields(change)}`);
-      try {
-        const version = await send();
-        log.push(`ok ${nowUs()} ${name} ${version}`);
-      } catch (error) {
-        if (!(error instanceof RefusedError)) throw error;
-        log.push(`no ${nowUs()} ${name} ${camelCase(error.refusal)}`);
-      }
+      const version = await send();
+      log.push(`ok ${nowUs()} ${name} ${version}`);
     };
   }
 
