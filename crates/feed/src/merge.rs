@@ -93,9 +93,18 @@ struct Progress {
 
 impl<K: Copy> Merge<K> {
     pub fn new(land: Land) -> Self {
-        let (objects, graves, grave_order, floor, horizon, withheld, handoffs) = Default::default();
         let regions = vec![Progress::default(); land.region_count()];
-        Self { land, objects, regions, graves, grave_order, floor, horizon, withheld, handoffs }
+        Self {
+            land,
+            objects: HashMap::default(),
+            regions,
+            graves: HashMap::default(),
+            grave_order: VecDeque::new(),
+            floor: Stamp(0),
+            horizon: Stamp(0),
+            withheld: BTreeMap::new(),
+            handoffs: BTreeMap::new(),
+        }
     }
 
     pub fn passed(&self, region: RegionId) -> Stamp {

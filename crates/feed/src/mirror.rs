@@ -40,17 +40,16 @@ struct Feed {
 impl<K: Copy> Mirror<K> {
     /// An empty mirror with no interest. `seed` is random for each process.
     pub fn new(land: &Land, seed: u64) -> Self {
-        let (interest, revision, streams, awaited, new_owners, gaps) = Default::default();
         Self {
-            interest,
-            revision,
+            interest: Interest::default(),
+            revision: 0,
             next_subscription: seed,
-            streams,
+            streams: BTreeMap::new(),
             feeds: vec![Feed::default(); land.region_count()],
             merge: Merge::new(*land),
-            awaited,
-            new_owners,
-            gaps,
+            awaited: BTreeMap::new(),
+            new_owners: Vec::new(),
+            gaps: 0,
         }
     }
 

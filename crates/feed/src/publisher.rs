@@ -38,9 +38,16 @@ struct Subscriber {
 impl Publisher {
     /// `seed` is random for each process.
     pub fn new(world: &World, seed: u64) -> Self {
-        let (subscribers, audiences, asks, owed) = Default::default();
         let (land, ruler) = (world.land, Ruler::new(world.threshold));
-        Self { land, ruler, next_stream: seed, subscribers, audiences, asks, owed }
+        Self {
+            land,
+            ruler,
+            next_stream: seed,
+            subscribers: Vec::new(),
+            audiences: HashMap::default(),
+            asks: BTreeMap::new(),
+            owed: BTreeSet::new(),
+        }
     }
 
     /// Starts or revises `server`'s subscription to the regions that this server owns.

@@ -109,8 +109,16 @@ impl Run {
         let interest = world.land.area();
         mirror.set_interest(Interest::new([interest]));
         let (owners, random) = (owners.collect(), SmallRng::seed_from_u64(seed));
-        let (now, clock, shown) = Default::default();
-        Self { world, random, now, clock, owners, mirror, interest, shown }
+        Self {
+            world,
+            random,
+            now: Moment(0),
+            clock: Stamp(0),
+            owners,
+            mirror,
+            interest,
+            shown: Shown::default(),
+        }
     }
 
     fn commit(&mut self, at: usize, command: &[u8]) {

@@ -24,7 +24,7 @@ struct Handoff {
     admits_twice: bool,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct State {
     regions: Vec<Region>,
     /// How many changes the writer knows to be answered.
@@ -72,8 +72,7 @@ impl Model for Handoff {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let (answered, made, is_wrong, sent) = Default::default();
-        vec![State { regions: regions(), answered, made, is_wrong, sent }]
+        vec![State { regions: regions(), ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {

@@ -57,8 +57,14 @@ pub(super) struct Transcript<'a> {
 
 impl<'a> Transcript<'a> {
     pub fn new(session: usize, log: &'a Log, report: &Report) -> Self {
-        let (changes, reads, scans, close) = Default::default();
-        let mut transcript = Self { session, log, changes, reads, scans, close };
+        let mut transcript = Self {
+            session,
+            log,
+            changes: Vec::new(),
+            reads: BTreeMap::new(),
+            scans: BTreeMap::new(),
+            close: None,
+        };
         for &(at_us, ref entry) in &log.entries {
             match entry {
                 Entry::Scheduled(request) => transcript.schedule(at_us, request),

@@ -30,15 +30,14 @@ pub(super) struct Search {
 
 impl Search {
     pub fn new(access: Access, rng: StdRng) -> Self {
-        let (attempts, latest, head_start_us, shunned_until_us) = Default::default();
         Self {
             access,
-            attempts,
+            attempts: JoinSet::new(),
             detours: 0,
             next_us: 0,
-            latest,
-            head_start_us,
-            shunned_until_us,
+            latest: String::new(),
+            head_start_us: Arc::default(),
+            shunned_until_us: HashMap::default(),
             rng,
         }
     }

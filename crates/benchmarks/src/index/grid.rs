@@ -65,9 +65,15 @@ impl Grid {
             class_shift: f32::MANTISSA_DIGITS - 2 + class_ratio.ilog2(),
             rows_per_reach: rows_per_reach as f32,
         };
-        let (resting, moving, moving_keys) = Default::default();
         let rests = vec![(MOVING, 0); trace.key_count];
-        Self { shape, tick: 0, resting, moving, moving_keys, rests }
+        Self {
+            shape,
+            tick: 0,
+            resting: Layer::default(),
+            moving: Layer::default(),
+            moving_keys: Vec::new(),
+            rests,
+        }
     }
 
     fn lay_to_rest(&mut self, motions: &Motions) {

@@ -45,9 +45,18 @@ pub struct Server {
 
 impl Server {
     pub fn new(world: &World, config: Config, area: Area) -> Self {
-        let (keys, news, viewers, bytes, witnesses, scratch) = Default::default();
         let (threshold, view) = (world.threshold, View::new(world, config));
-        Self { area, threshold, view, keys, news, viewers, bytes, witnesses, scratch }
+        Self {
+            area,
+            threshold,
+            view,
+            keys: HashMap::default(),
+            news: Vec::new(),
+            viewers: Vec::new(),
+            bytes: HashMap::default(),
+            witnesses: HashMap::default(),
+            scratch: Scratch::default(),
+        }
     }
 
     pub fn viewers(&self) -> usize {

@@ -49,8 +49,13 @@ impl Shared {
             scans: Waiting::default(),
             welcome: Some(welcome),
         };
-        let (changed, tls) = Default::default();
-        Self { state: state.into(), changed, epoch: Instant::now(), trusted_pem, tls }
+        Self {
+            state: state.into(),
+            changed: Notify::new(),
+            epoch: Instant::now(),
+            trusted_pem,
+            tls: OnceLock::new(),
+        }
     }
 
     pub fn now(&self) -> Moment {

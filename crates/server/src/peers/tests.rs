@@ -24,8 +24,17 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
         standing: Standing::Serving,
     };
     let members = (0..).map(ServerId).zip(listeners.iter().map(member)).collect();
-    let (placement, founders) = Default::default();
-    (listeners, Map { revision: 1, cluster: 7, world: world(), members, placement, founders })
+    (
+        listeners,
+        Map {
+            revision: 1,
+            cluster: 7,
+            world: world(),
+            members,
+            placement: Vec::new(),
+            founders: BTreeMap::new(),
+        },
+    )
 }
 
 struct End {
