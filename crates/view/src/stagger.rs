@@ -13,7 +13,7 @@ const BATCH: u32 = 128;
 
 /// A viewer's cell, and its step of the tick.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Seat {
+pub(crate) struct Turn {
     pub square: Square,
     phase: usize,
 }
@@ -30,7 +30,7 @@ impl Stagger {
         Self { all: vec![0; tick as usize], cells: HashMap::default() }
     }
 
-    pub fn take_seat(&mut self, square: Square) -> Seat {
+    pub fn take_turn(&mut self, square: Square) -> Turn {
         let here = self.cells.entry(square).or_insert_with(|| vec![0; self.all.len()]);
         let cost = |&phase: &usize| {
             let has_room = (1..BATCH).contains(&here[phase]);
@@ -39,10 +39,10 @@ impl Stagger {
         let phase = (0..self.all.len()).min_by_key(cost).expect("a tick has at least one step");
         here[phase] += 1;
         self.all[phase] += 1;
-        Seat { square, phase }
+        Turn { square, phase }
     }
 
-    pub fn leave(&mut self, Seat { square, phase }: Seat) {
+    pub fn leave(&mut self, Turn { square, phase }: Turn) {
         self.all[phase] -= 1;
         if let Some(here) = self.cells.get_mut(&square) {
             here[phase] -= 1;
@@ -52,9 +52,9 @@ impl Stagger {
         }
     }
 
-    /// The seat's first step after `now`.
-    pub fn next_turn(&self, seat: Seat, now: Step) -> Step {
+    /// The turn's first step after `now`.
+    pub fn next_step(&self, turn: Turn, now: Step) -> Step {
         let tick = self.all.len() as Step;
-        now + tick - (now + tick - seat.phase as Step) % tick
+        now + tick - (now + tick - turn.phase as Step) % tick
     }
 }

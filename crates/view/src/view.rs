@@ -86,7 +86,7 @@ impl View {
             eye: Eye::default(),
             owed: Mask::default(),
             largest: Mask::default(),
-            seat: None,
+            turn: None,
             due: 0,
             hurried_until: self.now + self.config.steps_in(HURRY_MS),
             stood: None,
@@ -96,9 +96,9 @@ impl View {
         }
     }
 
-    /// Gives up a viewer's place in the tick.
+    /// Gives up a viewer's turn in the tick.
     pub fn remove_viewer(&mut self, viewer: Viewer) {
-        viewer.seat.into_iter().for_each(|seat| self.stagger.leave(seat));
+        viewer.turn.into_iter().for_each(|turn| self.stagger.leave(turn));
     }
 
     /// Whether the viewer should be in the coming step: once a tick, or at once while it arrives.
@@ -128,11 +128,11 @@ impl View {
         viewer.eye.aim(place);
         viewer.aimed = self.now;
         let square = self.index.square_at(place);
-        if let Some(old) = viewer.seat.take_if(|seat| seat.square != square) {
+        if let Some(old) = viewer.turn.take_if(|turn| turn.square != square) {
             self.stagger.leave(old);
         }
-        let seat = *viewer.seat.get_or_insert_with(|| self.stagger.take_seat(square));
-        viewer.due = self.stagger.next_turn(seat, self.now);
+        let turn = *viewer.turn.get_or_insert_with(|| self.stagger.take_turn(square));
+        viewer.due = self.stagger.next_step(turn, self.now);
         if self.is_riding(viewer, place) {
             viewer.due = self.now + self.config.tick() - 1;
         }

@@ -3,7 +3,7 @@
 use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
-use crate::{Key, Step, admission::Admission, ration::Ration, stagger::Seat};
+use crate::{Key, Step, admission::Admission, ration::Ration, stagger::Turn};
 
 /// One connection's set. Made by [`View::add_viewer`](crate::View::add_viewer).
 #[derive(Debug)]
@@ -20,7 +20,7 @@ pub struct Viewer {
     pub(crate) owed: Mask,
     /// The objects that looked largest, when they were last picked.
     pub(crate) largest: Mask,
-    pub(crate) seat: Option<Seat>,
+    pub(crate) turn: Option<Turn>,
     pub(crate) due: Step,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
