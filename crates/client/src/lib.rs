@@ -8,6 +8,7 @@ mod config;
 mod dialer;
 mod error;
 mod event;
+mod holder;
 mod outbox;
 mod pulse;
 mod roster;
@@ -18,10 +19,11 @@ mod session;
 pub use config::Config;
 pub use error::{CloseReason, Error};
 pub use event::{Action, ConnectionId, Event, Scan, Status};
+pub use holder::Holder;
 pub use meridian_protocol::frame::Set;
 pub use meridian_world::{
     Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, RegionId, Rotation, Version, World,
 };
 #[cfg(feature = "tokio")]
 pub use sdk::{Client, Listener, News};
-pub use session::{Holder, Session};
+pub use session::Session;
