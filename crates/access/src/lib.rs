@@ -4,6 +4,8 @@
 //! lookup: any server can judge a change from the token alone, all judge it alike, and a refusal
 //! says nothing about whether the object exists.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod caps;
 #[cfg(test)]
 mod fuzz;

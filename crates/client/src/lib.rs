@@ -4,6 +4,8 @@
 //! reconnects, and retries so that each change takes effect once. Most programs want [`Client`],
 //! which runs a session on tokio.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod config;
 mod dialer;
 mod error;
@@ -13,6 +15,7 @@ mod outbox;
 mod pulse;
 mod roster;
 #[cfg(feature = "tokio")]
+#[expect(clippy::disallowed_methods, reason = "the shell")]
 mod sdk;
 mod session;
 

@@ -6,6 +6,8 @@
 //!
 //! Any message here may be lost or repeated. The cure for every doubt is a new snapshot.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod interest;
 mod merge;
 mod message;

@@ -35,6 +35,8 @@
 //! # Ok::<(), meridian_world::ConfigError>(())
 //! ```
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod bodies;
 mod cell;
 mod columns;

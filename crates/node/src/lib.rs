@@ -8,6 +8,8 @@
 //! They run on two threads, so that no crowd of viewers can delay a heartbeat. `handle_*` takes
 //! input and `poll_*` gives output. The real server and the simulator are two shells around this.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod front;
 #[cfg(test)]
 mod fuzz;

@@ -3,6 +3,8 @@
 //! [`plan`] is a pure function. It first gives every server a compact block of regions to own,
 //! and then places each region's other copies.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod blocks;
 mod copies;
 mod map;

@@ -1,5 +1,7 @@
 //! What crosses the wire between a client and a server. `docs/protocol.md` is the specification.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod convert;
 pub mod frame;
 mod message;

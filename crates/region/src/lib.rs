@@ -8,6 +8,8 @@
 //!
 //! This crate knows nothing of Raft, servers' sockets or viewers.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod command;
 mod effects;
 mod encoding;

@@ -12,9 +12,12 @@
 //! - When a majority has died, the best of *all* the members' disks starts the group afresh
 //!   (`survey.rs` has the rules, `replica/recovery.rs` the steps).
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod config;
 mod context;
 mod counters;
+#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "the shell")]
 mod disk;
 mod entry;
 mod log;

@@ -4,6 +4,8 @@
 //! plays the real servers' and clients' logic over a made-up network, disks and clocks. At the end
 //! everything is healed, the cluster must settle, and the checker holds the history to every promise.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod dice;
 mod scenario;
 mod simulation;

@@ -7,6 +7,8 @@
 //! there on is only copied. A viewer that can't be sent every update is owed them: one bit an
 //! object, so a slow client costs no more memory than a quick one.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod admission;
 mod config;
 mod frame;

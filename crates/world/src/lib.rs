@@ -2,6 +2,8 @@
 //!
 //! Lengths are whole millimetres throughout, so that the rule has one exact answer.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod change;
 mod config;
 #[cfg(test)]
@@ -23,8 +25,10 @@ pub use time::{Moment, Stamp};
 pub use timings::Timings;
 
 /// A fast hash map that iterates in the same order in every run, so that a seed replays.
+#[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// The set that goes with [`HashMap`].
+#[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
 pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 
 /// Declares a number that can't be mixed up with any other kind of number.

@@ -1,6 +1,7 @@
 //! Whole groups under test: stories, random faults, the real disk, and a model of rejoining.
 
 mod cluster;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
 mod disk;
 mod faults;
 mod fuzz;
