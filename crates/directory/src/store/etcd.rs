@@ -140,7 +140,11 @@ impl EtcdTls {
             (chain, Some(key)) => Ok(ClientCert::new_with_certs(&chain, key)),
             (_, None) => Err(Error::file(path)(std::io::Error::other("it holds no private key"))),
         });
-        let config = TlsConfig::builder().root_certs(RootCerts::new_with_certs(&authorities));
+        #[expect(deprecated, reason = "no other link has post-quantum key exchange either")]
+        let provider = rustls::crypto::ring::default_provider().into();
+        let config = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(provider)
+            .root_certs(RootCerts::new_with_certs(&authorities));
         Ok(config.client_cert(identity.transpose()?).build())
     }
 }
