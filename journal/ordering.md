@@ -38,7 +38,7 @@ is withheld, and its region is asked to commit past it. An object in mid-handoff
 newcomer only if its own stamp passes the viewer's floor. Otherwise it waits the few tens of
 milliseconds until it is admitted.
 
-Feeds come from owners only. The brief allows any replica, for the sake of partial partitions; we
+Feeds come from owners only. Feeds from any replica would help in partial partitions, but we
 mask those below, in the mesh ([partial-partitions.md](partial-partitions.md)).
 
 `crates/feed/tests/order.rs` plays 3,000 random worlds with stalls of up to 8 s. To see that it can

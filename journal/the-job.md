@@ -19,7 +19,7 @@ good while a player still sees the wrong world.
 ## Choice
 
 Sight lag, with state age beside it, checked against brute force in every benchmark. The limit is
-250 ms. Once that holds, the number to raise is viewers per server core: the customer plans on
+250 ms. Once that holds, the number to raise is viewers per server core: the reference world has
 1,172 viewers a server, and the goal is 3,000 a core.
 
 The 250 ms were shared out before any code was written (these are estimates; what was measured is

@@ -1,0 +1,38 @@
+# The journal
+
+Why Meridian is built as it is. An entry has the problem, the options, the choice and our wrong
+guesses. Its figures are those of the commit that it names, or of when it was written; the current
+ones are in [docs/benchmarks.md](../docs/benchmarks.md). Start with [the job](the-job.md).
+
+Not every rival was built, so the last column says what each choice rests on.
+
+| entry | what was decided | rivals |
+| --- | --- | --- |
+| [The job](the-job.md) | The number to watch is sight lag, at its worst. | argued |
+| **Keeping the world** | | |
+| [Handoff](handoff.md) | One record for each id, which moves through an outbox with its receipts. | argued; the choice is model-checked |
+| [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
+| [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
+| [Partial partitions](partial-partitions.md) | Relay through a third server. | argued |
+| **Serving viewers** | | |
+| [Ordering](ordering.md) | A client carries a floor from server to server. | argued; each rule was taken out in turn |
+| [The edge index](edge-index.md) | Large cells, with parties of viewers inside them. | measured |
+| [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
+| [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
+| [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
+| [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
+| [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
+| **Running a cluster** | | |
+| [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
+| [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
+| [Planned moves](planned-moves.md) | Viewers follow a new map after a notice. | both ran, too noisily to compare |
+| [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
+| [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |
+| **Knowing that it works** | | |
+| [Checking](checking.md) | A text history, checked pair by pair at every instant. | estimated; the choice is measured |
+| [Simulation](simulation.md) | Many small runs of the real logic, in virtual time. | argued; the choice is measured |
+| [Bots](bots.md) | One conductor, workers of one kind each, and a proxy for partitions. | argued |
+| [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
+
+Two pages are lists rather than decisions: [the bugs found](bugs-found.md), with what found each, and
+[the changes to fault tests](test-changes.md), with a second reader's verdicts.
