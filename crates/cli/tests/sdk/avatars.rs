@@ -43,7 +43,7 @@ async fn an_avatar_that_another_client_deletes_ends_its_session() {
 #[tokio::test]
 async fn a_teleport_changes_server_and_brings_only_the_difference() {
     let town = Town::start(3);
-    let (_bob, _) = town.log_in(BOB, FAR).await;
+    let (bob, _) = town.log_in(BOB, FAR).await;
     let (ada, mut listener) = town.log_in(ADA, HERE).await;
     let tower = Pose { size_mm: 100_000, ..person(Place::new(500_000, 500_000, 0)) };
     ada.create(TOWER, tower, b"").await.unwrap();
@@ -51,8 +51,11 @@ async fn a_teleport_changes_server_and_brings_only_the_difference() {
     let first_server = town.server_of(&ada);
 
     ada.move_to(ADA, FAR).await.unwrap();
-    let heard = until_enter(&mut listener, BOB).await;
-    assert!(heard.iter().any(|news| matches!(news, News::Status(Status::Connected { .. }))));
+    // If the move is slow, her old server shows her Bob meanwhile. Only the new one can show his step.
+    let is_move = |news: &News| matches!(news, News::Status(Status::Connected { .. }));
+    let mut heard = until(&mut listener, is_move).await;
+    bob.move_to(BOB, FAR).await.unwrap();
+    heard.extend(until_version(&mut listener, BOB, 2).await);
     assert_ne!(town.server_of(&ada), first_server);
     assert_eq!(comings_and_goings(&heard).len(), 1, "{heard:?}");
     assert_eq!(ada.with_set(|set| set.len()), 3);
