@@ -43,6 +43,10 @@ The fuzzer also found:
 - A ledger that was valid JSON, but named an unknown server or an impossible land, panicked whoever read
   it. It has no checksum, and people can edit etcd. It is now refused as damaged.
 - A log record with the highest possible index overflowed an addition.
+- A feed that put an object off the land, or sent it to no region, panicked the front. This one was
+  shown afterwards, by taking the check out again: six seeds of six failed within 300,000 inputs.
+- A heartbeat that claimed an absurd load overflowed the sums for crowds. A first ten million inputs
+  missed it, and a second found it, so ten million is no proof.
 
 No mutant of a client's bytes broke anything. Stamps and versions now saturate too, as a precaution.
 

@@ -184,7 +184,7 @@ impl Mesh {
         if letter.previous > std::mem::replace(&mut peer.last_received, letter.number) {
             peer.loss_credit = LOSS_BEATS + 1;
         }
-        if let Some(beat) = letter.beat {
+        if let Some(beat) = letter.beat.filter(|beat| beat.presence.is_sound()) {
             peer.beat = beat;
         }
         peer.incarnation = Some(letter.incarnation);

@@ -64,6 +64,13 @@ pub(crate) struct Presence {
     pub invitations: Vec<(RegionId, ServerId)>,
 }
 
+impl Presence {
+    /// Whether its load is one that a server could have, and can be added up without overflow.
+    pub fn is_sound(&self) -> bool {
+        self.load < 1 << 44
+    }
+}
+
 /// What serving viewers costs each tick: their frames' bytes, and an allowance for each write.
 pub(crate) type Work = u64;
 
