@@ -13,6 +13,12 @@ pub(crate) struct Context {
     pub now: Moment,
     /// Every server in the cluster.
     pub servers: Vec<ServerId>,
+    /// Servers that are given no lead that can stay where it is.
+    pub unready: Vec<ServerId>,
+    /// Each new leader's server sends snapshots to mirrors.
+    pub transfers: Quota,
+    /// Each learner is sent a snapshot, or a long stretch of log.
+    pub enrolments: Quota,
     pub rng: SmallRng,
     pub counters: Counters,
     pub messages: VecDeque<Message>,
@@ -25,6 +31,9 @@ impl Context {
         Self {
             now: Moment(0),
             servers: Vec::new(),
+            unready: Vec::new(),
+            transfers: Quota::default(),
+            enrolments: Quota::default(),
             rng: SmallRng::seed_from_u64(config.seed),
             counters: Counters::default(),
             messages: VecDeque::new(),
@@ -40,6 +49,22 @@ impl Context {
 
     pub fn is_disk_behind(&self) -> bool {
         self.writes.unsaved_bytes > self.config.max_unsaved_bytes
+    }
+}
+
+/// How many more costly things may begin in this heartbeat. All at once, they would hold up the
+/// host and the disk that every region shares.
+#[derive(Default)]
+pub(crate) struct Quota(usize);
+
+impl Quota {
+    /// A server leads about a third of its replicas, and so gets through those in about a second.
+    pub fn for_replicas(count: usize) -> Self {
+        Self(count.div_ceil(32))
+    }
+
+    pub fn take(&mut self) -> bool {
+        self.0.checked_sub(1).map(|left| self.0 = left).is_some()
     }
 }
 

@@ -6,8 +6,13 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Message, Status, Stored, Write, WriteId, context::Context,
-    log::Log, message::Body, record::Header, replica::Replica, voters::ReplicaId,
+    Config, Counters, ForceError, Message, Status, Stored, Write, WriteId,
+    context::{Context, Quota},
+    log::Log,
+    message::Body,
+    record::Header,
+    replica::Replica,
+    voters::ReplicaId,
 };
 
 /// What happened to a region on this server. Events must be handled in order.
@@ -70,6 +75,7 @@ pub struct Replicas {
     placements: BTreeMap<RegionId, Vec<ServerId>>,
     context: Context,
     last_call: Moment,
+    next_quotas: Moment,
 }
 
 impl Replicas {
@@ -81,7 +87,13 @@ impl Replicas {
         let restart =
             |(region, (header, log))| (region, Replica::new(&mut context, region, header, log));
         let replicas = stored.regions.into_iter().map(restart).collect();
-        Self { replicas, placements: BTreeMap::new(), context, last_call: now }
+        Self {
+            replicas,
+            placements: BTreeMap::new(),
+            context,
+            last_call: now,
+            next_quotas: Moment(0),
+        }
     }
 
     /// Starts a new region on `servers`, each of which must be given the same arguments.
@@ -110,6 +122,11 @@ impl Replicas {
     /// from them all, since nothing else can show whether that disk is an old one.
     pub fn set_servers(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.servers = servers.into_iter().collect();
+    }
+
+    /// Names the servers that aren't ready for work. Their regions' leaders wait to hand over.
+    pub fn set_unready(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.context.unready = servers.into_iter().collect();
     }
 
     /// Appends `entry` to the region's log. [`Event::Committed`] follows, unless deposed first.
@@ -153,6 +170,11 @@ impl Replicas {
     /// Keeps time. Call it several times a heartbeat; every 20 ms is good.
     pub fn handle_timeout(&mut self, now: Moment) {
         self.advance_clock(now);
+        if self.context.now >= self.next_quotas {
+            self.next_quotas = self.context.now + self.context.config.heartbeat;
+            self.context.transfers = Quota::for_replicas(self.replicas.len());
+            self.context.enrolments = Quota::for_replicas(self.replicas.len());
+        }
         for replica in self.replicas.values_mut() {
             replica.handle_timeout(&mut self.context);
         }

@@ -1,12 +1,10 @@
-//! How a leader moves voters, and its own office, to where the placement wants them.
+//! How a leader moves voters to where the placement wants them.
 //!
 //! Voters change one at a time, through the log. Learners count for nothing, so their leader
 //! enrols them without telling anyone. Rejoining after a restart is just a move within one server.
 
-use std::time::Duration;
-
 use meridian_world::ServerId;
-use raft::eraftpb::{ConfChangeType, MessageType};
+use raft::eraftpb::ConfChangeType;
 
 use super::{
     Replica, change_member,
@@ -22,10 +20,6 @@ use crate::{
 
 /// A learner joins three voters before one of them leaves.
 const MAX_VOTERS: usize = 4;
-/// A voter must keep up for this many heartbeats in a row before it is given the lead.
-const BEATS_TO_TRUST: u32 = 4;
-/// After a transfer that failed, and so paused the region, the next waits this long.
-const TRANSFER_BACKOFF: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// A server that has never held the region may not know where its leader is.
@@ -50,7 +44,7 @@ impl Replica {
             return;
         }
         let is_established = self.office.as_ref().is_some_and(|office| office.is_established);
-        if !is_established || self.raft.prs().get(id.0).is_some() {
+        if !is_established || self.raft.prs().get(id.0).is_some() || !cx.enrolments.take() {
             return;
         }
         self.drop_learners(|_, learner| learner.id.server() == server);
@@ -128,38 +122,6 @@ impl Replica {
         (has_spare && self.can_do_without(cx, leaver)).then(|| without(leaver))
     }
 
-    pub(super) fn transfer_when_due(&mut self, cx: &mut Context) {
-        let (successor, is_changing) = (self.successor(cx), self.is_changing_voters());
-        let Some(office) = self.office.as_mut().filter(|office| office.is_established) else {
-            return;
-        };
-        let since_last = office.transfer_began.map_or(Duration::MAX, |began| cx.now - began);
-        if self.raft.lead_transferee.is_some() {
-            if since_last > cx.config.heartbeat / 2 {
-                cx.counters.transfers_abandoned += 1;
-                self.raft.abort_leader_transfer();
-            }
-        } else if let Some(successor) = successor
-            && since_last > TRANSFER_BACKOFF
-            && !is_changing
-        {
-            cx.counters.transfers += 1;
-            office.transfer_began = Some(cx.now);
-            self.command(MessageType::MsgTransferLeader, successor);
-        }
-    }
-
-    /// The placement's first choice, or any of its choices if this server shouldn't or can't go on.
-    fn successor(&self, cx: &Context) -> Option<ReplicaId> {
-        let peers = &self.office.as_ref()?.peers;
-        let can_stay = self.placement.contains(&cx.config.me) && !cx.is_disk_behind();
-        let choices = if can_stay { 1 } else { self.placement.len() };
-        let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
-        self.placement[..choices].iter().find_map(|server| {
-            peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
-        })
-    }
-
     /// Whether this leads just the voters that the placement wants, and all their disks say so.
     /// Until then a recovery may still need the disk of a server that has left.
     pub(super) fn is_settled(&self, cx: &Context) -> bool {
@@ -177,7 +139,7 @@ impl Replica {
             && office.learners().all(|peer| voter_on(self.voters(), peer.id.server()).is_none())
     }
 
-    fn is_changing_voters(&self) -> bool {
+    pub(super) fn is_changing_voters(&self) -> bool {
         self.log().voters_after(self.applied()).next().is_some()
     }
 
@@ -198,7 +160,7 @@ impl Replica {
         if id == self.id() { self.voters_saved_to() } else { reported }
     }
 
-    fn matched(&self, id: ReplicaId) -> u64 {
+    pub(super) fn matched(&self, id: ReplicaId) -> u64 {
         self.raft.prs().get(id.0).map_or(0, |progress| progress.matched)
     }
 }

@@ -8,8 +8,12 @@ mod membership;
 mod office;
 mod progress;
 mod recovery;
+mod transfer;
 
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use bytes::Bytes;
 use meridian_world::{RegionId, ServerId};
@@ -51,6 +55,8 @@ pub(crate) struct Replica {
     saved_commit: u64,
     compaction: Compaction,
     vigil: Vigil,
+    /// By server, the answers that a candidate got before its own term was saved.
+    early_votes: BTreeMap<ServerId, eraftpb::Message>,
     search: Search,
     /// Present while the library takes this replica for the leader.
     office: Option<Office>,
@@ -72,6 +78,7 @@ impl Replica {
             saved_commit: 0,
             compaction: Compaction::default(),
             vigil: Vigil::new(cx),
+            early_votes: BTreeMap::new(),
             search: Search::default(),
             office: None,
         };
@@ -169,6 +176,10 @@ impl Replica {
         if is_response(kind) && self.is_being_dropped(from) {
             return;
         }
+        if self.is_early_vote(&message) {
+            self.early_votes.insert(from.server(), message);
+            return;
+        }
         if kind == MessageType::MsgHeartbeat {
             // The library would panic on being told to commit what it doesn't hold.
             message.commit = message.commit.min(self.log().last().index);
@@ -223,6 +234,7 @@ impl Replica {
     fn begin_life(&mut self, cx: &mut Context, log: Log, header: Header) {
         self.raft = new_raft(ReplicaId::fresh(cx.config.me, &mut cx.rng), log, header);
         self.unsaved.clear();
+        self.early_votes.clear();
         self.saved_commit = 0;
         self.vigil = Vigil::new(cx);
         self.search.begin_life();

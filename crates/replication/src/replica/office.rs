@@ -9,7 +9,7 @@ use raft::{
     eraftpb::{self, MessageType},
 };
 
-use super::{Replica, recovery::Reopening};
+use super::{Replica, recovery::Reopening, transfer::Transfer};
 use crate::{
     Bug, Event, ProposeError,
     context::Context,
@@ -29,7 +29,9 @@ pub(super) struct Office {
     pub voters_since: u64,
     next_beat: Moment,
     last_index_at_beat: u64,
-    pub transfer_began: Option<Moment>,
+    pub transfer: Transfer,
+    /// When the placement last had this server in it.
+    pub wanted_at: Moment,
 }
 
 /// Another voter, or a learner.
@@ -117,7 +119,8 @@ impl Replica {
             voters_since: 0,
             next_beat: cx.now,
             last_index_at_beat: self.log().last().index,
-            transfer_began: None,
+            transfer: Transfer::Resting { until: cx.now },
+            wanted_at: cx.now,
         });
         self.seat_voters(cx, voters);
     }

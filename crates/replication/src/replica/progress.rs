@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use rand::RngExt;
 
-use super::{Replica, set_voters};
+use super::{Replica, set_voters, transfer::is_successors_request};
 use crate::{
     Bug, Event, Message, WriteId,
     context::Context,
@@ -48,6 +48,7 @@ impl Replica {
         if self.adjust_voters(cx) {
             self.save_log(cx);
         }
+        self.transfer_in_lull(cx);
         self.send_raft_messages(cx);
     }
 
@@ -57,6 +58,7 @@ impl Replica {
             self.saved_commit = saved.commit;
             cx.messages.extend(saved.held);
         }
+        self.count_early_votes(cx);
         self.reopen_when_promised(cx);
         self.advance(cx);
     }
@@ -195,8 +197,10 @@ impl Replica {
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
             }
+            let is_urgent = is_successors_request(&message);
             let body = Body::Raft(message.into());
             match kind {
+                _ if is_urgent => self.send(cx, to, body),
                 MessageType::MsgAppendResponse if cx.config.has_bug(Bug::AckBeforeFsync) => {
                     self.send(cx, to, body);
                 }

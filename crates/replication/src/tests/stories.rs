@@ -318,3 +318,35 @@ fn the_log_stays_short() {
     let (_, log) = &cluster.servers[1].disk.0.regions[&REGION];
     assert!(log.last().index > 3_000 && log.last().index - log.snapshot_index() < 100);
 }
+
+#[test]
+fn a_successor_that_is_slow_to_stand_causes_no_election() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.place(&[1, 0, 2]);
+    assert!(cluster.run_until(1_000, |cluster| cluster.totals()["transfers"] == 1));
+    cluster.servers[1].paused_until_ms = cluster.now_ms + 150;
+    cluster.converge(1_000);
+    assert!(cluster.longest_pause_ms < 200, "{}", cluster.longest_pause_ms);
+}
+
+#[test]
+fn a_region_that_moves_to_three_new_servers_changes_its_leader_once() {
+    let mut cluster = Cluster::found(1, 6, &[&[0, 1, 2]], USUAL);
+    cluster.converge(200);
+    cluster.run(1_000);
+    cluster.servers[3].paused_until_ms = cluster.now_ms + 500;
+    cluster.place(&[3, 4, 5]);
+    cluster.converge(3_000);
+    assert_eq!(cluster.totals()["transfers"], 1);
+}
+
+#[test]
+fn a_server_that_is_not_ready_is_not_given_the_lead() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.replicas(0).set_unready([ServerId(1)]);
+    cluster.place(&[1, 0, 2]);
+    cluster.run(5_000);
+    assert_eq!(cluster.status(0, 0).unwrap().role, Role::Leader);
+    cluster.replicas(0).set_unready([]);
+    cluster.converge(1_000);
+}

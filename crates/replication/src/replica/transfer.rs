@@ -1,0 +1,139 @@
+//! How a leader passes its office on, so that the region hardly pauses.
+//!
+//! It waits for the lull after a commit, and then tells its successor to stand. The successor asks
+//! for votes while it saves its new term, and leads two fsyncs later.
+
+use std::time::Duration;
+
+use meridian_world::Moment;
+use raft::{
+    StateRole,
+    eraftpb::{self, MessageType},
+};
+
+use super::{
+    Replica,
+    office::{Office, Peer},
+};
+use crate::{context::Context, voters::ReplicaId};
+
+/// A voter must keep up for this many heartbeats in a row before it is given the lead.
+const BEATS_TO_TRUST: u32 = 4;
+/// A leader that has lost its place stays this long, rather than have the region move twice.
+const WAIT_FOR_FIRST_CHOICE: Duration = Duration::from_secs(3);
+/// After a transfer that failed, and so paused the region, the next waits this long.
+const BACKOFF: Duration = Duration::from_secs(5);
+
+/// How far a leader has come in passing its office on.
+#[derive(Clone, Copy)]
+pub(super) enum Transfer {
+    /// None may begin before then.
+    Resting { until: Moment },
+    /// It begins as soon as an entry after this one leaves nothing in flight, or at the next beat.
+    Intended { successor: ReplicaId, after: u64 },
+    /// Proposals are refused.
+    Begun { successor: ReplicaId, at: Moment },
+}
+
+impl Replica {
+    /// Takes the next step, once a heartbeat.
+    pub(super) fn transfer_when_due(&mut self, cx: &mut Context) {
+        let Some(office) = self.office.as_mut().filter(|office| office.is_established) else {
+            return;
+        };
+        if self.placement.contains(&cx.config.me) {
+            office.wanted_at = cx.now;
+        }
+        let next = match (office.transfer, self.successor(cx)) {
+            (Transfer::Begun { successor, at }, _) => self.press_transfer(cx, successor, at),
+            (Transfer::Resting { until }, _) if cx.now < until => return,
+            (_, None) => Transfer::Resting { until: cx.now },
+            (Transfer::Intended { .. }, Some(successor)) => self.begin_transfer(cx, successor),
+            (_, Some(successor)) if cx.is_disk_behind() => self.begin_transfer(cx, successor),
+            (_, Some(successor)) if cx.transfers.take() => {
+                Transfer::Intended { successor, after: self.log().last().index }
+            }
+            _ => return,
+        };
+        self.set_transfer(next);
+    }
+
+    /// Just after a commit, the successor has the longest before the next entry is due.
+    pub(super) fn transfer_in_lull(&mut self, cx: &mut Context) {
+        let Some(Transfer::Intended { successor, after }) =
+            self.office.as_ref().map(|it| it.transfer)
+        else {
+            return;
+        };
+        let last = self.log().last().index;
+        let is_lull = last > after && self.applied() == last && self.matched(successor) == last;
+        if is_lull && self.successor(cx) == Some(successor) {
+            let begun = self.begin_transfer(cx, successor);
+            self.set_transfer(begun);
+        }
+    }
+
+    fn begin_transfer(&mut self, cx: &mut Context, successor: ReplicaId) -> Transfer {
+        tracing::debug!(region = %self.region, to = %successor.server(), "passing the lead on");
+        cx.counters.transfers += 1;
+        self.command(MessageType::MsgTransferLeader, successor);
+        Transfer::Begun { successor, at: cx.now }
+    }
+
+    /// A successor that has been told to stand may do so at any time. If the log had grown by
+    /// then, it would depose this leader and lose, and the region would wait for an election.
+    fn press_transfer(&mut self, cx: &mut Context, successor: ReplicaId, at: Moment) -> Transfer {
+        let is_told = self.matched(successor) == self.log().last().index;
+        let patience = if is_told { cx.config.lease() } else { cx.config.heartbeat / 2 };
+        if cx.now - at > patience {
+            tracing::warn!(region = %self.region, to = %successor.server(), "the lead wasn't taken");
+            cx.counters.transfers_abandoned += 1;
+            self.raft.abort_leader_transfer();
+            return Transfer::Resting { until: cx.now + BACKOFF };
+        }
+        if is_told {
+            self.raft.send_timeout_now(successor.0);
+        }
+        Transfer::Begun { successor, at }
+    }
+
+    fn set_transfer(&mut self, transfer: Transfer) {
+        self.office.iter_mut().for_each(|office| office.transfer = transfer);
+    }
+
+    /// The placement's first choice, or any of its choices if this server shouldn't or can't go on.
+    fn successor(&self, cx: &Context) -> Option<ReplicaId> {
+        let Office { peers, wanted_at, .. } =
+            self.office.as_ref().filter(|_| !self.is_changing_voters())?;
+        let can_stay = cx.now - *wanted_at < WAIT_FOR_FIRST_CHOICE && !cx.is_disk_behind();
+        let choices = match self.placement.first() {
+            Some(first) if can_stay => usize::from(!cx.unready.contains(first)),
+            _ => self.placement.len(),
+        };
+        let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
+        self.placement.iter().take(choices).find_map(|server| {
+            peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
+        })
+    }
+
+    /// Whether this is a vote that must wait for the candidate's own disk. No leader may write in
+    /// a term that a majority hasn't saved, or a recovery could use that term again.
+    pub(super) fn is_early_vote(&self, message: &eraftpb::Message) -> bool {
+        message.msg_type == MessageType::MsgRequestVoteResponse
+            && self.raft.state == StateRole::Candidate
+            && !self.unsaved.is_empty()
+    }
+
+    pub(super) fn count_early_votes(&mut self, cx: &mut Context) {
+        if self.unsaved.is_empty() {
+            for vote in std::mem::take(&mut self.early_votes).into_values() {
+                self.handle_raft(cx, vote);
+            }
+        }
+    }
+}
+
+/// Whether a successor is asking for votes. The library marks no other request.
+pub(super) fn is_successors_request(message: &eraftpb::Message) -> bool {
+    message.msg_type == MessageType::MsgRequestVote && !message.context.is_empty()
+}
