@@ -24,9 +24,11 @@ impl Message {
     pub fn is_sound(&self, land: &Land) -> bool {
         match self {
             Self::Host(ForHost::Replication(message)) => land.has(message.region()),
-            Self::Host(ForHost::Propose(_, command) | ForHost::Rush(_, command)) => {
-                Command::is_sound(command, land)
-            }
+            Self::Host(
+                ForHost::Propose(region, commands)
+                | ForHost::Rush(region, commands)
+                | ForHost::PassOn(region, commands),
+            ) => land.has(*region) && Command::is_sound(commands, land),
             Self::Front(ForFront::Answers { answers, .. }) => {
                 answers.iter().all(|it| it.fits(land))
             }
@@ -38,11 +40,13 @@ impl Message {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ForHost {
     Replication(meridian_replication::Message),
-    /// An encoded command for the region's log. A server that isn't the owner drops it.
+    /// An encoded command for the region's log. A server that isn't the owner passes it on, once.
     Propose(RegionId, Bytes),
     Feed(ToPublisher),
     /// Like `Propose`, for a command that is chasing an object and can't wait out a slot at each stop.
     Rush(RegionId, Bytes),
+    /// Commands that had come to a server that isn't the owner.
+    PassOn(RegionId, Bytes),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

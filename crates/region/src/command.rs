@@ -78,11 +78,20 @@ impl Command {
         bytes
     }
 
-    /// Whether `encoded` is one command that is safe to apply on `land`. One that is not must stay
-    /// out of the log: it would stop every replica, and again at each restart.
-    pub fn is_sound(encoded: &[u8], land: &Land) -> bool {
-        let Ok((command, [])) = postcard::take_from_bytes(encoded) else { return false };
-        match command {
+    /// Whether `encoded` is whole commands that are safe to apply on `land`. One that is not must
+    /// stay out of the log: it would stop every replica, and again at each restart.
+    pub fn is_sound(mut encoded: &[u8], land: &Land) -> bool {
+        while !encoded.is_empty() {
+            match postcard::take_from_bytes::<Self>(encoded) {
+                Ok((command, rest)) if command.fits(land) => encoded = rest,
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    fn fits(&self, land: &Land) -> bool {
+        match self {
             Self::Serve(batch) | Self::Pursue { batch, .. } => {
                 batch.requests.iter().all(|request| match &request.errand {
                     Errand::Change { change, .. } => change.validate(land).is_ok(),
@@ -90,7 +99,7 @@ impl Command {
                 })
             }
             Self::Admit(shipment) => shipment.fits(land),
-            Self::Confirm { target, admitted } => land.has(target) && admitted < MAX_PARCELS,
+            Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_PARCELS,
             Self::Report | Self::Sweep => true,
         }
     }

@@ -27,9 +27,14 @@ impl Host {
         }
     }
 
-    pub(super) fn enqueue(&mut self, region: RegionId, command: &[u8]) {
-        let is_taken = self.owned.get_mut(&region).is_some_and(|owned| owned.enqueue(command));
-        self.has_waiting |= is_taken;
+    pub(super) fn enqueue(&mut self, region: RegionId, command: &[u8], is_inherited: bool) {
+        let is_taken = match self.owned.get_mut(&region) {
+            Some(ownership) => {
+                self.has_waiting = true;
+                ownership.enqueue(command)
+            }
+            None => self.keep(region, command, is_inherited),
+        };
         self.counters.dropped_commands += u64::from(!is_taken);
     }
 
@@ -45,21 +50,16 @@ impl Host {
             Event::Leading { region } => {
                 tracing::debug!(%region, "now the owner");
                 self.owned.insert(region, Ownership::new(self.now, &self.map.world));
+                self.succeed(region);
                 self.has_waiting = true;
                 self.hurry();
             }
             Event::Deposed { region } => self.resign(region),
             Event::Removed { region } => {
                 self.resign(region);
+                self.announce_resignation(region);
                 self.regions.remove(&region);
             }
-        }
-    }
-
-    fn resign(&mut self, region: RegionId) {
-        if self.owned.remove(&region).is_some_and(|ownership| ownership.is_open) {
-            tracing::debug!(%region, "no longer the owner");
-            self.publisher.close(&self.regions[&region]);
         }
     }
 

@@ -3,6 +3,7 @@
 mod courier;
 mod log;
 mod ownership;
+mod succession;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,7 +18,7 @@ use meridian_region::Region;
 use meridian_replication::{Replicas, Stored, Write, WriteId};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings};
 
-use self::ownership::Ownership;
+use self::{ownership::Ownership, succession::Kept};
 use crate::{
     Settings, ToFront, ToHost,
     mesh::Mesh,
@@ -44,6 +45,9 @@ pub struct Host {
     replicas: Replicas,
     regions: HashMap<RegionId, Region>,
     owned: BTreeMap<RegionId, Ownership>,
+    kept: BTreeMap<RegionId, Kept>,
+    /// Regions that were owned here until just now, and when mirrors must be told so.
+    resignations: BTreeMap<RegionId, Moment>,
     /// For each region, the owner as last heard.
     owners: Vec<Option<ServerId>>,
     publisher: Publisher,
@@ -72,7 +76,7 @@ pub struct HostCounters {
     pub repeated_shipments: u64,
     /// Shipments that came ahead of a lost one.
     pub early_shipments: u64,
-    /// Commands for a region that isn't owned here, or that has too many waiting.
+    /// Times that commands were dropped, since their region had no owner, or too many waiting.
     pub dropped_commands: u64,
     /// Packets carried between two servers that had lost each other.
     pub relayed_packets: u64,
@@ -96,6 +100,8 @@ impl Host {
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
             owned: BTreeMap::new(),
+            kept: BTreeMap::new(),
+            resignations: BTreeMap::new(),
             owners: vec![None; map.world.land.region_count()],
             publisher: Publisher::new(&map.world, settings.incarnation),
             presence: Presence::default(),
@@ -276,6 +282,7 @@ impl Host {
             self.publisher.unsubscribe(lost);
         }
         self.reachable = reachable;
+        self.replicas.set_unready(peers.iter().filter(|(_, it)| !it.is_open).map(|(id, _)| *id));
         self.publisher.keep_alive();
         self.to_front.push_back(ToFront { clock: self.clock, news: News::Peers(peers) });
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
@@ -293,6 +300,7 @@ impl Host {
         while let Some(event) = self.replicas.poll_event() {
             self.handle_replication(event);
         }
+        self.tend_successions();
         while let Some((to, message)) = self.replicas.poll_message() {
             self.send(to, Message::Host(ForHost::Replication(message)));
         }
@@ -321,11 +329,16 @@ impl Host {
                 }
                 self.replicas.handle_message(self.now, from, message);
             }
-            Message::Host(ForHost::Propose(region, command)) => self.enqueue(region, &command),
             Message::Host(ForHost::Rush(region, command)) => {
-                self.enqueue(region, &command);
+                self.enqueue(region, &command, false);
                 let soon = self.now.next_beat(HURRIED_SLOT, Duration::ZERO);
                 self.next_slot = self.next_slot.min(soon);
+            }
+            Message::Host(ForHost::Propose(region, command)) => {
+                self.enqueue(region, &command, false)
+            }
+            Message::Host(ForHost::PassOn(region, commands)) => {
+                self.enqueue(region, &commands, true)
             }
             Message::Host(ForHost::Feed(request)) => self.serve_mirror(from, request),
         }
@@ -342,7 +355,7 @@ impl Host {
                     let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);
                     self.clock = self.clock.max(ask.past);
                     if is_open && self.publisher.ask(server, &self.regions[&region], ask) {
-                        self.enqueue(region, &[]);
+                        self.enqueue(region, &[], false);
                     }
                 }
             }
