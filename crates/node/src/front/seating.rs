@@ -22,6 +22,10 @@ const KEEP_MM: u32 = 24_000;
 const SLACK_MM: u32 = 24_000;
 /// A server that has just come back gets no viewers until it has stayed this long.
 const PROBATION: Duration = Duration::from_millis(1500);
+/// A server that was stalled or cut off for longer has lost its viewers, and has logs to catch up on.
+/// It rests for half as long as it was away, so that they don't come back to a busy machine.
+const ABSENCE: Duration = Duration::from_millis(1500);
+const LONGEST_REST: Duration = Duration::from_secs(3);
 /// Viewers follow a new map only after this long. By then every server has it, and those that are
 /// to get viewers have served their probation and mirror what the viewers see.
 const NOTICE: Duration = Duration::from_secs(2);
@@ -39,6 +43,9 @@ pub(super) struct Seating {
     trusted: Vec<ServerId>,
     is_open: bool,
     is_cut_off: bool,
+    /// The last review at which it wasn't cut off.
+    present_at: Option<Moment>,
+    rests_until: Moment,
     /// For each region, the server for its viewers.
     seats: Vec<ServerId>,
     crowds: Crowds,
@@ -66,6 +73,8 @@ impl Seating {
             trusted,
             is_open,
             is_cut_off,
+            present_at: None,
+            rests_until: Moment(0),
             seats,
             crowds: Crowds::new(me, comfort),
             covered,
@@ -91,7 +100,8 @@ impl Seating {
     /// and `delivered` is the newest revision of the interest that it has in full.
     pub fn review(&mut self, now: Moment, is_fed: bool, delivered: Option<u64>) {
         self.outgoing.retain(|(until, _)| now < *until);
-        let is_willing = self.is_serving(self.me) && !self.is_cut_off();
+        self.rest_after_absence(now);
+        let is_willing = self.is_serving(self.me) && !self.is_cut_off() && now >= self.rests_until;
         self.is_open = is_willing && (self.is_open || is_fed);
         let is_proven = |since: &Option<Moment>| since.is_some_and(|then| now - then >= PROBATION);
         let proven =
@@ -116,6 +126,15 @@ impl Seating {
         let before = self.covered.len();
         self.covered.retain(|_, cover| now - cover.needed_at < COVER_LIFE);
         self.is_cover_new |= self.covered.len() < before;
+    }
+
+    fn rest_after_absence(&mut self, now: Moment) {
+        if !self.is_cut_off
+            && let Some(absence) = self.present_at.replace(now).map(|then| now - then)
+            && absence > ABSENCE
+        {
+            self.rests_until = now + LONGEST_REST.min(absence / 2);
+        }
     }
 
     fn review_crowds(&mut self, now: Moment, delivered: Option<u64>) {
@@ -338,14 +357,24 @@ mod tests {
     fn viewers_move_only_after_their_next_server_has_had_time_to_mirror_their_region() {
         let [mut old, mut new] = [0, 1].map(|me| Seating::new(ServerId(me), map(2, 0), 1 << 20));
         for seating in [&mut old, &mut new] {
-            [0, 2000, 5000].into_iter().for_each(|at_ms| review(seating, at_ms));
+            (0..=5).for_each(|at_s| review(seating, at_s * 1000));
             seating.set_map(Moment(5_000_000), map(2, 1));
             review(seating, 5100);
         }
         assert!(new.accommodate(Moment(5_100_000), HERE, false));
         assert_eq!(old.better_server(Some(HERE), 0), None);
-        review(&mut old, 7000);
+        [6000, 7000].into_iter().for_each(|at_ms| review(&mut old, at_ms));
         assert_eq!(old.better_server(Some(HERE), 0), Some(ServerId(1)));
+    }
+
+    #[test]
+    fn a_server_that_wakes_from_a_long_pause_rests_before_it_takes_viewers_again() {
+        let mut seating = Seating::new(ServerId(0), map(2, 0), 1 << 20);
+        let steps = [(0, true), (1000, true), (5000, false), (6000, false), (7000, true)];
+        for (at_ms, is_open) in steps {
+            review(&mut seating, at_ms);
+            assert_eq!(seating.is_open(), is_open, "at {at_ms} ms");
+        }
     }
 
     #[test]
