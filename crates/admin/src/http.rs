@@ -115,12 +115,12 @@ async fn ready(State(context): State<Context>) -> Response {
     context.show(|Snapshot { taken_at, id, map, vitals, .. }| {
         if taken_at.elapsed() > FRESH_FOR {
             STUCK
-        } else if !vitals.health.is_ready {
-            (StatusCode::SERVICE_UNAVAILABLE, "catching up\n")
-        } else if map.members[id].standing != Standing::Serving {
+        } else if vitals.takes_clients {
+            (StatusCode::OK, "ready\n")
+        } else if vitals.health.is_ready && map.members[id].standing != Standing::Serving {
             (StatusCode::SERVICE_UNAVAILABLE, "taking no work\n")
         } else {
-            (StatusCode::OK, "ready\n")
+            (StatusCode::SERVICE_UNAVAILABLE, "catching up\n")
         }
     })
 }

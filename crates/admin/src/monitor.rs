@@ -15,6 +15,7 @@ pub struct Monitor {
     examined_at: Instant,
     /// For each region that it owned then, the work done for it so far.
     work: HashMap<RegionId, u64>,
+    takes_clients: bool,
 }
 
 /// All that one examination finds.
@@ -22,6 +23,9 @@ pub struct Monitor {
 pub struct Vitals {
     /// What the directory is told.
     pub health: Health,
+    /// Whether it has been ready, and open ever since. What makes a working server unready, a new
+    /// map or a region with no owner, does so to all, and a load balancer must not drop them all.
+    pub(crate) takes_clients: bool,
     pub(crate) front: FrontCounters,
     pub(crate) host: HostCounters,
     pub(crate) replication: Counters,
@@ -34,7 +38,7 @@ pub struct Vitals {
 impl Monitor {
     /// A monitor of the server `me`.
     pub fn new(me: ServerId) -> Self {
-        Self { me, examined_at: Instant::now(), work: HashMap::default() }
+        Self { me, examined_at: Instant::now(), work: HashMap::default(), takes_clients: false }
     }
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
@@ -46,9 +50,9 @@ impl Monitor {
             (Vec::from_iter(host.replicas().status()), work, counts)
         })?;
         let (host, replication, handoffs_in_flight) = counts;
-        let (front, regions_heard, is_open) = server
-            .probe()
-            .with_front(|front| (front.counters(), front.owners().count(), front.is_ready()))?;
+        let (front, regions_heard, is_open, is_settled) = server.probe().with_front(|front| {
+            (front.counters(), front.owners().count(), front.is_open(), front.is_ready())
+        })?;
 
         let span_s =
             std::mem::replace(&mut self.examined_at, Instant::now()).elapsed().as_secs_f64();
@@ -65,9 +69,10 @@ impl Monitor {
             replicas.iter().filter(|it| it.role != Role::Learner && is_placed_here(it.region));
         let placed = map.world.land.regions().filter(|&region| is_placed_here(region));
         let regions_unheard = map.world.land.region_count() - regions_heard;
-        let is_ready = regions_unheard == 0
-            && votes.count() == placed.count()
-            && (is_open || map.members[&self.me].standing != Standing::Serving);
+        let is_serving = map.members[&self.me].standing == Standing::Serving;
+        let is_ready =
+            regions_unheard == 0 && votes.count() == placed.count() && (is_settled || !is_serving);
+        self.takes_clients = is_serving && is_open && (self.takes_clients || is_ready);
         let health = Health {
             revision: map.revision,
             is_ready,
@@ -80,6 +85,7 @@ impl Monitor {
         let unsettled = replicas.iter().filter(|it| it.role == Role::Leader && !it.is_settled);
         Some(Vitals {
             health,
+            takes_clients: self.takes_clients,
             front,
             host,
             replication,

@@ -245,11 +245,18 @@ impl Cluster {
     }
 
     async fn is_ready(&self, server: usize) -> Result<bool> {
+        // `/ready` stays true on a server that goes on working, even if some region doesn't.
+        Ok(self.get(server, "/ready").await?.starts_with("HTTP/1.1 200")
+            && self.get(server, "/status").await?.contains(r#""is_ready":true"#))
+    }
+
+    async fn get(&self, server: usize, path: &str) -> Result<String> {
         let mut admin = TcpStream::connect(self.address(ADMIN_PORTS + server)).await?;
-        admin.write_all(b"GET /ready HTTP/1.1\r\nHost: audit\r\n\r\n").await?;
-        let mut status = [0; 12];
-        admin.read_exact(&mut status).await?;
-        Ok(status.ends_with(b"200"))
+        let request = format!("GET {path} HTTP/1.1\r\nHost: audit\r\nConnection: close\r\n\r\n");
+        admin.write_all(request.as_bytes()).await?;
+        let mut response = String::new();
+        admin.read_to_string(&mut response).await?;
+        Ok(response)
     }
 }
 

@@ -294,6 +294,11 @@ impl<O: Outlet> Front<O> {
         self.closed.pop()
     }
 
+    /// Whether this server takes viewers.
+    pub fn is_open(&self) -> bool {
+        self.seating.is_open()
+    }
+
     /// Whether this server takes viewers, agrees with the others on who does, and is fed by
     /// every region.
     pub fn is_ready(&self) -> bool {
