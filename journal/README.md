@@ -19,6 +19,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The edge index](edge-index.md) | Large cells, with parties of viewers inside them. | measured |
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
+| [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
+| [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
+| [One beat](one-beat.md) | Servers step together, so that fewer packets wake anyone. | measured |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
@@ -27,11 +30,13 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
 | [Planned moves](planned-moves.md) | Viewers follow a new map after a notice. | both ran, too noisily to compare |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
+| [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |
 | **Knowing that it works** | | |
 | [Checking](checking.md) | A text history, checked pair by pair at every instant. | estimated; the choice is measured |
 | [Simulation](simulation.md) | Many small runs of the real logic, in virtual time. | argued; the choice is measured |
 | [Bots](bots.md) | One conductor, workers of one kind each, and a proxy for partitions. | argued |
+| [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
 
 Two pages are lists rather than decisions: [the bugs found](bugs-found.md), with what found each, and

@@ -15,7 +15,7 @@ member gets which viewer.
 
 - **By area** (f2ec138, removed in 3204ee1). Tiles of 25 m are dealt to the members by rendezvous
   hashing, and a viewer keeps its server for 3 m past a tile's edge. Neighbours share a server, and so
-  share the index's work. This was the design brief's plan.
+  share the index's work. This was the first plan.
 - **By load.** Any member keeps any viewer. A newcomer is drawn toward the lighter members, and a
   member above 115% of the team's mean sheds a few viewers at a time.
 
