@@ -237,7 +237,9 @@ impl Frame<'_> {
 
     fn check_state(&mut self, track: &Track, Sent { version, fingerprint }: Sent) {
         let possible = track.possible(version);
-        let Some(state) = possible.iter().find(|state| state.fingerprint == fingerprint) else {
+        // Several unanswered changes may each have given this very state.
+        let alike = possible.iter().filter(|state| state.fingerprint == fingerprint);
+        let Some(state) = alike.min_by_key(|state| state.from) else {
             let twin = track.states.iter().position(|state| state.fingerprint == fingerprint);
             let what = match (track.states.get(version as usize), twin) {
                 (None, _) => "which the stored world never reached".to_owned(),
