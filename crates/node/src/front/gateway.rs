@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::{Answer, Batch, Command, Errand, WriterId};
+use meridian_region::{Answer, Batch, Command, Errand, Request, WriterId};
 use meridian_world::{
     Edit, HashMap, HashSet, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version,
 };
@@ -14,14 +14,16 @@ use super::{
 
 const LOOKAHEAD: usize = 64;
 const MAX_BATCH_REQUESTS: usize = 8192;
+/// The most errands of one track in one batch.
+const MAX_RUN: usize = 256;
 /// Each pursuit is a command of its own. Further tracks that have missed are sent again in batches.
 const MAX_PURSUITS_A_STEP: usize = 256;
 const PURSUIT_HOPS: u8 = 16;
 /// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
 const FIRST_PATIENCE: Duration = Duration::from_millis(400);
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
-/// For a batch that is known to have travelled a link that was losing letters.
-const PATIENCE_AFTER_LOSS: Duration = Duration::from_millis(150);
+/// A batch is repeated this soon over a link that is known to be losing letters.
+const REPEAT_AFTER: Duration = Duration::from_millis(90);
 /// A region with no owner for longer than any failover takes has lost its majority.
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// How long the route to an object that isn't being changed is remembered.
@@ -41,6 +43,8 @@ pub(super) trait Clients {
 }
 
 pub(super) type Sighting = (RegionId, Version);
+/// A command to send, after its region's owner and its region.
+pub(super) type Order = (ServerId, RegionId, Command);
 type TrackId = (ConnectionId, Subject);
 
 pub(super) struct Gateway {
@@ -74,9 +78,36 @@ struct Flight {
     owner: ServerId,
     /// It may pass through any region, and not just the one that it was sent to.
     is_pursuit: bool,
+    /// When its last copy left.
     sent_at: Moment,
-    patience: Duration,
+    give_up_at: Moment,
     runs: Vec<(TrackId, usize)>,
+}
+
+impl Flight {
+    fn order(&self, batch: Batch) -> Order {
+        let command = match self.is_pursuit {
+            true => Command::Pursue { batch, hops_left: PURSUIT_HOPS },
+            false => Command::Serve(batch),
+        };
+        (self.owner, self.region, command)
+    }
+
+    /// The same requests again, unless one of their writers has been forgotten.
+    fn copy_requests(
+        &self,
+        writers: &mut HashMap<ConnectionId, Writer>,
+        clock: Stamp,
+    ) -> Option<Vec<Request>> {
+        let mut requests = Vec::new();
+        for &((connection, subject), count) in &self.runs {
+            let writer = writers.get_mut(&connection)?;
+            let track = writer.tracks.get_mut(&subject)?;
+            track.doubt(count);
+            track.fill(&mut requests, count, writer.id, writer.answers_read, clock);
+        }
+        Some(requests)
+    }
 }
 
 #[derive(Clone)]
@@ -168,14 +199,14 @@ impl Gateway {
         self.waiting += 1;
     }
 
-    /// The commands to send now, each with its region and that region's owner.
+    /// The commands to send now.
     pub fn flush(
         &mut self,
         (now, clock): (Moment, Stamp),
         owner_of: impl Fn(RegionId) -> Option<ServerId>,
         clients: &mut impl Clients,
-    ) -> Vec<(ServerId, RegionId, Command)> {
-        let overdue = self.recall(|flight| now - flight.sent_at >= flight.patience);
+    ) -> Vec<Order> {
+        let overdue = self.recall(|flight| now >= flight.give_up_at);
         for region in overdue {
             let patience = &mut self.routes[region.index()].patience;
             *patience = LAST_PATIENCE.min(2 * *patience);
@@ -187,12 +218,10 @@ impl Gateway {
                 continue;
             };
             for id in self.take_outrun(&mut tracks) {
-                let batch = self.launch((now, clock), (region, owner), true, &mut vec![id]);
-                batches.push((owner, region, Command::Pursue { batch, hops_left: PURSUIT_HOPS }));
+                batches.push(self.launch((now, clock), (region, owner), true, &mut vec![id]));
             }
             while !tracks.is_empty() {
-                let batch = self.launch((now, clock), (region, owner), false, &mut tracks);
-                batches.push((owner, region, Command::Serve(batch)));
+                batches.push(self.launch((now, clock), (region, owner), false, &mut tracks));
             }
         }
         self.outrun.clear();
@@ -213,7 +242,7 @@ impl Gateway {
         (region, owner): (RegionId, ServerId),
         is_pursuit: bool,
         tracks: &mut Vec<TrackId>,
-    ) -> Batch {
+    ) -> Order {
         let room = tracks.len().min(MAX_BATCH_REQUESTS);
         let (mut requests, mut runs) = (Vec::with_capacity(room), Vec::with_capacity(room));
         while let Some(id) = tracks.pop_if(|_| requests.len() < MAX_BATCH_REQUESTS) {
@@ -222,15 +251,22 @@ impl Gateway {
             }
             let Some(writer) = self.writers.get_mut(&id.0) else { continue };
             let track = writer.tracks.get_mut(&id.1).expect("a track with errands is kept");
-            runs.push((id, track.fill(&mut requests, writer.id, writer.answers_read, clock)));
+            runs.push((
+                id,
+                track.fill(&mut requests, MAX_RUN, writer.id, writer.answers_read, clock),
+            ));
         }
-        let patience = self.routes[region.index()].patience;
+        let give_up_at = now + self.routes[region.index()].patience;
         self.next_batch += 1;
-        self.flights.insert(
-            self.next_batch,
-            Flight { region, owner, is_pursuit, sent_at: now, patience, runs },
-        );
-        Batch { gateway: self.me, number: self.next_batch, sent: clock, requests }
+        let flight = Flight { region, owner, is_pursuit, sent_at: now, give_up_at, runs };
+        let order = flight.order(Batch {
+            gateway: self.me,
+            number: self.next_batch,
+            sent: clock,
+            requests,
+        });
+        self.flights.insert(self.next_batch, flight);
+        order
     }
 
     /// Keeps tracks whose region has no owner. Once it has stopped, refuses all that can be.
@@ -340,12 +376,28 @@ impl Gateway {
         });
     }
 
-    /// A letter to or from `server` was lost, and may have been a batch or its answer.
-    pub fn handle_loss(&mut self, server: ServerId) {
-        for flight in self.flights.values_mut().filter(|it| it.owner == server || it.is_pursuit) {
-            flight.patience = PATIENCE_AFTER_LOSS;
-            self.routes[flight.region.index()].patience = FIRST_PATIENCE;
+    /// A letter to or from `server` was lost, so this returns copies of what may have been in it.
+    ///
+    /// The flights go on, and the first answer counts. If they were given up instead, then over a
+    /// link that is slow as well as lossy no answer would ever come in time.
+    pub fn handle_loss(&mut self, (now, clock): (Moment, Stamp), server: ServerId) -> Vec<Order> {
+        let mut copies = Vec::new();
+        for (&number, flight) in &mut self.flights {
+            if (flight.owner == server || flight.is_pursuit)
+                && now - flight.sent_at >= REPEAT_AFTER
+                && let Some(requests) = flight.copy_requests(&mut self.writers, clock)
+            {
+                flight.sent_at = now;
+                copies.push(flight.order(Batch {
+                    gateway: self.me,
+                    number,
+                    sent: clock,
+                    requests,
+                }));
+            }
         }
+        self.retries += copies.len() as u64;
+        copies
     }
 
     /// This server has rejoined the others. Regions that seemed stopped may only have been unheard.
@@ -360,7 +412,7 @@ impl Gateway {
             for (id, count) in flight.runs {
                 let track = self.writers.get_mut(&id.0).and_then(|w| w.tracks.get_mut(&id.1));
                 let Some(track) = track else { continue };
-                track.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
+                track.doubt(count);
                 self.ready.entry(flight.region).or_default().push(id);
             }
             self.retries += 1;

@@ -35,7 +35,7 @@ pub use self::{
 use self::{
     connection::{Connections, Farewell},
     frames::Bench,
-    gateway::{Clients, Gateway, Sighting},
+    gateway::{Clients, Gateway, Order, Sighting},
     seal::Seal,
     seating::Seating,
     strain::Strain,
@@ -173,7 +173,10 @@ impl<O: Outlet> Front<O> {
             }
             // With a backlog the cause is likely a full queue, which retries would only keep full.
             News::Loss(_) if self.gateway.waiting > BACKLOG_ERRANDS => {}
-            News::Loss(server) => self.gateway.handle_loss(server),
+            News::Loss(server) => {
+                let copies = self.gateway.handle_loss((now, self.clock), server);
+                self.dispatch(copies);
+            }
             News::Peers(peers) => {
                 let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
                 self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
@@ -278,7 +281,11 @@ impl<O: Outlet> Front<O> {
         let mut clients =
             Recipients { now, connections, view: &self.view, world, adrift: &mut self.adrift };
         let batches = self.gateway.flush((now, self.clock), |r| self.mirror.owner(r), &mut clients);
-        for (owner, region, command) in batches {
+        self.dispatch(batches);
+    }
+
+    fn dispatch(&mut self, orders: Vec<Order>) {
+        for (owner, region, command) in orders {
             let command = command.encode().into();
             self.tell_host(HostErrand::Send(owner, ForHost::Propose(region, command)));
         }

@@ -12,9 +12,6 @@ use smallvec::SmallVec;
 
 use super::gateway::Sighting;
 
-/// The most errands of one track in one batch.
-const MAX_RUN: usize = 256;
-
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Subject {
@@ -68,13 +65,14 @@ impl Track {
     pub fn fill(
         &mut self,
         requests: &mut Vec<Request>,
+        most: usize,
         writer: WriterId,
         answers_read: u64,
         clock: Stamp,
     ) -> usize {
         self.unread.retain(|(ordinal, _)| *ordinal >= answers_read);
         let mut oldest_retry = self.unread.iter().map(|(_, sequence)| *sequence).min();
-        let run = &self.queue[..self.queue.len().min(MAX_RUN)];
+        let run = &self.queue[..self.queue.len().min(most)];
         requests.extend(run.iter().map(|pending| {
             let mut errand = pending.errand.clone();
             if let Errand::Change { sequence, retry_depth, age_ms, .. } = &mut errand {
@@ -100,6 +98,11 @@ impl Track {
     pub fn warm(&self) {
         let first = self.queue.first().map(|it| (it.number, discriminant(&it.errand)));
         black_box((self.region, self.used_at, self.unread.len(), first));
+    }
+
+    /// A copy of the first `count` errands may take effect without the gateway hearing of it.
+    pub fn doubt(&mut self, count: usize) {
+        self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
 
     /// The connection's `ordinal`-th answer, counted from 0, is to this track's change `sequence`.
