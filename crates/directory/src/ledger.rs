@@ -123,7 +123,11 @@ impl Ledger {
 
     /// What servers go by.
     pub fn map(&self) -> Map {
-        let is_serving = |id: &ServerId| self.seats[id].phase == Phase::Serving;
+        // A drain shows only once there is a plan for it, or everything would move twice.
+        let is_serving = |id: &ServerId| match self.seats[id].phase {
+            Phase::Draining => self.planned_for.contains_key(id),
+            phase => phase == Phase::Serving,
+        };
         let member = |(id, seat): (&ServerId, &Seat)| {
             let Profile { peer_address, client_url, domain, .. } = seat.profile.clone();
             let standing = if is_serving(id) { Standing::Serving } else { Standing::Draining };
