@@ -29,6 +29,8 @@ const LONGEST_REST: Duration = Duration::from_secs(3);
 /// Viewers follow a new map only after this long. By then every server has it, and those that are
 /// to get viewers have served their probation and mirror what the viewers see.
 const NOTICE: Duration = Duration::from_secs(2);
+/// Well within the notice.
+const REVIEWS_TO_COVER: usize = 8;
 /// A region stays mirrored this long after the last need of it.
 const COVER_LIFE: Duration = Duration::from_secs(2);
 
@@ -117,10 +119,12 @@ impl Seating {
             let seat = if self.is_open { claimant } else { stand_in() };
             let seat = seat.or_else(|| self.any_trusted(region.0.into()).filter(|_| !self.is_open));
             self.seats[region.index()] = seat.unwrap_or(self.me);
-            let is_next = self.map.servers_of(region).first() == Some(&self.me) && is_willing;
-            if claimant == Some(self.me) || is_next {
+            if claimant == Some(self.me) {
                 self.cover(now, region);
             }
+        }
+        if is_willing {
+            self.cover_coming_regions(now);
         }
         self.review_crowds(now, delivered);
         let before = self.covered.len();
@@ -135,6 +139,15 @@ impl Seating {
         {
             self.rests_until = now + LONGEST_REST.min(absence / 2);
         }
+    }
+
+    /// Mirrors what the newest map brings, by degrees: all in one step would hold up its viewers.
+    fn cover_coming_regions(&mut self, now: Moment) {
+        let is_next = |region: &RegionId| self.map.servers_of(*region).first() == Some(&self.me);
+        let (old, new): (Vec<_>, Vec<_>) =
+            self.land().regions().filter(is_next).partition(|it| self.covered.contains_key(it));
+        let share = (old.len() + new.len()).div_ceil(REVIEWS_TO_COVER);
+        old.into_iter().chain(new.into_iter().take(share)).for_each(|it| self.cover(now, it));
     }
 
     fn review_crowds(&mut self, now: Moment, delivered: Option<u64>) {
