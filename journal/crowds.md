@@ -31,12 +31,15 @@ violations say little:
 | `crowd-spot --fans 5000`, 73 | area | 3.11 | 1.69 | 19 | 168 ms | 0 |
 | | load | 3.15 | 0.87 | 10 | 168 ms | 0 |
 
-A split by area with cuts that follow the crowd would be more even than hashed tiles. It was not
-built: it still moves everyone who walks over a cut, and it still can't split one spot.
+That trial flatters load in one way: its tiles are smaller than the index's cells, so each server still
+had most cells. The view benchmark cuts the crowd into eight compact parts, which is the best that area
+could do. There a server with 3,070 viewers took 0.50 to 0.68 cores and 12 to 17 µs a frame. One with every
+eighth fan, 2,534 viewers, took 0.76 cores and 20.5 µs. So ideal cuts would save about 2 of the concert's
+16 cores (an estimate), less the cost of moving everyone who walks over one. They still can't split a spot.
 
 ## Choice
 
-By load. Area saved no CPU that we could measure, moved eight to eleven times as many viewers in
+By load. Area as built saved no CPU, moved eight to eleven times as many viewers in
 the concert, and left one server with twice the work on a spot. Load needs no geometry, so borders,
 corners, towers and spots are all the same case.
 
@@ -47,8 +50,9 @@ oscillation. The test in `crowds.rs` holds five shapes to "no move at all in a s
 
 ## Wrong guesses
 
-- **That sharing by cell would favour area.** Cells are 50 m, so the concert has about 36, and a
-  quarter of the crowd still puts dozens of viewers in each.
+- **That the first trial settled it.** It showed no gain from sharing, and we believed that until the
+  view benchmark showed a tenth. A preference for neighbours among the members with room is the next
+  thing to try.
 - **That viewers are all of the load.** The first balanced concert still failed, on one server only.
   Timing each part of its step showed why: the connections that drive the concert's objects were all
   there, and carrying 280,000 changes a second took 35% of its front thread. Changes now count as load,
