@@ -21,11 +21,20 @@ second, most of them to one region. The logs were in memory, on 12 cores of a bu
 | A heavy writer is read again only when all its changes are answered (two runs) | 720, 724 ms | 1,230, 1,110 ms | 1,966, 2,306 MB |
 | **At most 16,384 changes are taken in a step, and the backlog is capped** (5c2ae74) | 73 ms | 232 ms | 1,459 MB |
 
+**Staying up.** `meridian bench surge --scale 0.7 --servers 4 --seconds 60`, confined to few cores. The
+surge needs about 4.4 (an estimate from the full scale). The two runs had different limits, so they show
+what each design does and not how much better one is.
+
+| design | cores | result |
+| --- | --- | --- |
+| A late step serves every viewer who has become due, and a host applies all that is committed | 1 | Hosts went silent for over 700 ms, lost each other 109 times, and had not settled 30 s after the end. On 3 cores at full scale it gave no result either. |
+| **Under strain a step serves only its own fifth of the viewers; a host applies 1 MB at a time; a gateway's patience follows the round trip** | 2 | No server lost another. The first table held. Memory stayed near 900 MB, and rose to 1,270 as the refused logins came in. Normal again 6.3 s after the surge, against a goal of 5. |
+
 ## Choice
 
-The bold row, in `crates/node/src/front/{strain,load}.rs`. Under the first remedy budgets fall to
-40 kB/s, which still carries a crowded viewer's nearest objects. Frames need no remedy of their own: a
-viewer is owed states rather than a queue, so a slow server just sends fewer.
+The bold rows, in `crates/node/src/front/{strain,load}.rs`. Under the first remedy budgets fall to
+40 kB/s, which still carries a crowded viewer's nearest objects. A viewer is owed states rather than a queue,
+so a slow server just sends fewer frames, and writes come first.
 
 ## Wrong guesses
 

@@ -157,7 +157,8 @@ impl HostThread {
             self.calls.try_iter().for_each(|call| call(&mut self.host));
             self.give_output(now);
             shared.end_round(now, |rounds| &mut rounds.host_turn);
-            if !(self.host.is_hurried() || self.peers.has_unread()) {
+            let has_work = self.host.next_timeout() <= now || self.peers.has_unread();
+            if !(has_work || self.host.is_hurried()) {
                 let now = shared.clock.now();
                 let nap = now.next_beat(NAP, Duration::ZERO) - now;
                 thread::park_timeout(nap);

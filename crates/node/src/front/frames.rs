@@ -10,6 +10,7 @@ use super::{Front, Outlet, connection::Connection};
 
 /// A client hears something at least this often, so that it can tell when it has lost its server.
 const KEEP_ALIVE: Duration = Duration::from_millis(200);
+const LONG_SILENCE: Duration = Duration::from_millis(500);
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 const MAX_BACKLOG_BYTES: usize = 32 << 10;
 /// A guess at the frame that fills a set.
@@ -48,9 +49,10 @@ impl<O: Outlet> Front<O> {
             match &connection.viewer {
                 _ if is_backed_up => {}
                 Some(viewer) if self.view.is_due(viewer) => due.push(connection),
-                Some(_) => {}
-                None if connection.has_news(now) => connection.speak(now, &mut message),
-                None => {}
+                // Only under strain is a viewer's turn so long in coming.
+                Some(_) if now - connection.spoke_at < LONG_SILENCE => {}
+                _ if connection.has_news(now) => connection.speak(now, &mut message),
+                _ => {}
             }
         }
         let mut viewers: Vec<_> = due.iter_mut().filter_map(|due| due.viewer.as_mut()).collect();

@@ -305,13 +305,21 @@ impl Gateway {
         }
     }
 
-    pub fn handle_answers(&mut self, batch: u64, answers: Vec<Answer>, clients: &mut impl Clients) {
+    pub fn handle_answers(
+        &mut self,
+        now: Moment,
+        batch: u64,
+        answers: Vec<Answer>,
+        clients: &mut impl Clients,
+    ) {
         let is_whole = |f: &Flight| f.runs.iter().map(|run| run.1).sum::<usize>() == answers.len();
         let Some((_, flight)) = self.flights.extract_if(batch..=batch, |_, f| is_whole(f)).next()
         else {
             return;
         };
-        self.routes[flight.region.index()] = HEALTHY;
+        // A region that is slow but working must not be sent everything twice.
+        let patience = (3 * (now - flight.sent_at)).clamp(FIRST_PATIENCE, LAST_PATIENCE);
+        self.routes[flight.region.index()] = Route { patience, ..HEALTHY };
         let mut answers = answers.into_iter();
         for runs in flight.runs.chunks(LOOKAHEAD) {
             self.expect(runs.iter().map(|(id, _)| *id));

@@ -50,16 +50,17 @@ use crate::{
 /// Each connection, and the seating, is reviewed once in this many steps.
 const STEPS_PER_REVIEW: usize = 5;
 const STEPS_PER_TIDY: usize = 100;
-const MAX_MISSED_STEPS: u128 = 100;
+const MAX_MISSED_STEPS: u32 = 100;
 /// About as long as a server takes to get over an overload that has ended.
 const RETRY_AFTER_MS: u32 = 2000;
 const REDIRECTS_PER_STEP: usize = 10;
 /// So many errands waiting for regions are a strain, and so many more are the limit.
 const BACKLOG_ERRANDS: usize = 1 << 17;
-const MAX_WAITING_ERRANDS: usize = 1 << 19;
+const MAX_WAITING_ERRANDS: usize = 1 << 18;
 /// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
 /// waiting for the other. In pieces, they all work at the same time.
 const CHANGES_PER_STEP: usize = 16_384;
+const MAX_STEPS_OF_INTAKE: usize = 3;
 /// A writer with fewer than this waiting is never pushed back.
 const LIGHT_WRITER_ERRANDS: usize = 64;
 /// A region that has no owner by then doesn't keep a new server from opening.
@@ -92,8 +93,8 @@ pub struct Front<O> {
     seating: Seating,
     strain: Strain,
     spare_redirects: usize,
-    /// The changes taken since the last step.
-    intake: usize,
+    /// How many more changes heavy writers may bring before the next step.
+    spare_intake: usize,
     mirror: Mirror<Key>,
     view: View,
     benches: Vec<Bench>,
@@ -126,7 +127,7 @@ impl<O: Outlet> Front<O> {
             seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
             strain: Strain::default(),
             spare_redirects: 0,
-            intake: 0,
+            spare_intake: CHANGES_PER_STEP,
             mirror,
             view: View::new(&map.world, settings.view),
             benches: Vec::new(),
@@ -169,7 +170,7 @@ impl<O: Outlet> Front<O> {
                     world,
                     adrift: &mut self.adrift,
                 };
-                self.gateway.handle_answers(batch, answers, &mut clients);
+                self.gateway.handle_answers(now, batch, answers, &mut clients);
             }
             // With a backlog the cause is likely a full queue, which retries would only keep full.
             News::Loss(_) if self.gateway.waiting > BACKLOG_ERRANDS => {}
@@ -238,7 +239,7 @@ impl<O: Outlet> Front<O> {
         let session = self.connections.get(id).and_then(|open| open.session.as_ref());
         let is_coping = self.strain.relief() < Relief::PushingBack;
         let room = if is_coping { MAX_WAITING_ERRANDS } else { BACKLOG_ERRANDS };
-        let has_room = (self.gateway.waiting < room && self.intake < CHANGES_PER_STEP)
+        let has_room = (self.gateway.waiting < room && self.spare_intake > 0)
             || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS;
         has_room
             && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
@@ -254,19 +255,31 @@ impl<O: Outlet> Front<O> {
         self.notice_stall(now);
         self.forward(now);
         self.steps += 1;
-        let step = Duration::from_millis(self.settings.view.step_ms.into());
-        let tick = step * self.settings.view.steps_per_tick;
-        self.strain.note_step(now, tick, self.gateway.waiting > BACKLOG_ERRANDS);
-        self.next_step = self.next_step + step;
-        // Steps are the view's clock, so those that were missed must still be counted.
-        let missed = (now - self.next_step).as_micros() / step.as_micros();
-        (0..missed.min(MAX_MISSED_STEPS)).for_each(|_| self.view.step(&mut []));
-        self.next_step = self.next_step + step * missed as u32;
+        let stride = self.keep_time(now);
         self.make_rounds(now);
         self.settle_arrivals(now);
         self.write_frames(now, workers);
         self.tend_feeds(now);
-        self.intake = 0;
+        // Slow steps must not slow the writers too.
+        self.spare_intake = CHANGES_PER_STEP * stride.clamp(1, MAX_STEPS_OF_INTAKE);
+    }
+
+    /// Plans the next step, and returns how many steps' time has passed since the last.
+    ///
+    /// Steps are the view's clock. After a hiccup the missed ones are counted, and all the viewers
+    /// who were due in them are served at once. Under strain that would make every step a long one,
+    /// with nothing read meanwhile. So then the view's clock runs slow instead.
+    fn keep_time(&mut self, now: Moment) -> usize {
+        let step = Duration::from_millis(self.settings.view.step_ms.into());
+        let is_strained = self.strain.relief() >= Relief::Rationing;
+        let limit =
+            if is_strained { step + step / 2 } else { step * self.settings.view.steps_per_tick };
+        self.strain.note_step(now, limit, self.gateway.waiting > BACKLOG_ERRANDS);
+        let missed = ((now - self.next_step).as_micros() / step.as_micros()) as u32;
+        self.next_step = self.next_step + step * (1 + missed);
+        let counted = if is_strained { 0 } else { missed.min(MAX_MISSED_STEPS) };
+        (0..counted).for_each(|_| self.view.step(&mut []));
+        1 + missed as usize
     }
 
     /// Sends clients' changes to their regions. [`Front::step`] does so too, but a shell that calls

@@ -250,7 +250,7 @@ impl<O: Outlet> Front<O> {
             }
             changes.push((change.sequence, Change::try_from(change)?));
         }
-        self.intake += changes.len();
+        self.spare_intake = self.spare_intake.saturating_sub(changes.len());
         self.gateway.set_answers_read(id, submit.answers_read);
         self.gateway.expect(changes.iter().map(|(_, change)| (id, Subject::Object(change.id))));
         changes

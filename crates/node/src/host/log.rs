@@ -64,6 +64,7 @@ impl Host {
     }
 
     fn apply(&mut self, id: RegionId, entry: &[u8]) {
+        self.applied_bytes += entry.len();
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         #[cfg(feature = "planted-bugs")]
         if self.settings.bug == Some(crate::Bug::AdmitTwice) {

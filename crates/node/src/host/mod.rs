@@ -29,6 +29,9 @@ use crate::{
 const TICK: Duration = Duration::from_millis(20);
 /// When a region changes owner its writers are already waiting, so for this long nothing is batched.
 const HURRY: Duration = Duration::from_millis(150);
+/// A backlog of entries is applied this much at a time, so that heartbeats go on and load sets off
+/// no election.
+const MAX_APPLIED_BYTES: usize = 1 << 20;
 const HURRIED_SLOT: Duration = Duration::from_millis(2);
 
 /// A front that has announced nothing for this long is stuck, and must be sent no clients.
@@ -56,6 +59,8 @@ pub struct Host {
     reachable: Vec<ServerId>,
     to_front: VecDeque<ToFront>,
     has_waiting: bool,
+    /// The size of the entries applied since the last timeout.
+    applied_bytes: usize,
     hurried_until: Moment,
     next_slot: Moment,
     next_tick: Moment,
@@ -109,6 +114,7 @@ impl Host {
             reachable: Vec::new(),
             to_front: VecDeque::new(),
             has_waiting: false,
+            applied_bytes: 0,
             hurried_until: now,
             next_slot: now,
             next_tick: now,
@@ -178,6 +184,9 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
+        if self.applied_bytes >= MAX_APPLIED_BYTES {
+            return self.now;
+        }
         if self.has_waiting { self.next_slot.min(self.next_tick) } else { self.next_tick }
     }
 
@@ -185,6 +194,7 @@ impl Host {
     pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
         self.now = now;
         self.clock = self.clock.max(wall_clock);
+        self.applied_bytes = 0;
         if now >= self.next_tick {
             self.next_tick = now.next_beat(TICK, self.settings.slot);
             self.tick();
@@ -297,7 +307,9 @@ impl Host {
 
     /// Acts on all that replication and the publisher have ready.
     fn catch_up(&mut self) {
-        while let Some(event) = self.replicas.poll_event() {
+        while self.applied_bytes < MAX_APPLIED_BYTES
+            && let Some(event) = self.replicas.poll_event()
+        {
             self.handle_replication(event);
         }
         self.tend_successions();
