@@ -7,6 +7,8 @@ mod mischief;
 mod network;
 mod pipes;
 mod servers;
+#[cfg(test)]
+mod stories;
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
@@ -79,6 +81,11 @@ impl<'a> Simulation<'a> {
     }
 
     pub fn run(mut self) -> Verdict {
+        self.open();
+        self.finish()
+    }
+
+    fn open(&mut self) {
         for (server, incarnation) in self.map.founders.clone() {
             self.start(server.0 as usize, incarnation);
         }
@@ -86,6 +93,9 @@ impl<'a> Simulation<'a> {
         for (client, role) in self.scenario.roles.iter().enumerate() {
             self.agenda.at(role.cues[0].0, Event::Cue(client));
         }
+    }
+
+    fn finish(mut self) -> Verdict {
         self.play_until(self.scenario.quiet);
         self.settle();
         self.read_back();

@@ -1,0 +1,109 @@
+//! Those who need nothing from the machines that fail must not notice.
+
+use std::time::Duration;
+
+use meridian_checker::{Excuse, Promise, Scope};
+use meridian_world::{Edit, Moment, RegionId};
+use rayon::prelude::*;
+
+use super::{Blow, Simulation, after_opening, assert_kept, judge, spot};
+use crate::{Scenario, scenario::workload::Role};
+
+const STEP: Duration = Duration::from_millis(130);
+const STEPS_PER_STAY: u32 = 9;
+const FAULT_AT_MS: u64 = 3000;
+
+impl Scenario {
+    /// Adds a viewer who paces about, and teleports round `haunts`, the first of which is the home
+    /// of its ids. A pet follows it in and out of sight, and a toy is made and deleted at each stay.
+    fn add_resident(&mut self, mut at: Moment, haunts: &[RegionId]) {
+        let mut ids = self.ids_of(haunts[0]).skip(3 * self.roles.len());
+        let [avatar, pet, toy] = [(); 3].map(|()| ids.next().unwrap());
+        let mut role = Role::viewer(at, avatar, spot(haunts[0], 0));
+        role.create(at, pet, spot(haunts[0], 0), 1000);
+        for step in 0.. {
+            at = at + STEP;
+            if at > self.quiet {
+                break;
+            }
+            let (stay, pace) = (step / STEPS_PER_STAY, step % STEPS_PER_STAY);
+            let region = haunts[stay as usize % haunts.len()];
+            role.move_to(at, avatar, spot(region, pace * 500));
+            role.move_to(at, pet, spot(region, pace * 12_000));
+            match pace {
+                1 => role.create(at, toy, spot(region, 5000), 1000),
+                5 => role.submit(at, toy, Edit::Delete),
+                _ => {}
+            }
+        }
+        self.roles.push(role);
+    }
+
+    /// Adds one resident who stays in each of `regions`, and one who starts there and tours them all.
+    fn populate(&mut self, at: Moment, regions: &[RegionId]) {
+        for (index, &region) in regions.iter().enumerate() {
+            let at = at + Duration::from_millis(97 * index as u64);
+            self.add_resident(at, &[region]);
+            self.add_resident(at, &[&regions[index..], &regions[..index]].concat());
+        }
+    }
+}
+
+/// The victim follows some of the bystanders' regions. Neither its failure nor its return excuses
+/// them, and they go on crossing borders and changing servers throughout.
+fn check_bystanders(blow: Blow, victim: usize) {
+    let mut scenario = Scenario::strip(10, 5, victim as u64);
+    let (placement, from) = (scenario.placement(), after_opening(FAULT_AT_MS));
+    scenario.strike(blow, &[victim], from, Duration::from_secs(7));
+    scenario.quiet = scenario.healed + Duration::from_secs(6);
+    // Nothing here is seen from beyond its own region.
+    let (struck, spared): (Vec<_>, Vec<_>) =
+        scenario.world.land.regions().partition(|region| placement[region.index()][0] == victim);
+    assert!(spared.iter().any(|region| placement[region.index()].contains(&victim)));
+    scenario.populate(after_opening(0), &struck);
+    let dependents = scenario.roles.iter().flat_map(Role::ids).collect();
+    scenario.populate(after_opening(0), &spared);
+
+    let verdict = Simulation::new(&scenario).run();
+    let mut history = verdict.history.unwrap();
+    (history.run.faults, history.run.excuses) = (Vec::new(), Vec::new());
+    assert!(judge(&history).broken().any(|it| it == Promise::Stale), "the fault hurt nobody");
+    history.run.excuses.push(Excuse { from, until: from, scope: Scope::Objects(dependents) });
+    assert_kept(&history, &verdict.complaints, &scenario.to_string());
+}
+
+#[test]
+fn viewers_who_need_nothing_from_a_failed_machine_keep_every_deadline() {
+    let cases: Vec<_> = Blow::ALL.into_iter().flat_map(|blow| [(blow, 0), (blow, 2)]).collect();
+    cases.into_par_iter().for_each(|(blow, victim)| check_bystanders(blow, victim));
+}
+
+/// All are excused for the first 5 s, and after that only what is in the stopped regions.
+fn check_stopped_region(blow: Blow, survivor: usize) {
+    let mut scenario = Scenario::strip(7, 7, survivor as u64);
+    let (placement, from) = (scenario.placement(), after_opening(FAULT_AT_MS));
+    let mut victims = placement[3].clone();
+    victims.remove(survivor);
+    scenario.strike(blow, &victims, from, Duration::from_secs(12));
+    scenario.quiet = scenario.healed + Duration::from_secs(7);
+    let (stopped, going): (Vec<_>, Vec<_>) = (scenario.world.land.regions())
+        .partition(|region| victims.iter().all(|it| placement[region.index()].contains(it)));
+    assert!(going.len() >= 4, "too little of the world is left");
+    scenario.populate(after_opening(0), &stopped);
+    scenario.populate(after_opening(0), &going);
+    scenario.add_resident(from + Duration::from_secs(8), &going);
+
+    let verdict = Simulation::new(&scenario).run();
+    let refusals = verdict.coverage.get("changes refused by a stopped region");
+    assert!(refusals.is_some(), "{scenario}nothing was refused as unavailable");
+    let mut history = verdict.history.unwrap();
+    history.run.excuses =
+        vec![Excuse { from, until: scenario.healed, scope: Scope::Regions(stopped) }];
+    assert_kept(&history, &verdict.complaints, &scenario.to_string());
+}
+
+#[test]
+fn a_region_without_a_majority_refuses_writes_and_recovers_while_the_rest_goes_on() {
+    let cases: Vec<_> = Blow::ALL.into_iter().flat_map(|blow| [(blow, 0), (blow, 2)]).collect();
+    cases.into_par_iter().for_each(|(blow, survivor)| check_stopped_region(blow, survivor));
+}
