@@ -9,11 +9,12 @@ use meridian_world::{Edit, MAX_SIZE_MM, Moment, ObjectId, Patch, RegionId};
 use rayon::prelude::*;
 
 use super::{Blow, Simulation, after_opening, assert_kept, spot};
-use crate::{Scenario, Weather, scenario::workload::Role};
+use crate::{Bug, Scenario, Weather, scenario::workload::Role};
 
 const SERVERS: usize = 5;
 const SOURCE: RegionId = RegionId(1);
 const TARGET: RegionId = RegionId(3);
+const BEYOND: RegionId = RegionId(4);
 const HANDOFF_AT_MS: u64 = 2500;
 /// No packet is faster.
 const GLANCE: Duration = Duration::from_micros(20);
@@ -68,14 +69,17 @@ fn script(fate: Fate, luck: u64) -> (Scenario, ObjectId) {
         Fate::MovesAndShrinks => writer.submit(at, giant, patch(Some(1000))),
         Fate::IsDeleted => writer.submit(at, giant, Edit::Delete),
     }
-    // Its next change follows it into the fault, and its last must be on time.
-    let next = at + Duration::from_millis(300);
-    match fate {
-        Fate::IsDeleted => writer.create(next, giant, spot(SOURCE, 4000), MAX_SIZE_MM),
-        _ => writer.move_to(next, giant, spot(TARGET, 4000)),
+    // More changes follow it into the fault. A stranger's go straight to the id's home.
+    let mut stranger = Role::default();
+    for (role, delay_ms) in [(&mut stranger, 150), (&mut writer, 300)] {
+        let next = at + Duration::from_millis(delay_ms);
+        match fate {
+            Fate::IsDeleted => role.create(next, giant, spot(BEYOND, 0), MAX_SIZE_MM),
+            _ => role.move_to(next, giant, spot(BEYOND, delay_ms as u32)),
+        }
     }
     writer.move_to(scenario.quiet, giant, spot(SOURCE, 5000));
-    scenario.roles.extend([traveller, writer]);
+    scenario.roles.extend([traveller, writer, stranger]);
     (scenario, giant)
 }
 
@@ -117,7 +121,7 @@ fn rehearse(scenario: &Scenario, giant: ObjectId) -> Vec<(Moment, Progress)> {
     aims.flatten().copied().collect()
 }
 
-fn check(fate: Fate, victims: &[RegionId], blow: Blow, luck: u64) {
+fn check(bug: Option<Bug>, fate: Fate, victims: &[RegionId], blow: Blow, luck: u64) {
     let (rehearsal, giant) = script(fate, luck);
     let (aims, placement) = (rehearse(&rehearsal, giant), rehearsal.placement());
     assert_eq!(aims.len(), 9, "{fate:?}, luck {luck}: a step is missing from {aims:?}");
@@ -126,6 +130,7 @@ fn check(fate: Fate, victims: &[RegionId], blow: Blow, luck: u64) {
     for (at, aim) in aims {
         let (mut scenario, _) = script(fate, luck);
         scenario.strike(blow, &victims, at + Duration::from_micros(1), Duration::from_secs(2));
+        scenario.bug = bug;
         if victims.len() > 1 {
             scenario.weather = Weather::Storm;
         }
@@ -150,5 +155,11 @@ fn a_fault_at_any_step_of_a_giants_handoff_breaks_no_promise() {
         }
     }
     (cases.into_par_iter().enumerate())
-        .for_each(|(luck, (fate, victims, blow))| check(fate, victims, blow, luck as u64));
+        .for_each(|(luck, (fate, victims, blow))| check(None, fate, victims, blow, luck as u64));
+}
+
+#[test]
+#[should_panic(expected = "two_owners")]
+fn admitting_the_giant_twice_is_caught() {
+    check(Some(Bug::AdmitTwice), Fate::Moves, &[SOURCE], Blow::Kill, 0);
 }
