@@ -16,7 +16,12 @@ use meridian_server::{Config, Server};
 use meridian_world::ServerId;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-use crate::{create, directory::Location, security::Security, signals::StopRequest};
+use crate::{
+    create,
+    directory::Location,
+    security::Security,
+    signals::{self, StopRequest},
+};
 
 const PULSE: Duration = Duration::from_millis(250);
 /// Shorter than the time after which a silent server is replaced, or systemd loses patience.
@@ -64,6 +69,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    signals::survive_file_size_limit()?;
     if args.exit_with_stdin {
         exit_with_stdin()?;
     }

@@ -1,4 +1,4 @@
-//! Ctrl-C and SIGTERM.
+//! Ctrl-C, SIGTERM and the like.
 
 use std::{
     io,
@@ -26,4 +26,10 @@ impl StopRequest {
     pub fn is_made(&self) -> bool {
         self.0.load(Ordering::SeqCst)
     }
+}
+
+/// Makes a write beyond the limit on a file's size fail with an error that can be reported.
+/// Otherwise it ends the process without a word.
+pub fn survive_file_size_limit() -> io::Result<()> {
+    flag::register(consts::SIGXFSZ, Arc::default()).map(drop)
 }

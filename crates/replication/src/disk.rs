@@ -106,7 +106,13 @@ impl Disk {
             let cause = self.stop_upkeep();
             return Err(failed(&self.path, cause));
         }
-        self.write_batch(writes).map_err(|error| failed(&self.path, error))
+        self.write_batch(writes).map_err(|error| match error {
+            // The engine would show it as a Rust struct.
+            raft_engine::Error::Io(cause) => {
+                failed(&self.path, format!("{}: {cause}", cause.kind()))
+            }
+            other => failed(&self.path, other),
+        })
     }
 
     fn write_batch(&mut self, writes: &[Write]) -> raft_engine::Result<()> {
