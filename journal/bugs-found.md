@@ -30,6 +30,7 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A handoff waited out a 2 s back-off, because its target had been won back by the same server. | simulator, seed 214771 | Any new feed restarts the handoffs to its region |
 | **Half the world stayed stopped after a blackout.** A disk had been restored from a copy, unsynced, and the power loss left its label and its ledger empty. The server refused to start, and after a blackout a region waits for all three of its servers. | real power loss on six machines, in three clusters of three | Either file's damage is treated like a damaged log: the server starts, and is refilled (9046844) |
 | The bench threw a whole history away unchecked if one region couldn't be read back. | the same run | That region counts as `diverged`, and the rest is checked (9690516) |
+| A limit on the size of files ended a server without a word, and a failed write's cause was printed as a Rust struct. | `cli/tests/operating/full_disk.rs` | The signal is handled, and the cause is said in words |
 
 ## Not fixed
 
