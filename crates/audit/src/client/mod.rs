@@ -160,8 +160,9 @@ impl Session {
             self.search.shun(connection.url.clone(), 0);
             self.note(Entry::Lost);
         }
-        let url = self.search.choose();
-        self.search.attempt(url, self.hello(), true);
+        if let Some(url) = self.search.choose() {
+            self.search.attempt(url, self.hello(), true);
+        }
     }
 
     fn hello(&self) -> Bytes {
@@ -177,6 +178,7 @@ impl Session {
     }
 
     fn handle_greeting(&mut self, url: String, greeting: Result<(Link, Bytes)>) {
+        self.search.trying.remove(&url);
         let Ok((link, message)) = greeting else {
             self.search.shun(url, 0);
             return self.search.turn_back();

@@ -7,7 +7,7 @@ use std::sync::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, rngs::StdRng};
 use tokio::task::JoinSet;
@@ -18,6 +18,8 @@ use crate::record::{MS, SECOND, now_us};
 pub(super) struct Search {
     pub access: Access,
     pub attempts: JoinSet<(String, Result<(Link, Bytes)>)>,
+    /// The servers of those attempts. None gets two.
+    pub trying: HashSet<String>,
     pub detours: u32,
     /// When another attempt may race those that are under way.
     next_us: u64,
@@ -33,6 +35,7 @@ impl Search {
         Self {
             access,
             attempts: JoinSet::new(),
+            trying: HashSet::default(),
             detours: 0,
             next_us: 0,
             latest: String::new(),
@@ -42,20 +45,24 @@ impl Search {
         }
     }
 
-    /// Any server, but for choice one that hasn't failed lately.
-    pub fn choose(&mut self) -> String {
+    /// Any server that isn't being tried, but for choice one that hasn't failed lately.
+    pub fn choose(&mut self) -> Option<String> {
         if !self.attempts.is_empty() {
             self.detours += 1;
             self.shun(self.latest.clone(), 0);
         }
-        let all: Vec<_> = self.access.urls.iter().collect();
+        let all: Vec<_> = self.access.urls.iter().filter(|it| !self.trying.contains(*it)).collect();
         let sound: Vec<_> = all.iter().copied().filter(|url| !self.is_shunned(url)).collect();
         let choice = if sound.is_empty() { &all } else { &sound }.choose(&mut self.rng);
-        choice.map(|url| url.to_string()).unwrap_or_default()
+        self.next_us = now_us() + 50 * MS;
+        choice.map(|url| url.to_string())
     }
 
     /// An attempt has 300 ms, but a guess has only 50 ms to open its socket.
     pub fn attempt(&mut self, url: String, hello: Bytes, is_guess: bool) {
+        if !self.trying.insert(url.clone()) {
+            return;
+        }
         let until_us = now_us() + self.rng.random_range(300..350) * MS;
         self.next_us = if is_guess { now_us() + 50 * MS } else { until_us };
         self.latest.clone_from(&url);
@@ -96,5 +103,6 @@ impl Search {
 
     pub fn finish(&mut self) {
         (self.attempts, self.detours, self.next_us) = (JoinSet::new(), 0, 0);
+        self.trying.clear();
     }
 }
