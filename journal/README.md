@@ -11,9 +11,11 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The job](the-job.md) | The number to watch is sight lag, at its worst. | argued |
 | **Keeping the world** | | |
 | [Handoff](handoff.md) | One record for each id, which moves through an outbox with its receipts. | argued; the choice is model-checked |
+| [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
 | [Partial partitions](partial-partitions.md) | Relay through a third server. | argued |
+| [Lost letters](lost-letters.md) | Retries back off for silence, but not for a known loss. | simulated |
 | **Serving viewers** | | |
 | [Ordering](ordering.md) | A client carries a floor from server to server. | argued; each rule was taken out in turn |
 | [The edge index](edge-index.md) | Large cells, with parties of viewers inside them. | measured |

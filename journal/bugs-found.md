@@ -31,10 +31,7 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **Half the world stayed stopped after a blackout.** A disk had been restored from a copy, unsynced, and the power loss left its label and its ledger empty. The server refused to start, and after a blackout a region waits for all three of its servers. | real power loss on six machines, in three clusters of three | Either file's damage is treated like a damaged log: the server starts, and is refilled (9046844) |
 | The bench threw a whole history away unchecked if one region couldn't be read back. | the same run | That region counts as `diverged`, and the rest is checked (9690516) |
 | A limit on the size of files ended a server without a word, and a failed write's cause was printed as a Rust struct. | `cli/tests/operating/full_disk.rs` | The signal is handled, and the cause is said in words |
-
-## Not fixed
-
-When two or three writers move one object between regions many times a second, a change can still be up to
-11 ms overdue: seeds 302085, 303088, 309342 and 309519, of 15,000 at 75357e8. The two that were traced spent
-the time chasing the object. Starting the pursuit at the first miss (0a334d6) cured those four, but failed 3
-of 3,000 fresh seeds, and was taken back.
+| With two or three writers, a change could still spend too long chasing its object. | simulator, `stale` in one seed of 3,500, such as 302085 | Pursuit starts at the first miss, and doesn't wait for slots ([pursuit.md](pursuit.md)) |
+| A pursuit was lost if a region on its way changed owner, which cost 400 ms. | simulator, calm seed 504222 once pursuits were common, and probably 1101668 | It is sent again when any owner changes (a96b8d7), and old owners pass commands on (3a4fb7f) |
+| A flapping link kept changes waiting for up to 9.6 s, as retries backed off. | simulator, the longest pauses of every sweep | Servers notice lost letters ([lost-letters.md](lost-letters.md)) |
+| That fix at first starved writers over a link that was slow as well as lossy. | simulator, seed 2005556, by way of a false alarm | A batch is repeated, not given up (ed09983) |
