@@ -35,3 +35,4 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A pursuit was lost if a region on its way changed owner, which cost 400 ms. | simulator, calm seed 504222 once pursuits were common, and probably 1101668 | It is sent again when any owner changes (a96b8d7), and old owners pass commands on (3a4fb7f) |
 | A flapping link kept changes waiting for up to 9.6 s, as retries backed off. | simulator, the longest pauses of every sweep | Servers notice lost letters ([lost-letters.md](lost-letters.md)) |
 | That fix at first starved writers over a link that was slow as well as lossy. | simulator, seed 2005556, by way of a false alarm | A batch is repeated, not given up (ed09983) |
+| A change waited 2.9 s for a retry, because its owner had lost the region and won it back. | simulator, seed 3003764, the only pause over 3 s in 100,000 seeds | Any new feed has batches for that server repeated |

@@ -23,7 +23,7 @@ A lower cap on the back-off was not tried. It would feed an overload, which is w
 
 Each letter names the one before it, so its reader sees a gap, and says so in its next three heartbeats. While
 either end knows of a loss, batches for that server are repeated every heartbeat, and handoffs stop backing off.
-A gateway with a backlog ignores the news, since then the cause is likely a full queue.
+A gateway with over 8,192 errands waiting ignores the news, since then the cause is likely a full queue.
 
 Real links are TCP, which hides short cuts, and loses letters only with its connection or from a full
 queue. So the gain on real machines is likely smaller, and has not been measured.

@@ -24,6 +24,8 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(400);
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
 /// A batch is repeated this soon over a link that is known to be losing letters.
 const REPEAT_AFTER: Duration = Duration::from_millis(90);
+/// With more errands waiting, a loss is likely from a full queue, which repeats would keep full.
+const MAX_REPEATED_ERRANDS: usize = 8192;
 /// A region with no owner for longer than any failover takes has lost its majority.
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// How long the route to an object that isn't being changed is remembered.
@@ -389,6 +391,9 @@ impl Gateway {
     /// The flights go on, and the first answer counts. If they were given up instead, then over a
     /// link that is slow as well as lossy no answer would ever come in time.
     pub fn handle_loss(&mut self, (now, clock): (Moment, Stamp), server: ServerId) -> Vec<Order> {
+        if self.waiting > MAX_REPEATED_ERRANDS {
+            return Vec::new();
+        }
         let mut copies = Vec::new();
         for (&number, flight) in &mut self.flights {
             if (flight.owner == server || flight.is_pursuit)

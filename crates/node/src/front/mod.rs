@@ -172,12 +172,7 @@ impl<O: Outlet> Front<O> {
                 };
                 self.gateway.handle_answers(now, batch, answers, &mut clients);
             }
-            // With a backlog the cause is likely a full queue, which retries would only keep full.
-            News::Loss(_) if self.gateway.waiting > BACKLOG_ERRANDS => {}
-            News::Loss(server) => {
-                let copies = self.gateway.handle_loss((now, self.clock), server);
-                self.dispatch(copies);
-            }
+            News::Loss(server) => self.mend_loss(now, server),
             News::Peers(peers) => {
                 let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
                 self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
@@ -288,6 +283,8 @@ impl<O: Outlet> Front<O> {
         let owners: Vec<_> = self.mirror.drain_new_owners().collect();
         if !owners.is_empty() {
             owners.iter().for_each(|&(region, owner)| self.gateway.handle_new_owner(region, owner));
+            // An owner that has won its region back has dropped what came meanwhile.
+            owners.iter().for_each(|&(_, owner)| self.mend_loss(now, owner));
             self.tell_host(HostErrand::Owners { owners, are_new: true });
         }
         let (connections, world) = (&mut self.connections, &self.map.world);
@@ -295,6 +292,11 @@ impl<O: Outlet> Front<O> {
             Recipients { now, connections, view: &self.view, world, adrift: &mut self.adrift };
         let batches = self.gateway.flush((now, self.clock), |r| self.mirror.owner(r), &mut clients);
         self.dispatch(batches);
+    }
+
+    fn mend_loss(&mut self, now: Moment, server: ServerId) {
+        let copies = self.gateway.handle_loss((now, self.clock), server);
+        self.dispatch(copies);
     }
 
     fn dispatch(&mut self, orders: Vec<Order>) {
