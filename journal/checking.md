@@ -41,7 +41,7 @@ bytes a version. The largest run that we aim at would need 13 GB for that (an es
 
 ## Wrong guesses
 
-The simulator showed seven places where the checker, or the simulator's use of it, asked for
+The simulator showed eight places where the checker, or the simulator's use of it, asked for
 more than is promised. Each was changed, and each change makes a test easier to pass, so here they all are.
 A second reader later narrowed 1, 4 and 5: see [test-changes.md](test-changes.md).
 
@@ -64,3 +64,5 @@ A second reader later narrowed 1, 4 and 5: see [test-changes.md](test-changes.md
    blind spot, and the report counts it: some object is untraced in about 1 simulated run in 40.
 7. **Only a later login was allowed to supersede a session.** An earlier one that a fault had held up can
    too (seed 32263).
+8. **Of several unanswered changes that would give the very same state**, the first listed was taken for the
+   one shown, which could then seem to come before it was written (seeds 2005556, 2011589). Now the earliest is. (ad4c84a)

@@ -21,6 +21,9 @@ Many small runs rather than few large ones: 1 to 7 servers, 1 to 9 regions, abou
 - **Storms** (65%): up to ten overlapping faults, blackouts and lying disks among them. Only safety is
   promised until 5 s after the last, and a quarter go on long enough to check that recovery.
 
+From seed 1,000,000 on, 15% also have a crowd of 15 to 30 viewers, and servers that want help with
+only a few. The seeds below that are as they were.
+
 Every run must end with all regions whole, all changes answered and all sets equal to the stored world.
 
     cargo run --bin simulate -- 0 --count 10000        # a sweep, with the rare paths it reached
@@ -37,29 +40,43 @@ A seed costs 0.06 to 0.12 core-seconds, with debug assertions on. Of seeds 0 to 
 | acknowledging before fsync | 48 |
 | voting from an old disk | 6 |
 
-Seeds 200,000 to 229,999, at 686eb07, made 39 million changes. Two failed, and both have since been fixed.
-After one machine's failure the median run paused for 0.8 s. The longest pauses, up to 8.6 s, were not looked
-into there; in earlier sweeps all of the longest were a link that kept flapping, against retries that back off.
+Each sweep took seeds that had never been run: `simulate FIRST --count SEEDS`. The pauses are each run's
+longest after one machine's failure.
+
+| commit | first seed | seeds | failed | pause: median, p99, longest |
+| --- | --- | --- | --- | --- |
+| 686eb07 | 200,000 | 30,000 | 2, both since fixed | 0.8 s, not noted, 8.6 s |
+| 0246adb | 1,100,000 | 10,000 | 1101668, `stale`, since fixed | 0.77 s, 2.0 s, 2.7 s |
+| cc5bbbe | 2,000,000 | stopped at about 30,000 | 2005556 and 2011589, `wrong_state`: [the checker's mistake](checking.md) | |
+| ed09983 | 3,000,000 | 100,000 | **none** | 0.77 s, 2.0 s, 3.8 s |
+
+The last made 132 million changes, in 99 core-minutes of a release build, which has no debug assertions. It reached:
 
 | rare path | times | in runs |
 | --- | --- | --- |
-| handoffs | 7,457,353 | 26,273 |
-| shipments that had come before | 114,857 | 13,580 |
-| shipments ahead of a lost one | 7,492 | 3,143 |
-| regions held back from a viewer by its floor | 870,032 | 23,170 |
-| disks rolled back | 13,620 | 10,920 |
-| disks emptied | 6,837 | 6,060 |
-| unsynced writes dropped | 16,626 | 7,223 |
-| uncommitted entries overwritten | 4,554 | 3,089 |
-| snapshots installed | 51,962 | 12,888 |
-| recoveries after a majority restarted | 66,035 | 13,839 |
-| such recoveries abandoned | 1,626 | 603 |
-| changes refused by a stopped region | 433,014 | 1,013 |
-| retries too old to recognise | 1,124 | 31 |
+| handoffs | 25,199,373 | 87,339 |
+| shipments that had come before | 706,023 | 51,654 |
+| shipments ahead of a lost one | 18,703 | 8,308 |
+| errands that missed their object | 3,755,565 | 86,237 |
+| packets relayed round a cut | 6,324,661 | 62,349 |
+| regions held back from a viewer by its floor | 3,559,119 | 79,988 |
+| servers that joined a crowd's team | 83,812 | 13,392 |
+| viewers shed within a team | 54,985 | 9,178 |
+| helpers that retired | 36,935 | 9,140 |
+| disks rolled back | 46,065 | 36,726 |
+| disks emptied | 22,905 | 20,369 |
+| unsynced writes dropped | 56,916 | 24,667 |
+| uncommitted entries overwritten | 14,744 | 9,869 |
+| snapshots installed | 179,699 | 44,259 |
+| recoveries after a majority restarted | 222,079 | 46,496 |
+| such recoveries abandoned | 5,687 | 2,053 |
+| changes refused by a stopped region | 1,112,463 | 2,416 |
+| retries too old to recognise | 4,197 | 79 |
 | entries shed for a slow disk | 0 | 0 |
+| objects that the checker could not trace, and so checked less | 2,885 | 2,443 |
 
 It does not cover the shell (sockets, threads, raft-engine's files), the directory, servers joining or
-leaving, forced recovery, crowds or overload. Work takes no virtual time, so its timings are the design's, not a machine's.
+leaving, forced recovery or overload. Work takes no virtual time, so its timings are the design's, not a machine's.
 
 ## Wrong guesses
 
