@@ -99,18 +99,17 @@ pub(crate) struct Mesh {
 
 impl Mesh {
     pub fn new(me: ServerId, incarnation: u64) -> Self {
-        let (peers, beat, owed_a_beat, owed_a_letter, packets, relayed) = Default::default();
         let next_number = 1;
         Self {
             me,
             incarnation,
             next_number,
-            peers,
-            beat,
-            owed_a_beat,
-            owed_a_letter,
-            packets,
-            relayed,
+            peers: BTreeMap::new(),
+            beat: Beat::default(),
+            owed_a_beat: BTreeSet::new(),
+            owed_a_letter: BTreeSet::new(),
+            packets: VecDeque::new(),
+            relayed: 0,
         }
     }
 

@@ -58,15 +58,14 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(map: Arc<Map>, host: Waker) -> Self {
-        let (is_stopping, is_ready, rounds, host_thread) = Default::default();
         Self {
             clock: Clock::start(),
-            is_stopping,
-            is_ready,
-            rounds,
+            is_stopping: AtomicBool::new(false),
+            is_ready: AtomicBool::new(false),
+            rounds: Mutex::default(),
             map: Mutex::new(map),
             host,
-            host_thread,
+            host_thread: OnceLock::new(),
         }
     }
 

@@ -88,20 +88,18 @@ fn percent(share: Work, of: Work) -> Work {
 
 impl Crowds {
     pub fn new(me: ServerId, comfort: Work) -> Self {
-        let (carried, tally, everyone, sheds_writers_from, counters) = Default::default();
-        let (helping, teams, invitations, surplus) = Default::default();
         Self {
             me,
             comfort,
-            carried,
-            tally,
-            everyone,
-            sheds_writers_from,
-            helping,
-            teams,
-            invitations,
-            surplus,
-            counters,
+            carried: BTreeMap::new(),
+            tally: BTreeMap::new(),
+            everyone: Team::default(),
+            sheds_writers_from: Moment(0),
+            helping: BTreeMap::new(),
+            teams: BTreeMap::new(),
+            invitations: Vec::new(),
+            surplus: 0,
+            counters: CrowdCounters::default(),
         }
     }
 

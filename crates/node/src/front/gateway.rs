@@ -122,28 +122,28 @@ const HEALTHY: Route = Route { patience: FIRST_PATIENCE, ownerless_since: None }
 
 impl Gateway {
     pub fn new(me: ServerId, land: Land, seed: u64) -> Self {
-        let (writers, ready, flights, outrun, owners, waiting, retries, misses) =
-            Default::default();
         let (routes, next_batch) = (vec![HEALTHY; land.region_count()], seed >> 1);
         Self {
             me,
             land,
-            writers,
-            ready,
-            flights,
-            outrun,
+            writers: HashMap::default(),
+            ready: BTreeMap::new(),
+            flights: BTreeMap::new(),
+            outrun: HashSet::default(),
             routes,
-            owners,
+            owners: BTreeMap::new(),
             next_batch,
-            waiting,
-            retries,
-            misses,
+            waiting: 0,
+            retries: 0,
+            misses: 0,
         }
     }
 
     pub fn open(&mut self, connection: ConnectionId, id: WriterId) {
-        let (tracks, answers_read, waiting, closed_at) = Default::default();
-        self.writers.insert(connection, Writer { id, tracks, answers_read, waiting, closed_at });
+        self.writers.insert(
+            connection,
+            Writer { id, tracks: HashMap::default(), answers_read: 0, waiting: 0, closed_at: None },
+        );
     }
 
     pub fn close(&mut self, now: Moment, connection: ConnectionId) {

@@ -64,23 +64,21 @@ struct Cover {
 
 impl Seating {
     pub fn new(me: ServerId, map: Arc<Map>, comfort: Work) -> Self {
-        let (outgoing, peers, trusted, is_open, is_cut_off, covered, is_cover_new) =
-            Default::default();
         let seats = vec![me; map.world.land.region_count()];
         let mut seating = Self {
             me,
             map,
-            outgoing,
-            peers,
-            trusted,
-            is_open,
-            is_cut_off,
+            outgoing: VecDeque::new(),
+            peers: BTreeMap::new(),
+            trusted: Vec::new(),
+            is_open: false,
+            is_cut_off: false,
             present_at: None,
             rests_until: Moment(0),
             seats,
             crowds: Crowds::new(me, comfort),
-            covered,
-            is_cover_new,
+            covered: BTreeMap::new(),
+            is_cover_new: false,
         };
         seating.count_domains();
         seating

@@ -47,8 +47,14 @@ pub(super) struct Track {
 
 impl Track {
     pub fn new(now: Moment, guess: RegionId) -> Self {
-        let (queue, unread) = Default::default();
-        Self { region: guess, is_told: false, chased: None, queue, unread, used_at: now }
+        Self {
+            region: guess,
+            is_told: false,
+            chased: None,
+            queue: SmallVec::new(),
+            unread: SmallVec::new(),
+            used_at: now,
+        }
     }
 
     /// Pointers lead through every place where a contested object has been, a round trip each.

@@ -109,8 +109,12 @@ impl Cluster {
         let defaults = Config::new(ServerId(server as u32), self.rng.random());
         let config = (self.tune)(Config { min_log_bytes: 2_000, ..defaults });
         let replicas = Replicas::new(config, self.servers[server].disk.stored(), self.now());
-        let (states, leading) = Default::default();
-        self.servers[server].process = Some(Process { replicas, states, leading, writing: None });
+        self.servers[server].process = Some(Process {
+            replicas,
+            states: BTreeMap::new(),
+            leading: BTreeSet::new(),
+            writing: None,
+        });
         self.tell_placement(server);
     }
 

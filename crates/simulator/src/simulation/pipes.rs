@@ -80,8 +80,14 @@ impl Simulation<'_> {
         at_client: meridian_client::ConnectionId,
         server: usize,
     ) -> usize {
-        let (at_server, segments, is_backed_up) = Default::default();
-        self.pipes.all.push(Pipe { client, at_client, server, at_server, segments, is_backed_up });
+        self.pipes.all.push(Pipe {
+            client,
+            at_client,
+            server,
+            at_server: None,
+            segments: Default::default(),
+            is_backed_up: Arc::default(),
+        });
         let pipe = self.pipes.all.len() - 1;
         self.transmit(pipe, Way::ToServer, Segment::Open);
         pipe
