@@ -5,8 +5,10 @@ mod counters;
 mod crowds;
 mod frames;
 mod gateway;
+mod greeting;
 mod inspection;
 mod load;
+mod recipients;
 mod requests;
 mod review;
 mod seal;
@@ -22,9 +24,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use meridian_feed::Mirror;
 use meridian_placement::Map;
 use meridian_protocol::wire;
-use meridian_region::{Answer, Errand};
 use meridian_view::{Key, View};
-use meridian_world::{Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, World};
+use meridian_world::{Moment, RegionId, ServerId, Stamp};
 
 pub use self::{
     connection::{ConnectionId, Outlet},
@@ -35,11 +36,11 @@ pub use self::{
 use self::{
     connection::{Connections, Farewell},
     frames::Bench,
-    gateway::{Clients, Gateway, Order, Sighting},
+    gateway::{Gateway, Order},
+    recipients::Recipients,
     seal::Seal,
     seating::Seating,
     strain::Strain,
-    track::Pending,
     warden::Warden,
 };
 use crate::{
@@ -412,48 +413,5 @@ impl<O: Outlet> Front<O> {
 
     fn tell_host(&mut self, errand: HostErrand) {
         self.to_host.push_back(ToHost { clock: self.clock, errand });
-    }
-}
-
-fn locate(view: &View, land: &Land, id: ObjectId) -> Option<Sighting> {
-    view.get(id).map(|object| (land.region_at(object.pose.place), object.version))
-}
-
-struct Recipients<'a, O> {
-    now: Moment,
-    connections: &'a mut Connections<O>,
-    view: &'a View,
-    world: &'a World,
-    adrift: &'a mut Vec<ConnectionId>,
-}
-
-impl<O> Clients for Recipients<'_, O> {
-    fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
-        // An answer that nobody was sent is never read.
-        let Some(connection) = self.connections.get_mut(to) else { return u64::MAX };
-        // An object may have left a player's sight since it asked.
-        if let (&Errand::Read(id), Some(Answer::Read(object))) = (&pending.errand, &answer)
-            && !connection.may_learn(id, object.as_ref().map(|it| it.pose), self.view, self.world)
-        {
-            connection.give_reading(pending.number, Err(Refusal::Forbidden));
-            return 0;
-        }
-        let ordinal = connection.reply(self.now, pending, answer);
-        self.adrift.extend(connection.has_lost_its_avatar().then_some(to));
-        ordinal
-    }
-
-    fn warn(&mut self, to: ConnectionId, stopped: RegionId) {
-        let Some(connection) = self.connections.get_mut(to) else { return };
-        if let Some(session) =
-            connection.session.as_mut().filter(|s| !s.warned_of.contains(&stopped))
-        {
-            session.warned_of.push(stopped);
-            connection.notice.stopped_regions.push(stopped.0);
-        }
-    }
-
-    fn locate(&self, id: ObjectId) -> Option<Sighting> {
-        locate(self.view, &self.world.land, id)
     }
 }
