@@ -11,7 +11,7 @@ export interface World {
   threshold: string;
 }
 
-export interface Seat {
+export interface Listing {
   profile: { name: string; admin_url: string; client_url: string };
   phase: "joining" | "serving" | "restarting" | "lost" | "draining";
 }
@@ -20,7 +20,7 @@ export interface Pulse {
   id: number;
   world: World;
   clients_need_tokens: boolean;
-  servers: Record<string, Seat>;
+  servers: Record<string, Listing>;
   peers: number[];
   owners: [region: number, server: number][];
   health: {

@@ -3,7 +3,7 @@
 import { Refusal, repeat } from "./api.js";
 import { plural } from "./text.js";
 
-/** @import { Pulse, Seat } from "./answers.js" */
+/** @import { Pulse, Listing } from "./answers.js" */
 /** @typedef {"good" | "warn" | "bad" | "plain"} Tone */
 
 const PULSE_MS = 500;
@@ -26,12 +26,12 @@ export class Server {
   state = "";
   wasAsked = false;
 
-  /** @param {number} id @param {Seat} seat @param {string} origin */
-  constructor(id, seat, origin) {
+  /** @param {number} id @param {Listing} listing @param {string} origin */
+  constructor(id, listing, origin) {
     this.id = id;
-    this.seat = seat;
+    this.listing = listing;
     this.origin = origin;
-    this.name = seat.profile.name;
+    this.name = listing.profile.name;
     this.colour = COLOURS[id % COLOURS.length] ?? "";
   }
 
@@ -106,15 +106,20 @@ export class Cluster {
   /** @param {Pulse} pulse @param {number} [home] Reached as the page was, perhaps by a tunnel. */
   #enrol({ servers }, home) {
     for (const id of this.servers.keys()) if (!(id in servers)) this.servers.delete(id);
-    for (const [key, seat] of Object.entries(servers)) {
+    for (const [key, listing] of Object.entries(servers)) {
       const id = Number(key);
       const known = this.servers.get(id);
       if (known) {
-        if (known.origin === known.seat.profile.admin_url) known.origin = seat.profile.admin_url;
-        known.seat = seat;
+        if (known.origin === known.listing.profile.admin_url)
+          known.origin = listing.profile.admin_url;
+        known.listing = listing;
         continue;
       }
-      const server = new Server(id, seat, id === home ? location.origin : seat.profile.admin_url);
+      const server = new Server(
+        id,
+        listing,
+        id === home ? location.origin : listing.profile.admin_url,
+      );
       this.servers.set(id, server);
       repeat(PULSE_MS, () => this.#takePulse(server));
       this.#listener.joined(server);
@@ -191,9 +196,9 @@ export class Cluster {
 }
 
 /** @param {Server} server @param {Pulse[]} pulses */
-function stateOf({ id, pulse, seat, state }, pulses) {
+function stateOf({ id, pulse, listing, state }, pulses) {
   if (!pulse) return pulses.some(({ peers }) => peers.includes(id)) ? "out of reach" : "down";
-  if (seat.phase === "draining" || seat.phase === "restarting") return seat.phase;
+  if (listing.phase === "draining" || listing.phase === "restarting") return listing.phase;
   if (pulse.is_overloaded) return "overloaded";
   if (pulse.health.is_ready) return "serving";
   // Every server is briefly not ready after any change to the map, and serves all the while.

@@ -77,7 +77,7 @@ class Inspector {
 
   #startWalking() {
     const [cluster, camera] = [this.#cluster, this.#camera];
-    const urls = [...cluster.servers.values()].map(({ seat }) => seat.profile.client_url);
+    const urls = [...cluster.servers.values()].map(({ listing }) => listing.profile.client_url);
     const walker = new Walker(urls, byId("player").value.trim(), camera, (error) => {
       if (this.#walker !== walker || error instanceof StoppedError) return;
       cluster.tell("bad", `Your avatar: ${error.message}`);

@@ -120,7 +120,7 @@ export function walker(walker, { servers }) {
   if (!walker) return [hint("Log in at the middle of the map, and walk with W A S D. Shift runs.")];
   const { client, moves } = walker;
   const server = [...servers.values()].find(
-    ({ seat }) => seat.profile.client_url === client.server,
+    ({ listing }) => listing.profile.client_url === client.server,
   );
   const sizesMm = Array.from(client.objects.values(), ({ sizeMm }) => sizeMm);
   const bands = BANDS.map(({ name, belowMm }, n) => {

@@ -35,8 +35,9 @@ impl Connection {
     pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut config = Config::new(&self.server);
         if self.server.is_empty() {
-            let seats = self.directory.open()?.ledger()?.seats;
-            config.servers = seats.into_values().map(|seat| seat.profile.client_url).collect();
+            let listings = self.directory.open()?.ledger()?.listings;
+            config.servers =
+                listings.into_values().map(|listing| listing.profile.client_url).collect();
         }
         let read = |path: &PathBuf| {
             std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))

@@ -32,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("They will take their share again.");
         return Ok(());
     }
-    let name = |server: &String| Ok(ledger.seats[&ledger.find(server)?].profile.name.as_str());
+    let name = |server: &String| Ok(ledger.listings[&ledger.find(server)?].profile.name.as_str());
     let names = args.servers.iter().map(name).collect::<anyhow::Result<Vec<_>>>()?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
     loop {

@@ -32,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for (role, region) in regions {
         print!("{role:<9} {region}");
         if let Some(ledger) = &ledger {
-            let name = |server| ledger.seats[server].profile.name.as_str();
+            let name = |server| ledger.listings[server].profile.name.as_str();
             let map = ledger.map();
             print!(
                 ", placed on {}",

@@ -155,7 +155,7 @@ impl Running {
         self.membership.set_health(health.clone());
         let has_directory = self.membership.is_directory_reachable();
         self.admin.publish(self.id, self.map.clone(), vitals, has_directory);
-        self.inspector.publish(self.membership.seats(), health.clone());
+        self.inspector.publish(self.membership.listings(), health.clone());
         for region in self.membership.recoveries() {
             let forced = self
                 .server

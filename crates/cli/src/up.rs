@@ -99,7 +99,7 @@ impl Args {
         let world = config.or_else(|| Some(stored.as_ref()?.world.clone()));
         let world = world.map_or_else(|| World::from_toml(DEFAULT_WORLD), Ok)?;
         let last_needed = stored.and_then(|ledger| {
-            ledger.seats.values().rposition(|seat| seat.phase != Phase::Draining)
+            ledger.listings.values().rposition(|listing| listing.phase != Phase::Draining)
         });
         let servers = self.servers.map(usize::from).or(last_needed.map(|last| last + 1));
 

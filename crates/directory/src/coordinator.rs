@@ -94,7 +94,7 @@ impl Coordinator {
         })
     }
 
-    /// Reports that neither a seat nor a live process stands behind.
+    /// Reports that neither a listing nor a live process stands behind.
     pub fn litter(&self, now: Moment, ledger: &Ledger) -> Vec<(&str, Revision)> {
         let is_litter =
             |name: &str| self.silence(now, name) >= LOST_AFTER && ledger.id_of(name).is_none();
@@ -106,8 +106,11 @@ impl Coordinator {
         // While the directory was down no server could report, so that silence counts for nothing.
         let is_unbroken = self.reviewed_at.is_some_and(|last| now - last < ALIVE_WITHIN);
         self.reviewed_at = Some(now);
-        let mut revisions: BTreeMap<_, _> =
-            ledger.seats.values().map(|seat| (&seat.profile.name, Revision::ABSENT)).collect();
+        let mut revisions: BTreeMap<_, _> = ledger
+            .listings
+            .values()
+            .map(|listing| (&listing.profile.name, Revision::ABSENT))
+            .collect();
         revisions
             .extend(reports.iter().map(|(report, revision)| (&report.profile.name, *revision)));
         let mut old = std::mem::take(&mut self.pulses);
@@ -151,11 +154,11 @@ impl Coordinator {
         survey
     }
 
-    /// Seats newcomers, and takes in new addresses.
+    /// Lists newcomers, and takes in new addresses.
     fn admit(ledger: &mut Ledger, survey: &Survey) {
         for (name, Report { profile, belongs_to, .. }) in &survey.alive {
             if let Some(id) = ledger.id_of(name) {
-                ledger.seats.entry(id).and_modify(|seat| seat.profile.clone_from(profile));
+                ledger.listings.entry(id).and_modify(|listing| listing.profile.clone_from(profile));
             } else {
                 ledger.admit(profile.clone(), belongs_to.map(|(_, id)| id), Phase::Joining);
             }
@@ -164,21 +167,21 @@ impl Coordinator {
 
     fn advance_phases(&self, now: Moment, ledger: &mut Ledger, survey: &Survey) {
         let is_overdue = |report: &Report| report.uptime_ms >= READY_WITHIN_MS;
-        let seats = || ledger.seats.values();
+        let listings = || ledger.listings.values();
         // Servers that start together get their shares in one plan.
-        let awaits_others = seats()
-            .filter(|seat| seat.phase == Phase::Joining)
-            .filter_map(|seat| survey.alive.get(seat.profile.name.as_str()))
+        let awaits_others = listings()
+            .filter(|listing| listing.phase == Phase::Joining)
+            .filter_map(|listing| survey.alive.get(listing.profile.name.as_str()))
             .any(|report| !report.health.is_ready && !is_overdue(report));
         // When most are silent, the likelier fault is the way to the directory.
-        let silent = seats()
-            .filter(|seat| seat.phase == Phase::Serving)
-            .filter(|seat| !survey.alive.contains_key(seat.profile.name.as_str()));
+        let silent = listings()
+            .filter(|listing| listing.phase == Phase::Serving)
+            .filter(|listing| !survey.alive.contains_key(listing.profile.name.as_str()));
         let trusts_silence = silent.count() < survey.alive.len();
 
-        for seat in ledger.seats.values_mut() {
-            let name = seat.profile.name.as_str();
-            seat.phase = match (seat.phase, survey.alive.get(name)) {
+        for listing in ledger.listings.values_mut() {
+            let name = listing.profile.name.as_str();
+            listing.phase = match (listing.phase, survey.alive.get(name)) {
                 (Phase::Draining, _) => Phase::Draining,
                 (_, None) if trusts_silence && self.silence(now, name) >= LOST_AFTER => Phase::Lost,
                 (Phase::Serving, Some(report)) if report.is_leaving => Phase::Restarting,
@@ -198,14 +201,14 @@ impl Coordinator {
             ledger.plan().iter().any(|servers| servers.contains(id))
                 || survey.voters.iter().any(|voters| voters.is_none_or(|known| known.contains(id)))
         };
-        let gone: Vec<ServerId> = (ledger.seats.iter())
-            .filter(|(_, seat)| seat.phase == Phase::Draining)
-            .filter(|(id, seat)| {
-                self.silence(now, &seat.profile.name) >= LOST_AFTER && !is_needed(id)
+        let gone: Vec<ServerId> = (ledger.listings.iter())
+            .filter(|(_, listing)| listing.phase == Phase::Draining)
+            .filter(|(id, listing)| {
+                self.silence(now, &listing.profile.name) >= LOST_AFTER && !is_needed(id)
             })
             .map(|(&id, _)| id)
             .collect();
-        ledger.seats.retain(|id, _| !gone.contains(id));
+        ledger.listings.retain(|id, _| !gone.contains(id));
     }
 }
 
@@ -213,8 +216,9 @@ impl Survey<'_> {
     /// Whether every region's copies are where the plan wants them, on servers that run.
     fn is_settled(&self, ledger: &Ledger) -> bool {
         let is_at_work = |id: &ServerId| {
-            let seat = &ledger.seats[id];
-            seat.phase == Phase::Serving && self.alive.contains_key(seat.profile.name.as_str())
+            let listing = &ledger.listings[id];
+            listing.phase == Phase::Serving
+                && self.alive.contains_key(listing.profile.name.as_str())
         };
         ledger.plan().iter().zip(&self.voters).all(|(planned, voters)| {
             voters.is_some_and(|voters| {

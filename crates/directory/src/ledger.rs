@@ -21,7 +21,8 @@ pub struct Ledger {
     /// The world's config.
     pub world: World,
     /// Every server, running or not.
-    pub seats: BTreeMap<ServerId, Seat>,
+    #[serde(rename = "seats")] // Its name in format 1.
+    pub listings: BTreeMap<ServerId, Listing>,
     /// What an operator last ordered with `meridian recover`.
     pub recoveries: Vec<Recovery>,
     /// Where each region belongs while all its servers run.
@@ -34,7 +35,7 @@ pub struct Ledger {
 
 /// One server's place in the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Listing {
     /// Who it is.
     pub profile: Profile,
     /// What it may be given.
@@ -87,17 +88,17 @@ impl Ledger {
             revision: 1,
             cluster,
             world,
-            seats: BTreeMap::new(),
+            listings: BTreeMap::new(),
             recoveries: Vec::new(),
             plan: Vec::new(),
             planned_for: BTreeMap::new(),
             founders: BTreeMap::new(),
             next_id: ServerId(0),
         };
-        let seat = |founder: &Report| {
+        let listing = |founder: &Report| {
             (ledger.admit(founder.profile.clone(), None, Phase::Serving), founder.incarnation)
         };
-        let founders = founders.iter().map(seat).collect();
+        let founders = founders.iter().map(listing).collect();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { founders, ..ledger }
     }
@@ -106,7 +107,7 @@ impl Ledger {
     pub(crate) fn check(&self, what: &str) -> Result<(), Error> {
         let is_seated = |servers: &Servers| {
             let seated: BTreeSet<_> =
-                servers.iter().filter(|id| self.seats.contains_key(id)).collect();
+                servers.iter().filter(|id| self.listings.contains_key(id)).collect();
             seated.len() == servers.len() && (1..=COPIES).contains(&servers.len())
         };
         let problem = if World::from_toml(&self.world.to_toml()).is_err() {
@@ -124,12 +125,12 @@ impl Ledger {
     /// What servers go by.
     pub fn map(&self) -> Map {
         // A drain shows only once there is a plan for it, or everything would move twice.
-        let is_serving = |id: &ServerId| match self.seats[id].phase {
+        let is_serving = |id: &ServerId| match self.listings[id].phase {
             Phase::Draining => self.planned_for.contains_key(id),
             phase => phase == Phase::Serving,
         };
-        let member = |(id, seat): (&ServerId, &Seat)| {
-            let Profile { peer_address, client_url, domain, .. } = seat.profile.clone();
+        let member = |(id, listing): (&ServerId, &Listing)| {
+            let Profile { peer_address, client_url, domain, .. } = listing.profile.clone();
             let standing = if is_serving(id) { Standing::Serving } else { Standing::Draining };
             (*id, Member { peer_address, client_url, domain, standing })
         };
@@ -143,7 +144,7 @@ impl Ledger {
             revision: self.revision,
             cluster: self.cluster,
             world: self.world.clone(),
-            members: self.seats.iter().map(member).collect(),
+            members: self.listings.iter().map(member).collect(),
             placement,
             founders,
         }
@@ -151,12 +152,13 @@ impl Ledger {
 
     /// The server with this name.
     pub fn id_of(&self, name: &str) -> Option<ServerId> {
-        self.seats.iter().find(|(_, seat)| seat.profile.name == name).map(|(&id, _)| id)
+        self.listings.iter().find(|(_, listing)| listing.profile.name == name).map(|(&id, _)| id)
     }
 
     /// The server that an operator means, by its name or its id.
     pub fn find(&self, server: &str) -> Result<ServerId, Error> {
-        let by_id = || server.parse().ok().map(ServerId).filter(|id| self.seats.contains_key(id));
+        let by_id =
+            || server.parse().ok().map(ServerId).filter(|id| self.listings.contains_key(id));
         self.id_of(server).or_else(by_id).ok_or_else(|| Error::UnknownServer(server.to_owned()))
     }
 
@@ -171,7 +173,7 @@ impl Ledger {
                 Err(Error::TooFewDomains { name: server.to_owned(), domains, copies })
             }
             _ => {
-                self.seats.entry(id).and_modify(|seat| seat.phase = Phase::Draining);
+                self.listings.entry(id).and_modify(|listing| listing.phase = Phase::Draining);
                 Ok(())
             }
         }
@@ -179,14 +181,14 @@ impl Ledger {
 
     /// Lets a draining server take work again.
     pub fn undrain(&mut self, server: &str) -> Result<(), Error> {
-        let seat = self.seats.get_mut(&self.find(server)?);
-        if let Some(seat) = seat.filter(|seat| seat.phase == Phase::Draining) {
-            seat.phase = Phase::Joining;
+        let listing = self.listings.get_mut(&self.find(server)?);
+        if let Some(listing) = listing.filter(|listing| listing.phase == Phase::Draining) {
+            listing.phase = Phase::Joining;
         }
         Ok(())
     }
 
-    /// Seats a server under the id that it had before, or under one that none ever had.
+    /// Lists a server under the id that it had before, or under one that none ever had.
     pub(crate) fn admit(
         &mut self,
         profile: Profile,
@@ -195,7 +197,7 @@ impl Ledger {
     ) -> ServerId {
         let id = had.unwrap_or(self.next_id);
         self.next_id = self.next_id.max(ServerId(id.0.saturating_add(1)));
-        self.seats.entry(id).or_insert(Seat { profile, phase });
+        self.listings.entry(id).or_insert(Listing { profile, phase });
         id
     }
 
@@ -209,8 +211,8 @@ impl Ledger {
     }
 
     pub(crate) fn replan(&mut self, loads: &[u64]) {
-        let sites: Vec<_> = (self.seats.iter())
-            .map(|(&id, Seat { profile, phase })| Site {
+        let sites: Vec<_> = (self.listings.iter())
+            .map(|(&id, Listing { profile, phase })| Site {
                 id,
                 domain: &profile.domain,
                 is_available: phase.keeps_copies(),
@@ -223,18 +225,20 @@ impl Ledger {
 
     /// The servers that may hold copies, with their domains.
     pub(crate) fn available(&self) -> impl Iterator<Item = (ServerId, &String)> {
-        let available = self.seats.iter().filter(|(_, seat)| seat.phase.keeps_copies());
-        available.map(|(&id, seat)| (id, &seat.profile.domain))
+        let available = self.listings.iter().filter(|(_, listing)| listing.phase.keeps_copies());
+        available.map(|(&id, listing)| (id, &listing.profile.domain))
     }
 
     /// What an edit did, for the log.
     pub(crate) fn changes_since(&self, old: &Self) -> String {
-        let changed = self.seats.iter().filter(|(id, seat)| old.seats.get(id) != Some(seat));
-        let gone = old.seats.iter().filter(|(id, _)| !self.seats.contains_key(id));
+        let changed =
+            self.listings.iter().filter(|(id, listing)| old.listings.get(id) != Some(listing));
+        let gone = old.listings.iter().filter(|(id, _)| !self.listings.contains_key(id));
         let moved = self.plan.iter().zip(&old.plan).filter(|(new, old)| new != old).count();
-        let mut changes: Vec<_> =
-            changed.map(|(_, seat)| format!("{} is {}", seat.profile.name, seat.phase)).collect();
-        changes.extend(gone.map(|(_, seat)| format!("{} is forgotten", seat.profile.name)));
+        let mut changes: Vec<_> = changed
+            .map(|(_, listing)| format!("{} is {}", listing.profile.name, listing.phase))
+            .collect();
+        changes.extend(gone.map(|(_, listing)| format!("{} is forgotten", listing.profile.name)));
         changes.push(format!("{moved} regions are placed anew"));
         changes.join("; ")
     }

@@ -21,7 +21,7 @@ mod store;
 pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;
-pub use ledger::{Ledger, Phase, Recovery, Seat};
+pub use ledger::{Ledger, Listing, Phase, Recovery};
 pub use membership::Membership;
 pub use report::{Health, Owned, Profile, Report, Stopped};
 pub use status::{RegionStatus, Remainder, ServerStatus, Status};

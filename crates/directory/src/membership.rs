@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Error, Health, Ledger, Profile, Report, Seat, directory::LEDGER,
+    Directory, Error, Health, Ledger, Listing, Profile, Report, directory::LEDGER,
     election::Candidate, folder, store::Revision,
 };
 
@@ -79,7 +79,7 @@ impl Membership {
         if let Some(Known { id, ledger }) = &known
             && ledger.id_of(&profile.name) != Some(*id)
         {
-            let name = ledger.seats.get(id).map(|seat| seat.profile.name.clone());
+            let name = ledger.listings.get(id).map(|listing| listing.profile.name.clone());
             return Err(Error::OtherServer { id: *id, name: name.unwrap_or_default() });
         }
         let name = profile.name.clone();
@@ -119,9 +119,9 @@ impl Membership {
     }
 
     /// Every server in the last ledger that was heard of.
-    pub fn seats(&self) -> BTreeMap<ServerId, Seat> {
+    pub fn listings(&self) -> BTreeMap<ServerId, Listing> {
         let state = self.shared.state.lock();
-        state.known.as_ref().map(|known| known.ledger.seats.clone()).unwrap_or_default()
+        state.known.as_ref().map(|known| known.ledger.listings.clone()).unwrap_or_default()
     }
 
     /// Sets what the next report says. A server that stops calling this is taken to be hung.

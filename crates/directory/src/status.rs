@@ -79,9 +79,9 @@ impl Remainder {
 impl Directory {
     /// Waits for a fresh report from each server, which takes a second or two.
     pub fn status(&self) -> Result<Status, Error> {
-        let seats = self.ledger()?.seats;
+        let listings = self.ledger()?.listings;
         let live = self.live_reports(WAIT, |live| {
-            seats.values().all(|seat| live.contains_key(&seat.profile.name))
+            listings.values().all(|listing| live.contains_key(&listing.profile.name))
         })?;
         Ok(Status::new(&self.ledger()?, live.into_values().collect(), self.coordinator()?))
     }
@@ -93,13 +93,13 @@ impl Status {
         let mut live: BTreeMap<_, _> =
             reports.into_iter().map(|it| (it.profile.name.clone(), it)).collect();
         let map = ledger.map();
-        let servers: Vec<_> = (ledger.seats.iter())
-            .map(|(&id, seat)| ServerStatus {
+        let servers: Vec<_> = (ledger.listings.iter())
+            .map(|(&id, listing)| ServerStatus {
                 id,
-                profile: seat.profile.clone(),
-                phase: seat.phase,
-                incarnation: live.get(&seat.profile.name).map(|report| report.incarnation),
-                health: live.remove(&seat.profile.name).map(|report| report.health),
+                profile: listing.profile.clone(),
+                phase: listing.phase,
+                incarnation: live.get(&listing.profile.name).map(|report| report.incarnation),
+                health: live.remove(&listing.profile.name).map(|report| report.health),
             })
             .collect();
         let regions = RegionStatus::survey(&map, &servers);

@@ -15,7 +15,7 @@ use std::{
 };
 
 use meridian_access::TokenKey;
-use meridian_directory::{Health, Seat};
+use meridian_directory::{Health, Listing};
 use meridian_server::Probe;
 use meridian_world::{ServerId, World};
 use tokio::sync::{Semaphore, watch};
@@ -31,7 +31,7 @@ struct Shared {
     keys: Vec<TokenKey>,
     clients_need_tokens: bool,
     subject: OnceLock<Subject>,
-    latest: watch::Sender<(BTreeMap<ServerId, Seat>, Health)>,
+    latest: watch::Sender<(BTreeMap<ServerId, Listing>, Health)>,
     questions: Arc<Semaphore>,
     /// Held through each reading of the mirror, so that more operators cost the front no more.
     turn: Mutex<()>,
@@ -63,7 +63,7 @@ impl Inspector {
     }
 
     /// Sets what it says from now on of the cluster's servers, and of this one's health.
-    pub fn publish(&self, servers: BTreeMap<ServerId, Seat>, health: Health) {
+    pub fn publish(&self, servers: BTreeMap<ServerId, Listing>, health: Health) {
         self.0.latest.send_replace((servers, health));
     }
 }

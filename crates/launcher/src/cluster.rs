@@ -58,7 +58,8 @@ impl LocalCluster {
              Use another folder, or this config:\n\n{}",
             stored.world.to_toml()
         );
-        let needed = stored.seats.values().filter(|seat| seat.phase != Phase::Draining).count();
+        let needed =
+            stored.listings.values().filter(|listing| listing.phase != Phase::Draining).count();
         ensure!(
             servers >= needed,
             "the world in {folder} is stored on {needed} servers, so {servers} can't run it; \

@@ -82,11 +82,11 @@ pub(crate) type Work = u64;
 #[derive(Debug)]
 pub struct ToHost {
     pub(crate) clock: Stamp,
-    pub(crate) errand: HostErrand,
+    pub(crate) instruction: Instruction,
 }
 
 #[derive(Debug)]
-pub(crate) enum HostErrand {
+pub(crate) enum Instruction {
     Send(ServerId, ForHost),
     /// Feeds show who owns each region, and handoffs need to know.
     Owners {

@@ -53,7 +53,10 @@ fn a_cluster_on_etcd_grows_restarts_shrinks_and_loses_two_servers_with_nothing_l
     stage.destroy(0);
     stage.destroy(1);
     eventually("the loss to be noticed", || {
-        stage.cluster.ledger().is_ok_and(|ledger| ledger.seats[&ServerId(1)].phase == Phase::Lost)
+        stage
+            .cluster
+            .ledger()
+            .is_ok_and(|ledger| ledger.listings[&ServerId(1)].phase == Phase::Lost)
     });
     stage.settle();
     assert_says(&stage.run("status").unwrap(), "server-1 is lost");
@@ -94,7 +97,7 @@ fn a_server_with_an_empty_disk_keeps_its_id_and_is_filled_again() {
         stage.settle();
     }
     traffic.stop(&stage);
-    assert_eq!(stage.cluster.ledger().unwrap().seats, before.seats);
+    assert_eq!(stage.cluster.ledger().unwrap().listings, before.listings);
 }
 
 #[test]

@@ -139,7 +139,7 @@ fn a_drained_server_is_emptied_and_then_forgotten_with_its_id() {
     let mut cluster = Cluster::new(4);
     cluster.ledger.drain("s3").unwrap();
     cluster.run(60);
-    assert_eq!((cluster.share(3), cluster.ledger.seats.len()), ((0, 0), 4));
+    assert_eq!((cluster.share(3), cluster.ledger.listings.len()), ((0, 0), 4));
     assert!(cluster.ledger.drain("2").unwrap_err().to_string().contains("add a server first"));
     cluster.stopped.push(3);
     cluster.run(35);

@@ -32,7 +32,7 @@ pub trait Workers {
 
 /// One job's working memory, kept from step to step.
 #[derive(Default)]
-pub(super) struct Bench {
+pub(super) struct Desk {
     scratch: Scratch,
     message: Vec<u8>,
     sent_bytes: u64,
@@ -63,18 +63,18 @@ impl<O: Outlet> Front<O> {
         let floor = self.seal.close(&self.floor);
         let work: usize = due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum();
         let job_count = work.div_ceil(THREAD_WORK_BYTES).clamp(1, MAX_THREADS);
-        self.benches.resize_with(job_count.max(self.benches.len()), Bench::default);
+        self.desks.resize_with(job_count.max(self.desks.len()), Desk::default);
         let pile = Mutex::new(due.chunks_mut(VIEWERS_AT_A_TIME));
         let draw = || pile.lock().ok()?.next();
-        workers.run(&mut self.benches[..job_count], |bench| {
+        workers.run(&mut self.desks[..job_count], |desk| {
             iter::from_fn(draw)
                 .flatten()
-                .for_each(|due| due.write_frame(now, &self.view, &floor, bench));
+                .for_each(|due| due.write_frame(now, &self.view, &floor, desk));
         });
 
-        for bench in &mut self.benches[..job_count] {
-            self.counters.frame_bytes += std::mem::take(&mut bench.sent_bytes);
-            for (region, floor) in bench.scratch.drain_awaited() {
+        for desk in &mut self.desks[..job_count] {
+            self.counters.frame_bytes += std::mem::take(&mut desk.sent_bytes);
+            for (region, floor) in desk.scratch.drain_awaited() {
                 self.counters.holdbacks += 1;
                 self.mirror.await_stamp(region, floor);
             }
@@ -90,22 +90,22 @@ impl<O: Outlet> Connection<O> {
         self.send(now, message);
     }
 
-    fn write_frame(&mut self, now: Moment, view: &View, floor: &[u8], bench: &mut Bench) {
+    fn write_frame(&mut self, now: Moment, view: &View, floor: &[u8], desk: &mut Desk) {
         let has_news = self.has_news(now);
         let Some(viewer) = &mut self.viewer else { return };
         floor.clone_into(&mut self.notice.floor);
-        bench.message.clear();
-        join_notice(&self.notice, &mut bench.message);
+        desk.message.clear();
+        join_notice(&self.notice, &mut desk.message);
         self.notice.floor.clear();
-        let notice_bytes = bench.message.len();
-        view.write_frame(viewer, &mut bench.scratch, &mut bench.message);
-        self.frame_bytes = bench.message.len() - notice_bytes;
+        let notice_bytes = desk.message.len();
+        view.write_frame(viewer, &mut desk.scratch, &mut desk.message);
+        self.frame_bytes = desk.message.len() - notice_bytes;
         if self.frame_bytes > 0 {
-            self.send(now, &bench.message);
+            self.send(now, &desk.message);
         } else if has_news {
-            self.speak(now, &mut bench.message);
+            self.speak(now, &mut desk.message);
         }
-        bench.sent_bytes += self.frame_bytes as u64;
+        desk.sent_bytes += self.frame_bytes as u64;
     }
 
     fn has_news(&self, now: Moment) -> bool {

@@ -35,7 +35,7 @@ pub use self::{
 };
 use self::{
     connection::{Connections, Farewell},
-    frames::Bench,
+    frames::Desk,
     gateway::{Gateway, Order},
     recipients::Recipients,
     seal::Seal,
@@ -45,7 +45,7 @@ use self::{
 };
 use crate::{
     Settings, ToFront, ToHost, mesh,
-    message::{ForFront, ForHost, HostErrand, News},
+    message::{ForFront, ForHost, Instruction, News},
 };
 
 /// Each connection, and the seating, is reviewed once in this many steps.
@@ -98,7 +98,7 @@ pub struct Front<O> {
     spare_intake: usize,
     mirror: Mirror<Key>,
     view: View,
-    benches: Vec<Bench>,
+    desks: Vec<Desk>,
     steps: usize,
     next_step: Moment,
     to_host: VecDeque<ToHost>,
@@ -131,7 +131,7 @@ impl<O: Outlet> Front<O> {
             spare_intake: CHANGES_PER_STEP,
             mirror,
             view: View::new(&map.world, settings.view),
-            benches: Vec::new(),
+            desks: Vec::new(),
             steps: 0,
             next_step: now
                 .next_beat(Duration::from_millis(settings.view.step_ms.into()), Duration::ZERO),
@@ -286,7 +286,7 @@ impl<O: Outlet> Front<O> {
             owners.iter().for_each(|&(region, owner)| self.gateway.handle_new_owner(region, owner));
             // An owner that has won its region back has dropped what came meanwhile.
             owners.iter().for_each(|&(_, owner)| self.mend_loss(now, owner));
-            self.tell_host(HostErrand::Owners { owners, are_new: true });
+            self.tell_host(Instruction::Owners { owners, are_new: true });
         }
         let (connections, world) = (&mut self.connections, &self.map.world);
         let mut clients =
@@ -303,7 +303,7 @@ impl<O: Outlet> Front<O> {
     fn dispatch(&mut self, orders: Vec<Order>) {
         for (owner, region, command) in orders {
             let command = command.encode().into();
-            self.tell_host(HostErrand::Send(owner, ForHost::Propose(region, command)));
+            self.tell_host(Instruction::Send(owner, ForHost::Propose(region, command)));
         }
     }
 
@@ -372,12 +372,12 @@ impl<O: Outlet> Front<O> {
                 has_owners && self.mirror.is_complete(),
                 self.mirror.delivered_revision(),
             );
-            self.tell_host(HostErrand::Announce(self.seating.presence()));
+            self.tell_host(Instruction::Announce(self.seating.presence()));
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
             self.gateway.tidy(now);
             self.warden.tidy(now);
-            self.tell_host(HostErrand::Owners { owners: self.owners().collect(), are_new: false });
+            self.tell_host(Instruction::Owners { owners: self.owners().collect(), are_new: false });
         }
         self.spare_redirects = REDIRECTS_PER_STEP;
         for id in self.connections.share(self.steps, STEPS_PER_REVIEW) {
@@ -392,7 +392,7 @@ impl<O: Outlet> Front<O> {
         self.seating.update_interest(|interest| self.mirror.set_interest(interest));
         let silence = 3 * mesh::beat_interval(self.map.members.len());
         for (server, request) in self.mirror.poll_requests(now, silence) {
-            self.tell_host(HostErrand::Send(server, ForHost::Feed(request)));
+            self.tell_host(Instruction::Send(server, ForHost::Feed(request)));
         }
     }
 
@@ -411,7 +411,7 @@ impl<O: Outlet> Front<O> {
         self.closed.extend(outlet);
     }
 
-    fn tell_host(&mut self, errand: HostErrand) {
-        self.to_host.push_back(ToHost { clock: self.clock, errand });
+    fn tell_host(&mut self, instruction: Instruction) {
+        self.to_host.push_back(ToHost { clock: self.clock, instruction });
     }
 }

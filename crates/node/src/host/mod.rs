@@ -22,7 +22,7 @@ use self::{ownership::Ownership, succession::Kept};
 use crate::{
     Settings, ToFront, ToHost,
     mesh::Mesh,
-    message::{ForFront, ForHost, HostErrand, Message, News, Presence},
+    message::{ForFront, ForHost, Instruction, Message, News, Presence},
 };
 
 /// How often timeouts are looked at.
@@ -165,13 +165,13 @@ impl Host {
     }
 
     /// This server's front has something to say.
-    pub fn handle_front(&mut self, now: Moment, ToHost { clock, errand }: ToHost) {
+    pub fn handle_front(&mut self, now: Moment, ToHost { clock, instruction }: ToHost) {
         self.now = now;
         self.clock = self.clock.max(clock);
-        match errand {
-            HostErrand::Send(to, message) => self.send(to, Message::Host(message)),
-            HostErrand::Announce(presence) => (self.presence, self.announced_at) = (presence, now),
-            HostErrand::Owners { owners, are_new } => {
+        match instruction {
+            Instruction::Send(to, message) => self.send(to, Message::Host(message)),
+            Instruction::Announce(presence) => (self.presence, self.announced_at) = (presence, now),
+            Instruction::Owners { owners, are_new } => {
                 for (region, owner) in owners {
                     if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
                         self.owned.values_mut().for_each(|owned| owned.courier.start_over(region));

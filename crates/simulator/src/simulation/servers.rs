@@ -162,8 +162,8 @@ impl Simulation<'_> {
         let now = process.clock(self.agenda.now);
         process.unread_news.drain(..).for_each(|news| process.front.handle_host(now, news));
         process.front.step(now, &Inline);
-        while let Some(errand) = process.front.poll_host() {
-            process.host.handle_front(now, errand);
+        while let Some(message) = process.front.poll_host() {
+            process.host.handle_front(now, message);
         }
         let next =
             Event::Server { server, incarnation: Some(process.incarnation), input: Input::Step };
