@@ -30,7 +30,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | **Running a cluster** | | |
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
-| [Planned moves](planned-moves.md) | Viewers follow a new map after a notice. | both ran, too noisily to compare |
+| [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |

@@ -36,3 +36,6 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A flapping link kept changes waiting for up to 9.6 s, as retries backed off. | simulator, the longest pauses of every sweep | Servers notice lost letters ([lost-letters.md](lost-letters.md)) |
 | That fix at first starved writers over a link that was slow as well as lossy. | simulator, seed 2005556, by way of a false alarm | A batch is repeated, not given up (ed09983) |
 | A change waited 2.9 s for a retry, because its owner had lost the region and won it back. | simulator, seed 3003764, the only pause over 3 s in 100,000 seeds | Any new feed has batches for that server repeated |
+| A leader took back its order to a successor after 100 ms. One that stood later deposed it and lost, and the region waited for an election. | reading, after a 1 s stall in `bench --faults lifetime`; then a story | The order stands for 500 ms (e39f6be, [planned-moves.md](planned-moves.md)) |
+| Every new copy of a rebalance began at the same moment, and regions that weren't moving went stale. | a short `lifetime`, 77 `stale` at the new map | Leaders enrol learners a few at a time (e39f6be) |
+| `/ready` went false on every server at each new map, so a load balancer would have dropped them all. | watching a rebalance | It stays true while the server is open (cc5bbbe) |
