@@ -39,3 +39,4 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A leader took back its order to a successor after 100 ms. One that stood later deposed it and lost, and the region waited for an election. | reading, after a 1 s stall in `bench --faults lifetime`; then a story | The order stands for 500 ms (e39f6be, [planned-moves.md](planned-moves.md)) |
 | Every new copy of a rebalance began at the same moment, and regions that weren't moving went stale. | a short `lifetime`, 77 `stale` at the new map | Leaders enrol learners a few at a time (e39f6be) |
 | `/ready` went false on every server at each new map, so a load balancer would have dropped them all. | watching a rebalance | It stays true while the server is open (cc5bbbe) |
+| A login was 11 ms late as a machine came back. One of its servers, still cut off, sent the client to another on the same machine. | simulator, `late` in seed 4042602 | A cut-off server names only servers of other failure domains |

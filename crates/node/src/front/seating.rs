@@ -213,11 +213,7 @@ impl Seating {
     /// do, `lot` chooses.
     pub fn better_server(&self, place: Option<Place>, lot: u64) -> Option<ServerId> {
         if self.is_cut_off() {
-            // The client may well reach what this server can't.
-            let lost = |id: &ServerId| {
-                *id != self.me && !self.peers.contains_key(id) && self.is_serving(*id)
-            };
-            return pick(&self.map.members.keys().copied().filter(lost).collect::<Vec<_>>(), lot);
+            return pick(&self.lost_elsewhere(), lot);
         }
         let Some(place) = place else {
             return self.any_trusted(lot).filter(|_| !self.is_serving(self.me));
@@ -279,6 +275,15 @@ impl Seating {
         };
         let reached = domains(&|id| *id == self.me || self.peers.contains_key(id));
         self.is_cut_off = 2 * reached < domains(&|_| true);
+    }
+
+    /// The servers out of reach, which a client may well reach. Those of this failure domain are
+    /// left out, since they most likely share this one's trouble.
+    fn lost_elsewhere(&self) -> Vec<ServerId> {
+        let here = self.map.members.get(&self.me).map(|member| &member.domain);
+        let elsewhere = self.map.members.iter().filter(|(_, member)| Some(&member.domain) != here);
+        let is_lost = |id: &ServerId| !self.peers.contains_key(id) && self.is_serving(*id);
+        elsewhere.map(|(id, _)| *id).filter(is_lost).collect()
     }
 
     fn map_in_force(&self) -> &Map {
