@@ -25,4 +25,4 @@ pub use effects::{Departure, Effects, Transition, Unheard};
 pub use encoding::append;
 pub use gait::Pace;
 pub use handoff::{Admission, Shipment};
-pub use region::{Region, SWEEPS_PER_GRACE};
+pub use region::{Region, SWEEPS_PER_GRACE, SnapshotPart};

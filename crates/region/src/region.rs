@@ -1,13 +1,16 @@
 //! The region itself: applying entries, and what its owner reads from it.
 
+mod snapshot;
+
 use std::hint::black_box;
 
 use meridian_world::{HashMap, Land, ObjectId, Pose, RegionId, Stamp};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
+pub use self::snapshot::SnapshotPart;
 use crate::{
     Answer, Batch, Command, Contents, Departure, Effects, Entry, Errand, Request, Shipment,
-    Transition, append,
+    Transition,
     handoff::{Inbox, Outbox, Parcel},
     receipts::Receipt,
     record::Record,
@@ -19,10 +22,9 @@ use crate::{
 pub const SWEEPS_PER_GRACE: u8 = 4;
 
 const LOOKAHEAD: usize = 32;
-const USUAL_RECORD_BYTES: usize = 160;
 
 /// One replica's copy of one region.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Region {
     id: RegionId,
     land: Land,
@@ -57,20 +59,6 @@ impl Region {
             #[cfg(feature = "planted-bugs")]
             admits_twice: false,
         }
-    }
-
-    /// The whole state, for [`Region::restore`].
-    pub fn snapshot(&self) -> Vec<u8> {
-        // Its owner's commits wait for this. So send for all the data at once, and never grow.
-        black_box(self.owned().filter_map(|object| object.after?.1.first().copied()).max());
-        let mut snapshot = Vec::with_capacity(self.records.len() * USUAL_RECORD_BYTES);
-        append(self, &mut snapshot);
-        snapshot
-    }
-
-    /// Panics on anything else than a snapshot: broken storage must stop the process.
-    pub fn restore(snapshot: &[u8]) -> Self {
-        postcard::from_bytes(snapshot).expect("a snapshot holds a region")
     }
 
     /// Applies one committed [`Entry`].

@@ -182,6 +182,12 @@ impl Replicas {
 
     /// Answers [`Event::WantSnapshot`] with the state after all the events polled so far.
     pub fn handle_snapshot(&mut self, region: RegionId, state: Bytes) {
+        // A caller that is behind with its events may be answering a copy that has since been deleted.
+        let is_newer_want =
+            |event: &Event| matches!(event, Event::WantSnapshot { region: of } if *of == region);
+        if self.context.events.iter().any(is_newer_want) {
+            return;
+        }
         if let Some(replica) = self.replicas.get_mut(&region) {
             replica.handle_snapshot(&mut self.context, state);
         }

@@ -1,4 +1,6 @@
-//! Extra threads for a step that one thread would not finish in time.
+//! Extra threads for a step or a snapshot that one thread would not finish in time.
+
+use std::sync::Arc;
 
 use meridian_node::Workers;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -6,7 +8,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// A step's work is bounded by what the one front thread can feed, so more would only idle.
 const MAX_THREADS: usize = 8;
 
-pub struct Pool(ThreadPool);
+#[derive(Clone)]
+pub struct Pool(Arc<ThreadPool>);
 
 impl Pool {
     /// With 0 `threads`, as many as there are cores and work for.
@@ -14,7 +17,7 @@ impl Pool {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = if threads == 0 { (cores - 1).clamp(1, MAX_THREADS) } else { threads };
         let builder = ThreadPoolBuilder::new().num_threads(threads);
-        Ok(Self(builder.thread_name(|index| format!("worker-{index}")).build()?))
+        Ok(Self(builder.thread_name(|index| format!("worker-{index}")).build()?.into()))
     }
 }
 

@@ -98,7 +98,8 @@ impl Server {
 
         let disk = DiskThread { disk, writes, saved };
         let (host_calls, calls) = sync_channel(QUEUED_CALLS);
-        let host = HostThread {
+        let pool = Pool::new(config.threads)?;
+        let mut host = HostThread {
             calls,
             host: Host::new(&settings, map.clone(), stored, now),
             peers: Peers::new(
@@ -116,12 +117,13 @@ impl Server {
             from_front,
             is_saving: false,
         };
+        host.host.set_workers(pool.clone());
         let (front_calls, calls) = sync_channel(QUEUED_CALLS);
         let front = FrontThread {
             calls,
             front: Front::new(&settings, map.clone(), now),
             clients: Clients::new(client_listener, config.client_tls)?,
-            pool: Pool::new(config.threads)?,
+            pool,
             to_host,
             from_host,
         };

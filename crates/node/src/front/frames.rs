@@ -26,7 +26,6 @@ const VIEWERS_AT_A_TIME: usize = 16;
 /// Somewhere to run independent jobs.
 pub trait Workers {
     /// Does `work` on each job, in any order or all at once, and returns when all are done.
-    /// The jobs draw on one pile of work, so a job that starts late may find nothing left.
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync);
 }
 

@@ -45,7 +45,8 @@ impl Host {
                 self.regions.insert(region, Region::restore(&state));
             }
             Event::WantSnapshot { region } => {
-                self.replicas.handle_snapshot(region, self.regions[&region].snapshot().into());
+                let snapshot = (self.take_snapshot)(&self.regions[&region]);
+                self.replicas.handle_snapshot(region, snapshot.into());
             }
             Event::Leading { region } => {
                 tracing::debug!(%region, "now the owner");

@@ -14,13 +14,13 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Publisher, ToPublisher};
 use meridian_placement::Map;
-use meridian_region::Region;
+use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{Replicas, Stored, Write, WriteId};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings};
 
 use self::{ownership::Ownership, succession::Kept};
 use crate::{
-    Settings, ToFront, ToHost,
+    Settings, ToFront, ToHost, Workers,
     mesh::Mesh,
     message::{ForFront, ForHost, Instruction, Message, News, Presence},
 };
@@ -36,6 +36,8 @@ const HURRIED_SLOT: Duration = Duration::from_millis(2);
 
 /// A front that has announced nothing for this long is stuck, and must be sent no clients.
 const FRONT_SILENCE: Duration = Duration::from_millis(1500);
+
+type TakeSnapshot = dyn Fn(&Region) -> Vec<u8> + Send;
 
 /// One server's replicas of regions, and its dealings with other servers.
 pub struct Host {
@@ -59,6 +61,7 @@ pub struct Host {
     reachable: Vec<ServerId>,
     to_front: VecDeque<ToFront>,
     has_waiting: bool,
+    take_snapshot: Box<TakeSnapshot>,
     /// The size of the entries applied since the last timeout.
     applied_bytes: usize,
     hurried_until: Moment,
@@ -114,6 +117,7 @@ impl Host {
             reachable: Vec::new(),
             to_front: VecDeque::new(),
             has_waiting: false,
+            take_snapshot: Box::new(Region::snapshot),
             applied_bytes: 0,
             hurried_until: now,
             next_slot: now,
@@ -130,6 +134,14 @@ impl Host {
         }
         host.handle_map(now, map);
         host
+    }
+
+    /// Shares the work of large snapshots, which would stall a crowded region for tens of
+    /// milliseconds.
+    pub fn set_workers(&mut self, workers: impl Workers + Send + 'static) {
+        self.take_snapshot = Box::new(move |region| {
+            region.snapshot_with(|parts| workers.run(parts, SnapshotPart::encode))
+        });
     }
 
     /// The directory has a new map.

@@ -1,0 +1,79 @@
+//! A region's whole state as bytes. Its commits wait while this is done, so it can be shared out.
+
+use std::hint::black_box;
+
+use meridian_world::ObjectId;
+
+use super::Region;
+use crate::{append, record::Record};
+
+/// A few milliseconds of work. An ordinary region is one part.
+const PART_RECORDS: usize = 8192;
+const USUAL_RECORD_BYTES: usize = 128;
+
+/// Some of a snapshot's records. Any thread may encode them.
+#[derive(Debug)]
+pub struct SnapshotPart<'a> {
+    records: &'a [(&'a ObjectId, &'a Record)],
+    bytes: Vec<u8>,
+}
+
+impl SnapshotPart<'_> {
+    /// Does this part's work.
+    pub fn encode(&mut self) {
+        // Each object's data is cold. Sending for it all at once lets the cache misses overlap.
+        let data = self.records.iter().filter_map(|(_, record)| record.body.as_ref()?.data.first());
+        black_box(data.max());
+        self.bytes.reserve(self.records.len() * USUAL_RECORD_BYTES);
+        self.records.iter().for_each(|record| append(record, &mut self.bytes));
+    }
+}
+
+impl Region {
+    /// The whole state, for [`Region::restore`].
+    pub fn snapshot(&self) -> Vec<u8> {
+        self.snapshot_with(|parts| parts.iter_mut().for_each(SnapshotPart::encode))
+    }
+
+    /// The same, where `share_out` sees to it that each part is encoded once.
+    pub fn snapshot_with(&self, share_out: impl FnOnce(&mut [SnapshotPart<'_>])) -> Vec<u8> {
+        let records = Vec::from_iter(&self.records);
+        let parts =
+            records.chunks(PART_RECORDS).map(|records| SnapshotPart { records, bytes: Vec::new() });
+        let mut parts = Vec::from_iter(parts);
+        share_out(&mut parts);
+
+        // The fields in order, as `Deserialize` expects them. A map is its length and its pairs.
+        let mut snapshot = Vec::with_capacity(records.len() * USUAL_RECORD_BYTES);
+        append(&(self.id, self.land, self.stamp, records.len()), &mut snapshot);
+        parts.iter().for_each(|part| snapshot.extend_from_slice(&part.bytes));
+        append(&(&self.outbox, &self.inbox, &self.whereabouts), &mut snapshot);
+        snapshot
+    }
+
+    /// Panics on anything else than a snapshot: broken storage must stop the process.
+    pub fn restore(snapshot: &[u8]) -> Self {
+        postcard::from_bytes(snapshot).expect("a snapshot holds a region")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Land, RegionId, Version};
+
+    use super::*;
+
+    #[test]
+    fn parts_encoded_in_any_order_restore_the_region() {
+        let mut region =
+            Region::new(RegionId(0), Land { columns: 1, rows: 1, region_side_mm: 1000 });
+        for id in 1..=20_000 {
+            region.records.entry(ObjectId(id)).or_default().version = Version(id * 7);
+        }
+        let snapshot = region.snapshot_with(|parts| {
+            assert_eq!(parts.len(), 3);
+            parts.iter_mut().rev().for_each(SnapshotPart::encode);
+        });
+        assert_eq!(Region::restore(&snapshot), region);
+    }
+}
