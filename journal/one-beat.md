@@ -52,7 +52,9 @@ After that the profile is flat. For `city`: the kernel's socket work 34%, the fr
   began to find a seed in 3,500 that was 11 ms late, and the worst real lag reached 248 ms.
 - **That encoding or page faults made a large snapshot slow.** After three attacks on them (data in one
   piece, a buffer that never grows, keeping freed memory) it still takes 4 to 5 ms a megabyte. The
-  concert's region stalls its owner for 20 to 40 ms every few seconds. Taking snapshots off that thread
-  is the next thing to try.
+  concert's region stalled its owner for 20 to 40 ms every few seconds. Large snapshots are now encoded on
+  several threads (1f8166a). In one pair of runs of `concert --fans 1500 --servers 3` that moved the
+  slowest acknowledgement from 234 to 211 ms, and the worst sight lag from 264 to 348: no gain that we can
+  claim.
 - **A longer tick was not built.** A tick of 125 ms would save a fifth of the writes and spend 25 ms, by
   arithmetic. In a crowd there are no 25 ms to spend.

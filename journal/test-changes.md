@@ -38,6 +38,8 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | 09ee246 | Seeds from 1,000,000 may have a crowd | New coverage | Stands. Every seed that had failed is below that, and asks what it did |
 | 0e708dc | The TypeScript failover test no longer asserts the deadlines | Tests don't judge time on a real clock. It had not failed | Stands. The first table stays, every write is awaited, and it now counts what was checked. It passed the whole checker three times before |
 | cc5bbbe | The audit waits for `/status` as well as `/ready` | `/ready` no longer drops in a rebalance | Stands. It waits for the same condition as before |
+| ad4c84a | Of several unanswered changes that give one state, the earliest may be the one shown | A false `wrong_state` (seeds 2005556, 2011589) | Stands. The state must still be exact, and written before it is shown |
+| e60fad1 | The audit's client makes one attempt at a server at a time | It ran out of files while no server answered (an inferred cause) | Stands. The SDKs do the same, no check changed, and the same seed was run again |
 | none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reader didn't see the logs. No excuse is longer, both counts are published, and both fail |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
