@@ -30,6 +30,19 @@ what each design does and not how much better one is.
 | A late step serves every viewer who has become due, and a host applies all that is committed | 1 | Hosts went silent for over 700 ms, lost each other 109 times, and had not settled 30 s after the end. On 3 cores at full scale it gave no result either. |
 | **Under strain a step serves only its own fifth of the viewers; a host applies 1 MB at a time; a gateway's patience follows the round trip** | 2 | No server lost another. The first table held. Memory stayed near 900 MB, and rose to 1,270 as the refused logins came in. Normal again 6.3 s after the surge, against a goal of 5. |
 
+The first design also grew to 9.8 GB at full scale on 3 cores, and had not recovered 210 s after the
+writes stopped. The second (9635042) was then tried harder, one run each:
+
+| `surge --servers 4` | cores | overload (estimate) | result |
+| --- | --- | --- | --- |
+| full scale, 160 s | 3 | 2 times | 1.2 to 1.5 GB through the surge. No server lost another. Normal 14 s after it |
+| `--scale 0.5`, 30 s | 1 | 3 times | No violation |
+| `--scale 0.7`, 30 s | 1 | 4 times, and over capacity even when calm | No server lost another, and the first table held. The backlog took 15 s |
+| `--scale 0.7`, 40 s | 1, shared by mistake with a busy program | well beyond that | **It collapsed**: 239 losses of touch, 2.7 GB, and not read back 50 s after the end |
+
+So there is still a load at which heartbeats are late, feeds start again from snapshots, and that work
+keeps them late. Giving heartbeats a thread and a link of their own is the next thing to try.
+
 ## Choice
 
 The bold rows, in `crates/node/src/front/{strain,load}.rs`. Under the first remedy budgets fall to
