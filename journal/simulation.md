@@ -49,8 +49,12 @@ longest after one machine's failure.
 | 0246adb | 1,100,000 | 10,000 | 1101668, `stale`, since fixed | 0.77 s, 2.0 s, 2.7 s |
 | cc5bbbe | 2,000,000 | stopped at about 30,000 | 2005556 and 2011589, `wrong_state`: [the checker's mistake](checking.md) | |
 | ed09983 | 3,000,000 | 100,000 | **none** | 0.77 s, 2.0 s, 3.8 s |
+| 3fd7c69 | 4,000,000 | 100,000 | 4042602, `late` by 11 ms, fixed in 9f2e9c6. It fails at ed09983 too | 0.77 s, 2.0 s, 2.8 s |
+| 9f2e9c6 | 6,000,000 | stopped at about 80,000 | none | |
 
-The last made 132 million changes, in 99 core-minutes of a release build, which has no debug assertions. It reached:
+The sweeps that were stopped are sized by their CPU time. A clean sweep shows that failures are rare, and not
+that there are none. The one at ed09983 made 132 million changes, in 99 core-minutes of a release build,
+which has no debug assertions. It reached:
 
 | rare path | times | in runs |
 | --- | --- | --- |
