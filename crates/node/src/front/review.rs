@@ -6,7 +6,7 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
-use super::{ConnectionId, Front, Outlet, connection::Farewell, track::Subject};
+use super::{ConnectionId, Front, OPENING_PATIENCE, Outlet, connection::Farewell, track::Subject};
 
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
@@ -186,6 +186,10 @@ impl<O: Outlet> Front<O> {
         let delivered = self.mirror.delivered_revision();
         let regions = self.map.world.land.region_count();
         let lacks_a_feed = !self.arrivals.is_empty() && self.owners().count() < regions;
+        // After a blackout the regions come back a moment apart, which needn't make sets flicker.
+        if lacks_a_feed && now - self.started_at <= OPENING_PATIENCE {
+            return;
+        }
         self.arrivals.retain(|&id| {
             let Some(connection) = self.connections.get_mut(id) else { return false };
             let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)
