@@ -59,6 +59,7 @@ The runs on the shared machine, here and in the last three rows above, used the 
 | all of `lifetime`, as at cc5bbbe, seed 1530769637 | eight cores of the shared machine | 244 ms | none |
 | all of `lifetime`, 50a31fb, seed 2208657411 | the quiet machine | 352 ms | **3 late, 8 leaked, 975 stale**: at the drain, and about when the first destroyed server was declared lost |
 | all of `lifetime`, as at 8d449c9, seed 2208657411 | eight cores | 221 ms | none |
+| all of `lifetime`, 91c475b, seed 2849800732 | the quiet machine | 204 ms | none |
 | `--servers 6 --faults kill`, seed 3100466201, as at 8d449c9 | eight cores | 171 ms | none |
 | `--faults no-directory --scale 0.05 --seconds 30`, seed 654271447, likewise | eight cores | 144 ms | none |
 
