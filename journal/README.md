@@ -18,6 +18,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Lost letters](lost-letters.md) | Retries back off for silence, but not for a known loss. | simulated |
 | **Serving viewers** | | |
 | [Ordering](ordering.md) | A client carries a floor from server to server. | argued; each rule was taken out in turn |
+| [Held objects](held-objects.md) | A new server drops what a viewer holds only once every region has spoken. | measured; three rivals argued |
 | [The edge index](edge-index.md) | Large cells, with parties of viewers inside them. | measured |
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |

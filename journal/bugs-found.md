@@ -41,3 +41,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | `/ready` went false on every server at each new map, so a load balancer would have dropped them all. | watching a rebalance | It stays true while the server is open (cc5bbbe) |
 | A login was 11 ms late as a machine came back. One of its servers, still cut off, sent the client to another on the same machine. | simulator, `late` in seed 4042602 | A cut-off server names only servers of other failure domains |
 | **After a blackout, an object seemed to come back from its deletion.** A new server dropped it for want of a feed and let it enter again, just as it was deleted. | the audit on etcd, `Order` once, seed 2444786417 | Only in part: a server that has just started waits for every region (a82c87f). A longer stop can still do it |
+| The same flicker, on a server that took over a dead one's viewers before its regions had new owners. | counting in the simulator | A mirror is complete only when every region has spoken, or has stopped ([held-objects.md](held-objects.md)) |
+| If a region's owner restarted and the region stayed without a majority, mirrors went on naming that server as its owner. So changes waited, and weren't refused as `UNAVAILABLE`. | reading, while making that fix | A region counts as stopped unless its owner's present subscription feeds it |

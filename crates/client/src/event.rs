@@ -75,7 +75,7 @@ pub enum Status {
     Throttled(bool),
     /// Whether the server has stopped reading this session's changes for now.
     PushedBack(bool),
-    /// Changes are waiting for these regions, which have lost their majority.
+    /// These regions have lost their majority. Changes wait for them, or their objects are missing.
     RegionsStopped(Vec<RegionId>),
 }
 

@@ -13,6 +13,8 @@ use crate::{
 
 /// A question that has had no answer is repeated this often.
 const ASK_AGAIN: Duration = Duration::from_millis(60);
+/// No failover takes so long. It is under the 5 s after which the rest of the world must be well.
+const STOPPED_AFTER: Duration = Duration::from_millis(4500);
 
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
@@ -35,6 +37,11 @@ struct Feed {
     owner: Option<(ServerId, u64)>,
     /// When the owner was last asked something, unless it has spoken since.
     asked_at: Option<Moment>,
+    /// The newest revision of the interest for which the region has told all.
+    revision: Option<u64>,
+    /// When an owner was last heard from, or else when one was first missed.
+    heard_at: Option<Moment>,
+    is_stopped: bool,
 }
 
 impl<K: Copy> Mirror<K> {
@@ -68,12 +75,23 @@ impl<K: Copy> Mirror<K> {
     }
 
     /// Subscribes to each of `servers`, and to no others. What the others told stays as it is.
+    ///
+    /// Call it at every heartbeat, since it also notices which regions have stopped.
     pub fn set_publishers(&mut self, now: Moment, servers: &[ServerId]) {
         self.streams.retain(|server, _| servers.contains(server));
         for &server in servers {
             if !self.streams.contains_key(&server) {
                 self.resubscribe(now, server);
             }
+        }
+        for feed in &mut self.feeds {
+            // A former owner that has restarted answers a new subscription, but not for this region.
+            let stream = feed.owner.and_then(|(owner, subscription)| {
+                self.streams.get(&owner).filter(|stream| stream.subscription == subscription)
+            });
+            feed.heard_at = stream.map(|stream| stream.heard_at).or(feed.heard_at);
+            let silence = now - *feed.heard_at.get_or_insert(now);
+            feed.is_stopped = stream.is_none() && silence > STOPPED_AFTER;
         }
     }
 
@@ -86,11 +104,12 @@ impl<K: Copy> Mirror<K> {
         scene: &mut impl Scene<Key = K>,
     ) {
         let Some(stream) = self.streams.get_mut(&from) else { return };
-        let sender = (from, delivery.subscription);
         let is_whole = match stream.accept(now, delivery) {
             Arrival::Stale => return,
             Arrival::Gap => false,
-            Arrival::Next => delivery.pages.iter().all(|page| self.read(now, sender, page, scene)),
+            Arrival::Next => {
+                delivery.pages.iter().all(|page| self.read(now, (from, delivery), page, scene))
+            }
         };
         if !is_whole {
             self.gaps += 1;
@@ -102,25 +121,27 @@ impl<K: Copy> Mirror<K> {
     fn read(
         &mut self,
         now: Moment,
-        sender: (ServerId, u64),
+        (from, delivery): (ServerId, &Delivery),
         page: &Page,
         scene: &mut impl Scene<Key = K>,
     ) -> bool {
+        let sender = (from, delivery.subscription);
         let Some(feed) = self.feeds.get_mut(page.region.index()) else { return false };
         match page.kind {
             // Each owner commits a stamp before its first snapshot, so a deposed one is behind.
             PageKind::Snapshot if page.stamp >= self.merge.passed(page.region) => {
                 feed.owner = Some(sender);
-                self.new_owners.push((page.region, sender.0));
+                self.new_owners.push((page.region, from));
             }
             PageKind::Changes if feed.owner == Some(sender) => {}
-            PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
+            PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == from) => {
                 feed.owner = None;
                 return true;
             }
             _ => return true,
         }
-        feed.asked_at = None;
+        (feed.asked_at, feed.is_stopped) = (None, false);
+        (feed.revision, feed.heard_at) = (Some(delivery.revision), Some(now));
         self.merge.apply(now, page, scene)
     }
 
@@ -174,18 +195,26 @@ impl<K: Copy> Mirror<K> {
         self.new_owners.drain(..)
     }
 
-    /// The server that feeds `region`, unless it has resigned or can't be reached.
+    /// The server that feeds `region`, unless it has resigned, can't be reached or has fallen silent.
     pub fn owner(&self, region: RegionId) -> Option<ServerId> {
-        let (server, _) = self.feeds.get(region.index())?.owner?;
+        let (server, _) = self.feeds.get(region.index()).filter(|feed| !feed.is_stopped)?.owner?;
         self.streams.contains_key(&server).then_some(server)
     }
 
-    /// The newest revision of the interest that every publisher has delivered in full.
-    pub fn delivered_revision(&self) -> Option<u64> {
-        self.streams.values().map(|stream| stream.revision).min().flatten()
+    /// The regions that have had no owner for so long that nothing waits for them.
+    pub fn stopped_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.feeds.iter().zip(0..).filter(|(feed, _)| feed.is_stopped).map(|(_, at)| RegionId(at))
     }
 
-    /// Whether every publisher has delivered all that the present interest asks for.
+    /// The newest revision of the interest that every region has delivered in full, unless it has
+    /// stopped. Any may hold a giant, so until then an object that is missing may yet be in sight.
+    pub fn delivered_revision(&self) -> Option<u64> {
+        let regions = self.feeds.iter().filter(|feed| !feed.is_stopped).map(|feed| feed.revision);
+        // A server that is back in touch may own a region that only seems to have stopped.
+        regions.chain(self.streams.values().map(|stream| stream.revision)).min().flatten()
+    }
+
+    /// Whether all that the present interest asks for has been delivered.
     pub fn is_complete(&self) -> bool {
         self.delivered_revision() == Some(self.revision)
     }

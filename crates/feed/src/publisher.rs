@@ -61,9 +61,10 @@ impl Publisher {
         match self.subscriber(server).filter(|old| old.next.subscription == subscription) {
             Some(same) if same.next.revision >= revision => {}
             Some(same) => {
+                // Even an empty page, since the mirror must hear from every region.
                 let pages =
                     owned.map(|region| difference(region, ruler, &same.interest, &interest));
-                same.next.pages.extend(pages.filter(|page| !page.events.is_empty()));
+                same.next.pages.extend(pages);
                 (same.next.revision, same.interest) = (revision, interest);
                 self.audiences.clear();
             }

@@ -13,7 +13,7 @@ pub(crate) struct Stream {
     position: Option<(u64, u64)>,
     /// The newest revision of the interest that has been delivered in full.
     pub revision: Option<u64>,
-    heard_at: Moment,
+    pub heard_at: Moment,
     /// When the publisher was last sent the subscription, unless that is due now.
     requested_at: Option<Moment>,
 }

@@ -250,3 +250,38 @@ fn a_mirror_never_goes_backward_and_ends_up_exact() {
         assert_eq!(shown, run.visible_from_the_interest());
     }
 }
+
+/// Lets time pass in which the mirror can reach only these servers.
+fn reach(run: &mut Run, servers: &[u32], span_ms: u64) {
+    let servers: Vec<_> = servers.iter().copied().map(ServerId).collect();
+    for _ in 0..span_ms / 50 {
+        run.mirror.set_publishers(run.now, &servers);
+        run.exchange();
+    }
+}
+
+#[test]
+fn new_ground_is_incomplete_while_any_region_is_between_owners() {
+    let mut run = Run::new(0);
+    reach(&mut run, &[0, 1, 2], 100);
+    let old = run.mirror.delivered_revision();
+    run.mirror.set_interest(Interest::new([Area::under(Place::new(0, 0, 0))]));
+    reach(&mut run, &[0, 1], 3000);
+    assert_eq!(run.mirror.delivered_revision(), old);
+    reach(&mut run, &[0, 1, 2], 100);
+    assert!(run.mirror.is_complete());
+}
+
+#[test]
+fn a_region_that_has_stopped_is_not_waited_for_even_if_its_old_owner_returns() {
+    let mut run = Run::new(0);
+    reach(&mut run, &[0, 1, 2], 100);
+    run.mirror.set_interest(Interest::new([Area::under(Place::new(0, 0, 0))]));
+    reach(&mut run, &[0, 1], 1000);
+    run.owners[2].stalled_until = run.now + Duration::from_secs(60);
+    reach(&mut run, &[0, 1, 2], 4000);
+    assert!(run.mirror.stopped_regions().eq([RegionId(2)]));
+    assert_eq!(run.mirror.owner(RegionId(2)), None);
+    reach(&mut run, &[0, 1], 100);
+    assert!(run.mirror.is_complete());
+}

@@ -190,6 +190,14 @@ impl Session {
     pub fn place(&self) -> Option<Place> {
         self.avatar.as_ref()?.place.map(|(place, _)| place)
     }
+
+    /// Tells the client, once, that a region has stopped.
+    pub fn warn(&mut self, stopped: RegionId, notice: &mut Notice) {
+        if !self.warned_of.contains(&stopped) {
+            self.warned_of.push(stopped);
+            notice.stopped_regions.push(stopped.0);
+        }
+    }
 }
 
 impl Avatar {

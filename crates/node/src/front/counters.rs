@@ -23,6 +23,8 @@ pub struct FrontCounters {
     pub resumes: u64,
     /// Times that a region's objects were held back from a viewer, for the sake of order.
     pub holdbacks: u64,
+    /// Viewers that had to give up what they held, though a stopped region might have had it.
+    pub blind_arrivals: u64,
     /// Feeds that lost something, and started again.
     pub feed_gaps: u64,
     /// Bytes of frames sent.

@@ -64,8 +64,6 @@ const CHANGES_PER_STEP: usize = 16_384;
 const MAX_STEPS_OF_INTAKE: usize = 3;
 /// A writer with fewer than this waiting is never pushed back.
 const LIGHT_WRITER_ERRANDS: usize = 64;
-/// A region that has no owner by then doesn't keep a new server from opening.
-const OPENING_PATIENCE: Duration = Duration::from_secs(5);
 /// A little less than it takes other servers to give this one up.
 const STALL: Duration = Duration::from_millis(600);
 
@@ -73,7 +71,6 @@ const STALL: Duration = Duration::from_millis(600);
 pub struct Front<O> {
     settings: Settings,
     map: Arc<Map>,
-    started_at: Moment,
     /// The highest stamp heard of.
     clock: Stamp,
     /// At least as high as anything that any viewer here has been shown, here or before.
@@ -113,7 +110,6 @@ impl<O: Outlet> Front<O> {
         mirror.set_publishers(now, &[settings.me]);
         Self {
             settings: settings.clone(),
-            started_at: now,
             clock: Stamp(0),
             floor: Stamp(0),
             least_floor: Stamp(0),
@@ -364,14 +360,7 @@ impl<O: Outlet> Front<O> {
 
     fn make_rounds(&mut self, now: Moment) {
         if self.steps % STEPS_PER_REVIEW == 1 {
-            let has_owners = self.seating.is_open()
-                || now - self.started_at > OPENING_PATIENCE
-                || self.owners().count() == self.map.world.land.region_count();
-            self.seating.review(
-                now,
-                has_owners && self.mirror.is_complete(),
-                self.mirror.delivered_revision(),
-            );
+            self.seating.review(now, self.mirror.is_complete(), self.mirror.delivered_revision());
             self.tell_host(Instruction::Announce(self.seating.presence()));
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {

@@ -6,7 +6,7 @@ use meridian_world::{Land, Moment, ObjectId, Refusal, RegionId, World};
 
 use super::{
     ConnectionId,
-    connection::Connections,
+    connection::{Connection, Connections},
     gateway::{Clients, Sighting},
     track::Pending,
 };
@@ -41,12 +41,10 @@ impl<O> Clients for Recipients<'_, O> {
     }
 
     fn warn(&mut self, to: ConnectionId, stopped: RegionId) {
-        let Some(connection) = self.connections.get_mut(to) else { return };
-        if let Some(session) =
-            connection.session.as_mut().filter(|s| !s.warned_of.contains(&stopped))
+        if let Some(Connection { session: Some(session), notice, .. }) =
+            self.connections.get_mut(to)
         {
-            session.warned_of.push(stopped);
-            connection.notice.stopped_regions.push(stopped.0);
+            session.warn(stopped, notice);
         }
     }
 

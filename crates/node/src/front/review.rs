@@ -6,7 +6,7 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
-use super::{ConnectionId, Front, OPENING_PATIENCE, Outlet, connection::Farewell, track::Subject};
+use super::{ConnectionId, Front, Outlet, connection::Farewell, track::Subject};
 
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
@@ -183,13 +183,11 @@ impl<O: Outlet> Front<O> {
 
     /// Lets the view drop what a newcomer holds, once the mirror can be trusted not to have it.
     pub(super) fn settle_arrivals(&mut self, now: Moment) {
-        let delivered = self.mirror.delivered_revision();
-        let regions = self.map.world.land.region_count();
-        let lacks_a_feed = !self.arrivals.is_empty() && self.owners().count() < regions;
-        // After a blackout the regions come back a moment apart, which needn't make sets flicker.
-        if lacks_a_feed && now - self.started_at <= OPENING_PATIENCE {
+        if self.arrivals.is_empty() {
             return;
         }
+        let delivered = self.mirror.delivered_revision();
+        let stopped: Vec<_> = self.mirror.stopped_regions().collect();
         self.arrivals.retain(|&id| {
             let Some(connection) = self.connections.get_mut(id) else { return false };
             let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)
@@ -205,11 +203,13 @@ impl<O: Outlet> Front<O> {
             let has_arrived = session.watching_since.is_some_and(|then| now - then >= ARRIVAL)
                 && self.mirror.passed(region) >= floor
                 && self.seating.revision_covering(place).is_some_and(|r| Some(r) <= delivered);
-            if has_arrived && lacks_a_feed && viewer.is_unsettled() {
-                // What is dropped for want of a feed looks deleted, and perhaps is. It must not
-                // come back from an old outbox.
+            if has_arrived && !stopped.is_empty() && viewer.is_unsettled() {
+                // What is dropped for want of a feed looks deleted, and perhaps is. The client is
+                // told why, and nothing may come back to it from before this moment.
                 viewer.raise_floor(self.clock);
                 self.floor = self.floor.max(self.clock);
+                self.counters.blind_arrivals += 1;
+                stopped.iter().for_each(|&region| session.warn(region, &mut connection.notice));
             }
             if has_arrived {
                 viewer.settle();

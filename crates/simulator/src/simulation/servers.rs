@@ -224,6 +224,7 @@ impl Simulation<'_> {
             ("viewers: redirected", front.redirects),
             ("viewers: resumed on a new connection", front.resumes),
             ("viewers: held back by their floor", front.holdbacks),
+            ("viewers: arrived without a region's feed", front.blind_arrivals),
             ("crowds: teams joined", front.crowds.joined),
             ("crowds: viewers shed", front.crowds.shed),
             ("crowds: helpers retired", front.crowds.retired),
