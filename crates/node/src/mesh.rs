@@ -154,6 +154,12 @@ impl Mesh {
         self.peers.iter().filter(there).map(|(id, peer)| (*id, &peer.beat.presence))
     }
 
+    /// The servers that are heard, but that no path leads to.
+    pub fn deaf(&self) -> impl Iterator<Item = ServerId> {
+        let is_deaf = |id: &ServerId| self.peers[id].credit > 0 && self.path(*id).is_none();
+        self.peers.keys().copied().filter(is_deaf)
+    }
+
     /// The servers that can be reached, but to or from which a letter has lately been lost.
     pub fn lossy(&self) -> impl Iterator<Item = ServerId> {
         let has_lost = |peer: &Peer| peer.loss_credit > 0 || peer.beat.missed.contains(&self.me);

@@ -15,6 +15,8 @@ pub(crate) struct Context {
     pub servers: Vec<ServerId>,
     /// Servers that are given no lead that can stay where it is.
     pub unready: Vec<ServerId>,
+    /// Servers that are heard, but that no answer reaches.
+    pub deaf: Vec<ServerId>,
     /// Each new leader's server sends snapshots to mirrors.
     pub transfers: Quota,
     /// Each learner is sent a snapshot, or a long stretch of log.
@@ -32,6 +34,7 @@ impl Context {
             now: Moment(0),
             servers: Vec::new(),
             unready: Vec::new(),
+            deaf: Vec::new(),
             transfers: Quota::default(),
             enrolments: Quota::default(),
             rng: SmallRng::seed_from_u64(config.seed),

@@ -129,6 +129,12 @@ impl Replicas {
         self.context.unready = servers.into_iter().collect();
     }
 
+    /// Names the servers that are heard, but can't be answered. A leader there can commit nothing,
+    /// so its followers don't wait for it to find that out.
+    pub fn set_deaf(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.context.deaf = servers.into_iter().collect();
+    }
+
     /// Appends `entry` to the region's log. [`Event::Committed`] follows, unless deposed first.
     pub fn propose(&mut self, region: RegionId, entry: Bytes) -> Result<(), ProposeError> {
         let replica = self.replicas.get_mut(&region).ok_or(ProposeError::NotLeader)?;

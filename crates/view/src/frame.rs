@@ -106,7 +106,8 @@ impl View {
         let changed = scratch.fresh.len();
         scratch.fresh.subtract(&scratch.aged);
         viewer.owed.unite(&scratch.fresh);
-        match viewer.ration.plan(self.now, changed, viewer.owed.len()) {
+        let may_be_late = self.now < self.late_changes_until;
+        match viewer.ration.plan(self.now, changed, viewer.owed.len(), may_be_late) {
             None => viewer.owed.clear(),
             Some(share) => {
                 self.choose_share(viewer, avatar, share, scratch);

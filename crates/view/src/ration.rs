@@ -27,6 +27,8 @@ const THROTTLED_MS: u32 = 1_000;
 /// The promise is 2 s, or 1 s for each 7,500 changing objects. The rest is for their way here.
 const LAP_MS: f32 = 1_600.0;
 const CHANGING_PER_LAP: f32 = 15_000.0;
+/// How much faster the hand goes while changes may have spent their time on the way.
+const HASTE: f32 = 2.5;
 
 /// Of the 250 ms that a lower budget stretches, the part that an update may spend waiting.
 const WAIT_MS: f32 = 150.0;
@@ -111,7 +113,13 @@ impl Ration {
 
     /// Plans the frame of step `now`, given how many objects in view have `changed` since the last
     /// and how many are `owed` with them. `None` means that all are sent.
-    pub fn plan(&mut self, now: Step, changed: usize, owed: usize) -> Option<Share> {
+    pub fn plan(
+        &mut self,
+        now: Step,
+        changed: usize,
+        owed: usize,
+        may_be_late: bool,
+    ) -> Option<Share> {
         let since = std::mem::replace(&mut self.now, now);
         let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
         self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
@@ -133,7 +141,8 @@ impl Ration {
         let overdue = (self.paid < overdue).then_some(overdue);
         let (config, has_credit) = (self.config, self.credit_bytes > 0.0);
         let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now)));
-        let (first_lot, lots) = rota.turn(elapsed_ms / lap_ms, overdue.unwrap_or(0), now);
+        let pace = if may_be_late && has_credit { HASTE } else { 1.0 };
+        let (first_lot, lots) = rota.turn(pace * elapsed_ms / lap_ms, overdue.unwrap_or(0), now);
         let every = |span_ms: u32, last: &mut Step| {
             let is_time = now - *last >= config.steps_in(span_ms);
             *last = if is_time { now } else { *last };

@@ -18,6 +18,8 @@ const HURRY_MS: u32 = 1_000;
 /// An avatar that moves this far between two frames is riding, and counts as such for a while.
 const RIDING_MM: u64 = 600;
 const RIDING_MS: u32 = 300;
+/// By then the clients of a failed server have found another, and their changes have gone round.
+const LATE_CHANGES_MS: u32 = 2_400;
 
 /// All that one server's viewers share.
 #[derive(Debug)]
@@ -30,6 +32,7 @@ pub struct View {
     stagger: Stagger,
     /// The last step taken.
     pub(crate) now: Step,
+    pub(crate) late_changes_until: Step,
 }
 
 impl View {
@@ -43,6 +46,7 @@ impl View {
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
             stagger: Stagger::new(config.tick()),
             now: 0,
+            late_changes_until: 0,
         }
     }
 
@@ -60,6 +64,12 @@ impl View {
     /// Whether, since the last call, the mirror has lost an avatar that a viewer was seeing from.
     pub fn take_has_lost_an_avatar(&mut self) -> bool {
         std::mem::take(&mut self.objects.has_lost_an_avatar)
+    }
+
+    /// A server has failed, so changes are about to come that are nearly as old as a crowd's may be.
+    /// For a while, distant objects get their turns more often.
+    pub fn expect_late_changes(&mut self) {
+        self.late_changes_until = self.now + self.config.steps_in(LATE_CHANGES_MS);
     }
 
     /// Whether the object is in the viewer's set under a handle. This searches the set.

@@ -305,6 +305,7 @@ impl Host {
         }
         self.reachable = reachable;
         self.replicas.set_unready(peers.iter().filter(|(_, it)| !it.is_open).map(|(id, _)| *id));
+        self.replicas.set_deaf(self.mesh.deaf());
         self.publisher.keep_alive();
         self.to_front.push_back(ToFront { clock: self.clock, news: News::Peers(peers) });
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));

@@ -42,7 +42,7 @@ impl Replica {
 
     /// Notes a message of the current term, which the library has just taken as a follower.
     pub(super) fn note_word_from(&mut self, cx: &Context, from: ReplicaId, kind: MessageType) {
-        if from.0 == self.raft.leader_id {
+        if from.0 == self.raft.leader_id && !cx.deaf.contains(&from.server()) {
             self.vigil.heard = Some((from.server(), cx.now));
             self.vigil.waiting_since = Some(cx.now);
             self.vigil.failed_elections = 0;

@@ -67,6 +67,18 @@ fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
 }
 
 #[test]
+fn a_leader_that_is_known_to_be_deaf_is_replaced_as_soon_as_a_dead_one() {
+    let mut cluster = running(&[0, 1, 2]);
+    for follower in 1..3 {
+        cluster.network.cuts.insert((follower, 0));
+        cluster.replicas(follower).set_deaf([ServerId(0)]);
+    }
+    cluster.run(3_000);
+    assert_eq!(cluster.status(1, 0).unwrap().role, Role::Leader);
+    assert!(cluster.longest_pause_ms < 1_000, "{}", cluster.longest_pause_ms);
+}
+
+#[test]
 fn a_returning_leader_takes_its_place_again_without_a_second_pause() {
     for is_wiped in [false, true] {
         let mut cluster = running(&[0, 1, 2]);

@@ -123,6 +123,16 @@ fn when_a_huge_crowd_thins_the_rest_are_at_once_no_older_than_two_seconds() {
 }
 
 #[test]
+fn after_a_failure_distant_objects_wait_less_for_a_while_and_the_budget_is_kept() {
+    let mut crowd = Crowd::new(4_000, 0, field);
+    crowd.stage.view.expect_late_changes();
+    crowd.play(1, crowd.size);
+    let hurried = crowd.play(1, crowd.size);
+    assert!(hurried.age <= 7 && hurried.bytes_per_s < 200_000, "{hurried:?}");
+    assert!(crowd.play(3, crowd.size).age > 12);
+}
+
+#[test]
 fn changes_that_come_in_a_bunch_do_not_make_a_viewer_crowded() {
     let mut crowd = Crowd::new(3_500, 0, field);
     crowd.play(5, 1_400);
