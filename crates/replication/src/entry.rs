@@ -30,7 +30,7 @@ pub(crate) struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Payload {
-    /// The entry with which a leader opens its term.
+    /// The entry with which a leader opens its term, or shows that it still leads.
     Opening,
     /// What the caller proposed.
     Data(Bytes),

@@ -118,8 +118,8 @@ impl Replicas {
         }
     }
 
-    /// Names every server in the cluster. A region restarts from a single disk only after hearing
-    /// from them all, since nothing else can show whether that disk is an old one.
+    /// Names every server in the cluster. A region with a member that has no copy restarts only
+    /// after hearing from them all, since nothing else can show whether the other disks are old.
     pub fn set_servers(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.servers = servers.into_iter().collect();
     }

@@ -27,6 +27,8 @@ pub(crate) struct Report {
     pub is_preferred: bool,
     pub is_voter: bool,
     pub has_leader: bool,
+    /// The last to have joined the cluster, as far as it knows.
+    pub newest_server: ServerId,
 }
 
 /// A bid to restart the group in `term`, from a log that ends at `position`.
@@ -66,17 +68,19 @@ impl Survey<'_> {
         self.voter_sets.iter().flatten().map(|voter| voter.server()).collect()
     }
 
-    /// The servers that must answer. The members aren't enough, because this disk may be so old
-    /// that the others it names have left since and been wiped, or that it names no others.
+    /// The servers that must answer. This log may be so old that the group has moved on. Then two
+    /// of its members knew that, and only one disk lies, so members that have copies are enough.
+    /// But one without may have left and been wiped long ago, and then the group could be anywhere.
     pub fn must_hear(&self) -> BTreeSet<ServerId> {
         let mut servers = self.members();
-        let is_no_check = |server: &ServerId| {
-            *server == self.own.replica.server()
-                || self.report_of(*server).is_some_and(|report| !report.has_copy)
-        };
-        let stands_alone = self.own.has_copy && servers.iter().all(is_no_check);
+        let is_lone = servers.iter().all(|server| *server == self.own.replica.server());
+        let lacks_a_copy = |server: &_| self.report_of(*server).is_some_and(|it| !it.has_copy);
+        if self.own.has_copy && (is_lone || servers.iter().any(lacks_a_copy)) {
+            servers.extend(self.servers);
+            // The list of servers may be as old as the log. Then this waits for a newer one.
+            servers.extend(self.reports().map(|report| report.newest_server));
+        }
         servers.extend(self.placement);
-        servers.extend(self.servers.iter().filter(|_| stands_alone));
         servers
     }
 

@@ -35,7 +35,7 @@ impl Replica {
 
     /// Enrols or dismisses a replica that is looking for its leader.
     pub(super) fn receive_stranger(&mut self, cx: &mut Context, report: Report) {
-        let (id, server, goal) = (report.replica, report.replica.server(), self.log().last().index);
+        let (id, server) = (report.replica, report.replica.server());
         if !self.wants(server) {
             if self.is_settled(cx) {
                 let position = self.log().position_at(self.applied()).expect("it is in the log");
@@ -44,15 +44,28 @@ impl Replica {
             return;
         }
         let is_established = self.office.as_ref().is_some_and(|office| office.is_established);
-        if !is_established || self.raft.prs().get(id.0).is_some() || !cx.enrolments.take() {
+        let is_in_charge = is_established && self.raft.lead_transferee.is_none();
+        if !is_in_charge || self.raft.prs().get(id.0).is_some() || !cx.enrolments.take() {
             return;
         }
+        if !report.has_copy {
+            // Something to commit, for `may_send_snapshot`.
+            self.append(Payload::Opening);
+        }
+        let goal = self.log().last().index;
         self.drop_learners(|_, learner| learner.id.server() == server);
         self.office
             .iter_mut()
             .for_each(|office| office.peers.push(Peer::new(id, cx.now, Some(goal))));
         change_member(&mut self.raft, ConfChangeType::AddLearnerNode, id);
         self.raft.send_append(id.0);
+    }
+
+    /// Whether this has committed all that it had when it enrolled `to`, and so was still the leader.
+    /// An empty disk that was filled by a deposed one would pass for a witness to an old log.
+    pub(super) fn may_send_snapshot(&self, to: ReplicaId) -> bool {
+        let mut learners = self.office.iter().flat_map(Office::learners);
+        !learners.any(|peer| peer.id == to && peer.goal > Some(self.committed()))
     }
 
     pub(super) fn wants(&self, server: ServerId) -> bool {

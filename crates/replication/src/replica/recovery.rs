@@ -90,6 +90,7 @@ impl Replica {
             is_preferred: self.placement.first() == Some(&cx.config.me),
             is_voter: self.is_voter(),
             has_leader: self.leader(cx).is_some(),
+            newest_server: cx.servers.iter().copied().fold(cx.config.me, Ord::max),
         }
     }
 

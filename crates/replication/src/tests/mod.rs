@@ -1,4 +1,4 @@
-//! Whole groups under test: stories, random faults, the real disk, and a model of rejoining.
+//! Whole groups under test: stories, random faults, the real disk, and models of rejoining and moving.
 
 mod cluster;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
@@ -7,4 +7,5 @@ mod faults;
 mod fuzz;
 mod ledger;
 mod model;
+mod moves;
 mod stories;

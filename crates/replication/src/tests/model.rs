@@ -117,6 +117,7 @@ impl Server {
             is_preferred: false,
             is_voter: false,
             has_leader: false,
+            newest_server: ServerId(0),
         }
     }
 

@@ -274,6 +274,51 @@ fn an_old_disk_whose_partner_has_left_and_been_wiped_asks_every_server() {
     cluster.converge(2_000);
 }
 
+/// Moves the region from servers 0, 1 and 2, of which 2 notices nothing. Then 1 is wiped, the
+/// placement moves back, and 0 returns as it was, while those who know better are down.
+fn haunt(mut cluster: Cluster, backup: MemoryDisk) -> Cluster {
+    cluster.place(&[0, 3, 4]);
+    assert!(cluster.run_until(5_000, Cluster::is_settled));
+    cluster.restart_with(1, MemoryDisk::default());
+    cluster.run(1_000);
+    (3..5).for_each(|server| cluster.kill(server));
+    cluster.place(&[0, 1, 2]);
+    cluster.restart_with(0, backup);
+    cluster
+}
+
+#[test]
+fn an_old_disk_and_a_lagging_replica_take_no_comfort_from_a_wiped_former_partner() {
+    for is_map_old in [false, true] {
+        let mut cluster = running(&[0, 1, 2]);
+        let backup = cluster.servers[0].disk.clone();
+        cluster.isolate(2);
+        let mut cluster = haunt(cluster, backup);
+        for server in [0, 2].into_iter().filter(|_| is_map_old) {
+            cluster.replicas(server).set_servers(ids(&[0, 1, 2]));
+        }
+        cluster.network.cuts.clear();
+        cluster.assert_stopped();
+        (3..5).for_each(|server| cluster.start(server));
+        (0..5).for_each(|server| cluster.tell_placement(server));
+        cluster.converge(3_000);
+    }
+}
+
+#[test]
+fn a_leader_that_slept_through_a_move_does_not_fill_a_wiped_disk_with_its_old_log() {
+    let mut cluster = running(&[2, 0, 1]);
+    let backup = cluster.servers[0].disk.clone();
+    cluster.isolate(2);
+    cluster.servers[2].paused_until_ms = u64::MAX;
+    let mut cluster = haunt(cluster, backup);
+    cluster.network.cuts.clear();
+    cluster.servers[2].paused_until_ms = 0;
+    cluster.assert_stopped();
+    (3..5).for_each(|server| cluster.start(server));
+    cluster.converge(3_000);
+}
+
 #[test]
 fn copies_lost_for_good_are_rebuilt_and_not_missed_in_a_blackout() {
     let mut cluster = running(&[0, 1, 2]);
