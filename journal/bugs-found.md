@@ -43,3 +43,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **After a blackout, an object seemed to come back from its deletion.** A new server dropped it for want of a feed and let it enter again, just as it was deleted. | the audit on etcd, `Order` once, seed 2444786417 | Only in part: a server that has just started waits for every region (a82c87f). A longer stop can still do it |
 | The same flicker, on a server that took over a dead one's viewers before its regions had new owners. | counting in the simulator | A mirror is complete only when every region has spoken, or has stopped ([held-objects.md](held-objects.md)) |
 | If a region's owner restarted and the region stayed without a majority, mirrors went on naming that server as its owner. So changes waited, and weren't refused as `UNAVAILABLE`. | reading, while making that fix | A region counts as stopped unless its owner's present subscription feeds it |
+| **A region could fork** after it had moved: an old disk, a laggard and a former member that was wiped long before restarted it. | argument, then a model of moves and two stories on the real code | A member without a copy vouches for nothing ([rejoining.md](rejoining.md#a-region-that-has-moved)) |
+| A failed fsync ended the server with the log engine's `unwrap()` and "a thread panicked". Nothing was lost, but nothing said to check the disk. | the first test that failed a real fsync | That panic is reported as the disk's failure |

@@ -36,7 +36,7 @@ Most of the difficulty is that an old disk names old members:
 - A server that deletes its copy keeps its *horizon*, a position that it knows was committed.
   Nobody with less may restart the region.
 - The placement's servers must be heard as well as the members.
-- A disk with no other member's copy to check it against must hear every server in the cluster.
+- If any other member has no copy, or there is no other, every server in the cluster must be heard.
 - If a majority of the members are empty, the region stops and says so.
 - While three voters shrink to two, the one leaving no longer counts.
 
@@ -60,6 +60,32 @@ finds one if a restart keeps its id, if recovery hears only a majority, or if a 
 without checking again. It has no moves between servers, where most of the bugs below were, and it
 found none itself.
 
+## A region that has moved
+
+For a while we listed one fork as possible "by argument, not seen". A region leaves A, B and C, and C notices
+nothing. B is wiped, and later A comes back with an old disk. A and C then agree, and B has nothing against it.
+We had half taken that for two lying disks. But B may have been wiped a year before, and has looked well ever since.
+
+So we wrote a second model, of moves (`tests/moves.rs`): five servers, three moves, laggards, old maps, and any
+number of lying disks in turn. It asks the real rules whether an old copy could restart the region. They failed in
+five steps, and a story then forked the real code. **100,000 runs of random faults had never got there.**
+
+| option | verdict |
+| --- | --- |
+| Always hear every server | One dead server would keep the whole world stopped after a power cut. |
+| Give a wiped server its horizons back | Every server would keep a record of every region. Not built. |
+| **Hear every server if a member has no copy** | Chosen. It costs only when a majority restarts, one of them is empty, and another server is down. |
+
+That rule needs two more. The model finds a fork without any one of the three, and none in 1.0 million states with all.
+
+- *The list of servers may be as old as the disk.* Each report names the newest server that its sender knows
+  of, and that one must be heard too. A wiped server has just had its map from the directory.
+- *A leader that slept through the move could fill B with its old log*, and B would then have a copy. With only
+  the other two rules, that story still forked the real code. So a leader commits an entry before it sends an
+  empty disk a snapshot, which can delay the snapshot by a heartbeat.
+
+The model moves a voter in one step, and has no forced recovery and no servers that are forgotten.
+
 ## Wrong guesses
 
 Every bug so far, and what found it.
@@ -77,6 +103,8 @@ Every bug so far, and what found it.
 | The same, when the placement had just moved back to those two. | **fork** | seed 13595 |
 | The same, for a disk from when the world had one copy. | stuck, second group | seed 99107 |
 | A wiped server was sent the founding snapshot, lost its leader, and took that for a copy. | **fork** | seed 99489 |
+| An old disk and a laggard took a wiped former member's silence for agreement. | **fork** | argument, then the model of moves |
+| A deposed leader filled that wiped disk with its old log. | **fork** | argument, then a story |
 | Two empty disks stopped a group of four, which can mask them. | stuck | seed 40197 |
 | A group counted as settled before its voters had saved that a removal was committed. | stuck | seed 347670 |
 
@@ -94,9 +122,7 @@ number of voters too.
 ## Limits
 
 - One lying disk at a time. Two old disks can lose data silently; two empty ones stop the region.
-- By argument, not seen: an old disk that names three members can still revive a region, if one of
-  the others has left and been wiped, the third has been cut off since before it left, and the
-  placement names no server with the newer log.
+- If a majority restarts and one of them is empty, any silent server in the cluster keeps the region waiting.
 - If a majority restarts while a member is gone for good, the region waits for an operator.
 - If all of a region's founders die before their first write, the world must be created again.
 - Ids have 32 random bits. A restart has about one chance in 4 billion, for each region, of drawing

@@ -52,8 +52,11 @@ the claims that it was issued under, so a session's rights never change, and eve
 same things. Caps can differ between servers, so a *resent* change that is over a cap on size or count
 is answered `FORGOTTEN`.
 
-An operator's token reads everything, but doesn't drain or recover: those go through the directory,
-and etcd knows nothing of our tokens.
+**Operators.** At first their token only read, since draining and recovering go through the directory, and etcd
+knows nothing of our tokens. So every operator needed the secret, with which one can pose as a server. Now any
+server passes three kinds of order on to the directory, from its admin port. The clients' port would have brought
+TLS, but it faces the internet, and the front must never wait for the directory. The price is that a token on
+the admin port, which has no TLS, can now do harm.
 
 ## Wrong guesses
 

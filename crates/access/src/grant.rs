@@ -13,7 +13,7 @@ pub enum Role {
     Player,
     /// A part of the game itself. Changes and reads anything.
     Service,
-    /// Reads anything, and changes no object.
+    /// Reads anything, drains and recovers, and changes no object.
     Operator,
 }
 

@@ -51,8 +51,8 @@ pub(crate) struct Snapshot {
 
 impl Admin {
     /// Starts to answer at `listener`, which it can before the server has joined a world.
-    /// It serves the `inspector`'s routes beside its own.
-    pub fn start(listener: TcpListener, profile: Profile, inspector: Router) -> io::Result<Self> {
+    /// It serves `more` routes beside its own.
+    pub fn start(listener: TcpListener, profile: Profile, more: Router) -> io::Result<Self> {
         let (sender, latest) = watch::channel(None);
         let routes = Router::new()
             .route("/health", get(health))
@@ -61,7 +61,7 @@ impl Admin {
             .route("/status", get(status))
             .route("/map", get(map))
             .with_state(Context { profile: Arc::new(profile), latest })
-            .merge(inspector);
+            .merge(more);
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         listener.set_nonblocking(true)?;

@@ -1,8 +1,12 @@
-//! What one server shows its operators: health and metrics, over HTTP. Nothing here changes it.
+//! One server's admin port: its health and metrics, and an operator's way to the directory.
 
+mod cluster;
+mod door;
 mod http;
 mod metrics;
 mod monitor;
 
+pub use cluster::cluster_routes;
+pub use door::Door;
 pub use http::Admin;
 pub use monitor::{Monitor, Vitals};

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use meridian_directory::Order;
 
-use crate::directory::Location;
+use crate::console;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,16 +19,13 @@ pub struct Args {
     #[arg(long, default_value_t = 600)]
     timeout_s: u32,
     #[command(flatten)]
-    directory: Location,
+    console: console::Args,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let directory = args.directory.open()?;
-    let ledger = directory.edit(|ledger| {
-        let mut servers = args.servers.iter();
-        servers
-            .try_for_each(|name| if args.undo { ledger.undrain(name) } else { ledger.drain(name) })
-    })?;
+    let console = args.console.open()?;
+    let order = if args.undo { Order::Undrain } else { Order::Drain };
+    let ledger = console.give(&order(args.servers.clone()))?;
     if args.undo {
         println!("They will take their share again.");
         return Ok(());
@@ -36,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let names = args.servers.iter().map(name).collect::<anyhow::Result<Vec<_>>>()?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
     loop {
-        let left = directory.status()?.remainder(&names);
+        let left = console.status()?.remainder(&names);
         if left.is_empty() {
             println!("Drained. Stop them for good, and the cluster will forget them.");
             return Ok(());

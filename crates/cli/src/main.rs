@@ -5,6 +5,7 @@ mod bots;
 mod check;
 mod config;
 mod connection;
+mod console;
 mod create;
 mod demo;
 mod directory;

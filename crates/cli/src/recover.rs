@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use meridian_directory::{Recovery, ServerStatus, Status};
+use meridian_directory::{Order, Recovery, ServerStatus, Status};
 use meridian_world::{RegionId, ServerId};
 
-use crate::directory::Location;
+use crate::console;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const WHAT_MAY_BE_LOST: &str = "\
@@ -27,12 +27,12 @@ pub struct Args {
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
-    directory: Location,
+    console: console::Args,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let directory = args.directory.open()?;
-    let status = directory.status()?;
+    let console = args.console.open()?;
+    let status = console.status()?;
     let is_meant = |region: &RegionId| args.regions.is_empty() || args.regions.contains(&region.0);
     let stopped: Vec<_> = stopped_regions(&status).filter(is_meant).collect();
     ensure!(!stopped.is_empty(), "no such region is stopped, so there is nothing to recover");
@@ -43,13 +43,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bail!("nothing was changed; to go ahead, repeat the command with --accept-loss");
     }
 
-    directory.edit(|ledger| {
-        ledger.recoveries.clone_from(&orders);
-        Ok(())
-    })?;
+    console.give(&Order::Recover(orders.clone()))?;
     let is_ordered = |region| orders.iter().any(|order| order.stopped.region == region);
     let deadline = Instant::now() + PATIENCE;
-    while stopped_regions(&directory.status()?).any(is_ordered) {
+    while stopped_regions(&console.status()?).any(is_ordered) {
         ensure!(Instant::now() < deadline, "some are still stopped; see their servers' logs");
     }
     println!(

@@ -19,9 +19,9 @@ pub struct Security {
     /// repeated.
     #[arg(long, env = "MERIDIAN_TOKEN_KEY", value_name = "FILE", value_delimiter = ',')]
     token_key: Vec<PathBuf>,
-    /// Let operators' tokens that are signed with this open the inspector [default: --token-key]
-    #[arg(long, env = "MERIDIAN_INSPECTOR_KEY", value_name = "FILE", value_delimiter = ',')]
-    inspector_key: Vec<PathBuf>,
+    /// Let operators' tokens that are signed with this inspect and administer [default: --token-key]
+    #[arg(long, env = "MERIDIAN_OPERATOR_KEY", value_name = "FILE", value_delimiter = ',')]
+    operator_key: Vec<PathBuf>,
     /// Serve clients over TLS with this chain of certificates.
     #[arg(long, env = "MERIDIAN_TLS_CERT", value_name = "PEM", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -76,10 +76,9 @@ impl Security {
         self.token_key.iter().map(|file| read_token_key(file)).collect()
     }
 
-    /// The keys that let operators into the inspector. With none, it refuses everyone.
-    pub fn inspector_keys(&self) -> Result<Vec<TokenKey>> {
-        let files =
-            if self.inspector_key.is_empty() { &self.token_key } else { &self.inspector_key };
+    /// The keys that let operators in at the admin port. With none, it refuses everyone.
+    pub fn operator_keys(&self) -> Result<Vec<TokenKey>> {
+        let files = if self.operator_key.is_empty() { &self.token_key } else { &self.operator_key };
         files.iter().map(|file| read_token_key(file)).collect()
     }
 

@@ -8,11 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridian_admin::{Admin, Monitor};
+use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{Health, Membership, Profile, lock_folder};
 use meridian_inspector::Inspector;
 use meridian_placement::{Map, Standing};
-use meridian_server::{Config, Server};
+use meridian_server::{Config, Server, exit_on_failed_fsync};
 use meridian_world::ServerId;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -47,7 +47,7 @@ pub struct Args {
     /// Where to listen for clients.
     #[arg(long, default_value = "7400", value_name = "ADDRESS")]
     clients: String,
-    /// Where to show health and metrics, which ask for no token, and the inspector, which does.
+    /// Where to show health and metrics, which ask for no token, and to serve operators, who need one.
     #[arg(long, default_value = "127.0.0.1:8400", value_name = "ADDRESS")]
     admin: String,
     /// The address to give clients, if they come another way [default: ws[s]://HOST:PORT]
@@ -70,6 +70,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     signals::survive_file_size_limit()?;
+    exit_on_failed_fsync(args.data.clone());
     if args.exit_with_stdin {
         exit_with_stdin()?;
     }
@@ -83,11 +84,13 @@ pub fn run(args: Args) -> Result<()> {
     let client_tls = args.security.client_tls(&secret, &args.host)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
     let profile = args.profile(&peers, (scheme, &clients), &admin)?;
-    let inspector = Inspector::new(args.security.inspector_keys()?, !token_keys.is_empty());
-    let admin = Admin::start(admin, profile.clone(), inspector.routes())?;
+    let (directory, door) = (args.directory.open()?, Door::new(args.security.operator_keys()?));
+    let inspector = Inspector::new(!token_keys.is_empty());
+    let for_operators = inspector.routes(&door).merge(cluster_routes(directory.clone(), &door));
+    let admin = Admin::start(admin, profile.clone(), for_operators)?;
 
     let incarnation = rand::random();
-    let membership = Membership::join(args.directory.open()?, &args.data, profile, incarnation)?;
+    let membership = Membership::join(directory, &args.data, profile, incarnation)?;
     let (id, map) = wait_for_map(&membership)?;
     tracing::info!(%id, "serving {}", create::describe(&map).replace('\n', " "));
     let mut config = Config::new(id, incarnation, args.data, secret, peers, clients);
@@ -98,6 +101,7 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.caps = args.security.caps();
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
+    door.open(&map.world.name);
     Running { id, map, server, membership, admin, inspector, monitor: Monitor::new(id) }.serve()
 }
 

@@ -2,7 +2,7 @@
 
 use meridian_directory::{ServerStatus, Status};
 
-use crate::directory::Location;
+use crate::console;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -10,11 +10,11 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    directory: Location,
+    console: console::Args,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let status = args.directory.open()?.status()?;
+    let status = args.console.open()?.status()?;
     if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {

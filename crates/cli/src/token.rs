@@ -45,7 +45,7 @@ enum Bearer {
         /// The account.
         name: String,
     },
-    /// Reads anything, and changes no object.
+    /// Reads anything, drains and recovers, and changes no object.
     Operator {
         /// The account.
         name: String,

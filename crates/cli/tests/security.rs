@@ -3,12 +3,14 @@
 use std::{
     fs,
     process::Command,
+    thread,
     time::{Duration, SystemTime},
 };
 
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{Client, CloseReason, Config, Error, ObjectId, Place, Pose, World};
-use meridian_launcher::{ClusterPlan, LocalCluster};
+use meridian_directory::{Order, Phase};
+use meridian_launcher::{ClusterPlan, LocalCluster, ServerPlan};
 use tempfile::TempDir;
 
 const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
@@ -88,6 +90,64 @@ fn the_directory_serves_only_those_who_hold_the_secret() {
     check_refused(&folder, &status, "give --secret-file");
     check_refused(&folder, &format!("{status} --secret-file other/secret"), "certificate");
     check_refused(&folder, &status.replace("tls://", ""), "directory");
+}
+
+/// The options with which a bearer goes through a server's admin port, with no other credentials.
+fn as_bearer(folder: &TempDir, cluster: &LocalCluster, token_arguments: &str) -> String {
+    let token = meridian(folder, &format!("token --token-key {token_arguments}")).unwrap();
+    format!("--admin {} --token {token}", cluster.admin_url(2))
+}
+
+#[test]
+fn an_operators_token_is_enough_to_see_the_status_to_drain_and_to_recover() {
+    let folder = TempDir::new().unwrap();
+    let mut cluster = secure_town(&folder, &[]);
+    let olga = as_bearer(&folder, &cluster, "token.key --world town operator olga");
+    let run = |command: &str| meridian(&folder, &format!("{command} {olga}"));
+    assert!(run("status").unwrap().contains("server-1"));
+    check_refused(&folder, &format!("drain server-0 {olga}"), "add a server first");
+
+    cluster.add(ServerPlan::default()).unwrap();
+    cluster.wait_until_ready().unwrap();
+    assert!(run("drain server-0").unwrap().contains("Drained"));
+    assert!(fs::read_to_string(cluster.log_file(2)).unwrap().contains("olga"));
+
+    [1, 3].into_iter().for_each(|server| cluster.kill(server));
+    let offers_all = || {
+        let copies = cluster.status().unwrap().servers.swap_remove(2).health.unwrap().stopped;
+        copies.len() == 4
+    };
+    let is_offered = (0..1800).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        offers_all()
+    });
+    assert!(is_offered);
+    assert!(run("recover --accept-loss").unwrap().contains("Recovered 4 regions"));
+}
+
+#[test]
+fn no_other_token_sees_the_status_drains_or_recovers() {
+    let folder = TempDir::new().unwrap();
+    let mut cluster = secure_town(&folder, &[]);
+    cluster.add(ServerPlan::default()).unwrap();
+    meridian(&folder, "keys other").unwrap();
+    for (token_arguments, words) in [
+        ("token.key --world town player ada --avatar 1", "not an operator's"),
+        ("token.key --world town service game", "not an operator's"),
+        ("token.key --world town --hours 0 operator olga", "expired"),
+        ("token.key --world city operator olga", "world"),
+        ("other/token.key --world town operator olga", "sign"),
+    ] {
+        let bearer = as_bearer(&folder, &cluster, token_arguments);
+        for command in ["status", "drain server-0", "drain --undo 0", "recover --accept-loss"] {
+            check_refused(&folder, &format!("{command} {bearer}"), words);
+        }
+    }
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let tokenless = agent.post(format!("{}/cluster/orders", cluster.admin_url(2)));
+    let refusal = tokenless.send_json(Order::Recover(Vec::new())).unwrap_err();
+    assert!(matches!(refusal, ureq::Error::StatusCode(401)), "{refusal}");
+    assert!(cluster.ledger().unwrap().listings.values().all(|it| it.phase != Phase::Draining));
 }
 
 #[test]

@@ -57,7 +57,10 @@ impl Directory {
     }
 
     /// Edits the ledger for an operator, starting over if someone else edited it meanwhile.
-    pub fn edit(&self, edit: impl Fn(&mut Ledger) -> Result<(), Error>) -> Result<Ledger, Error> {
+    pub(crate) fn edit(
+        &self,
+        edit: impl Fn(&mut Ledger) -> Result<(), Error>,
+    ) -> Result<Ledger, Error> {
         loop {
             let (mut ledger, read_at) = self.read_ledger()?.ok_or(Error::NoWorld)?;
             edit(&mut ledger)?;

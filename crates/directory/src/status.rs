@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_placement::{COPIES, Map, Servers};
 use meridian_world::{RegionId, ServerId, World};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Directory, Error, Health, Ledger, Phase, Profile, Report};
 
@@ -12,7 +12,7 @@ use crate::{Directory, Error, Health, Ledger, Phase, Profile, Report};
 const WAIT: Duration = Duration::from_millis(2500);
 
 /// What `meridian status` shows.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// The world's config.
     pub world: World,
@@ -31,7 +31,7 @@ pub struct Status {
 }
 
 /// One server.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ServerStatus {
     /// Its id.
     pub id: ServerId,
@@ -41,14 +41,13 @@ pub struct ServerStatus {
     /// What the ledger says of it.
     pub phase: Phase,
     /// Its process's random number. `None` if it is silent.
-    #[serde(skip)]
     pub incarnation: Option<u64>,
     /// What it says of itself. `None` if it is silent.
     pub health: Option<Health>,
 }
 
 /// One region.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegionStatus {
     /// Which region.
     pub region: RegionId,

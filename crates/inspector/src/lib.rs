@@ -14,7 +14,6 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use meridian_access::TokenKey;
 use meridian_directory::{Health, Listing};
 use meridian_server::Probe;
 use meridian_world::{ServerId, World};
@@ -28,7 +27,6 @@ const MAX_QUESTIONS: usize = 8;
 pub struct Inspector(Arc<Shared>);
 
 struct Shared {
-    keys: Vec<TokenKey>,
     clients_need_tokens: bool,
     subject: OnceLock<Subject>,
     latest: watch::Sender<(BTreeMap<ServerId, Listing>, Health)>,
@@ -45,10 +43,9 @@ struct Subject {
 }
 
 impl Inspector {
-    /// Lets in only those who bear an operator's token, signed by one of `keys`.
-    pub fn new(keys: Vec<TokenKey>, clients_need_tokens: bool) -> Self {
+    /// An inspector with no server to show yet.
+    pub fn new(clients_need_tokens: bool) -> Self {
         Self(Arc::new(Shared {
-            keys,
             clients_need_tokens,
             subject: OnceLock::new(),
             latest: watch::Sender::default(),

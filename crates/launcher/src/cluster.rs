@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use meridian_directory::{Error, Ledger, Phase, ServerStatus, Status};
+use meridian_directory::{Error, Ledger, Order, Phase, ServerStatus, Status};
 use meridian_placement::Map;
 use meridian_world::World;
 use rustix::process::Signal;
@@ -123,9 +123,8 @@ impl LocalCluster {
 
     /// Starts moving all that these servers have to the others.
     pub fn drain(&self, servers: &[usize]) -> anyhow::Result<()> {
-        let drain =
-            |ledger: &mut Ledger| servers.iter().try_for_each(|&it| ledger.drain(self.name(it)));
-        Ok(self.directory.client().edit(drain).map(drop)?)
+        let names = servers.iter().map(|&server| self.name(server).to_owned()).collect();
+        Ok(self.directory.client().give(&Order::Drain(names)).map(drop)?)
     }
 
     /// Whether nothing needs these servers any more.
@@ -150,7 +149,7 @@ impl LocalCluster {
     /// Starts a server on the same ports and folder, first killing it if it runs.
     pub fn restart(&mut self, server: usize) -> anyhow::Result<()> {
         let mut keys = vec!["--secret-file".as_ref(), self.keys.secret.as_os_str()];
-        keys.extend(["--inspector-key".as_ref(), self.keys.token_key.as_os_str()]);
+        keys.extend(["--operator-key".as_ref(), self.keys.token_key.as_os_str()]);
         if self.is_secure {
             keys.extend([
                 "--tls".as_ref(),

@@ -7,6 +7,7 @@ use std::{
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
+    panic::PanicHookInfo,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
@@ -66,6 +67,14 @@ pub enum DiskError {
         /// What the system said.
         cause: String,
     },
+}
+
+impl DiskError {
+    /// The engine returns no error when an fsync fails, but panics. This tells that panic from others.
+    pub fn behind(panic: &PanicHookInfo, folder: &Path) -> Option<Self> {
+        let is_fsync = panic.payload_as_str()?.contains("fdatasync");
+        is_fsync.then(|| failed(&folder.join("log"), "an fsync failed"))
+    }
 }
 
 /// One server's log on disk. A thread of its own deletes what snapshots have made garbage.

@@ -23,4 +23,4 @@ pub use clients::Client;
 pub use meridian_socket::ServerTls;
 pub use probe::Probe;
 pub use server::{Config, Server};
-pub use threads::Rounds;
+pub use threads::{Rounds, exit_on_failed_fsync};

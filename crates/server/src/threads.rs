@@ -1,7 +1,9 @@
 //! The three loops that carry input to the logic, and its output away.
 
 use std::{
-    io, iter,
+    io, iter, panic,
+    path::PathBuf,
+    process,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,7 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use meridian_node::{Front, Host, ToFront, ToHost};
 use meridian_placement::Map;
-use meridian_replication::{Disk, Write, WriteId};
+use meridian_replication::{Disk, DiskError, Write, WriteId};
 use meridian_world::{Moment, Timings};
 use mio::{Events, Poll, Token, Waker};
 
@@ -30,6 +32,8 @@ pub const WAKER: Token = Token(usize::MAX - 1);
 
 /// Being woken costs a host more than a packet does, so it looks for packets only this often.
 const NAP: Duration = Duration::from_millis(5);
+
+const CANNOT_SAVE: &str = "the server has stopped, since it can't save changes";
 
 /// Something to do on the thread that has an `L`.
 pub type Call<L> = Box<dyn FnOnce(&mut L) + Send>;
@@ -110,15 +114,23 @@ impl DiskThread {
     pub fn run(mut self, shared: &Shared) -> Result<()> {
         for write in self.writes {
             let (id, began) = (write.id(), shared.clock.now());
-            self.disk
-                .write(&[write])
-                .context("the server has stopped, since it can't save changes")?;
+            self.disk.write(&[write]).context(CANNOT_SAVE)?;
             _ = self.saved.send(id);
             shared.wake_host()?;
             shared.end_round(began, |rounds| &mut rounds.save);
         }
         Ok(())
     }
+}
+
+/// Has a failed fsync in `data` end this process with a plain message, and not as a bug would.
+pub fn exit_on_failed_fsync(data: PathBuf) {
+    let report_bug = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        let Some(error) = DiskError::behind(panic, &data) else { return report_bug(panic) };
+        tracing::error!("{CANNOT_SAVE}: {error}");
+        process::exit(1);
+    }));
 }
 
 pub struct HostThread {

@@ -1,7 +1,7 @@
 //! An operator's stories, with real processes.
 
 mod backup;
-mod full_disk;
+mod failing_disk;
 mod lifetime;
 mod monitoring;
 mod stage;

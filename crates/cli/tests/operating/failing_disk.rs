@@ -1,0 +1,110 @@
+//! A real server's disk fails: the kernel refuses a write, or an fsync reports that one was lost.
+
+use std::{fs, process::Command};
+
+use meridian_world::{ObjectId, Version};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::stage::{Stage, Traffic, assert_says, eventually, output_of};
+
+const TRIGGER: &str = "fail-now";
+
+#[derive(Clone, Copy)]
+enum Failure {
+    Full,
+    Fsync,
+}
+
+impl Failure {
+    /// A cluster whose first server can be made to fail so.
+    fn stage(self, servers: usize) -> Stage {
+        let mut stage = Stage::new(servers);
+        if let Self::Fsync = self {
+            let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operating/failing_fsync.c");
+            let path = |name| stage.folder.path().join(name).display().to_string();
+            let (library, trigger) = (path("failing_fsync.so"), path(TRIGGER));
+            output_of(Command::new("cc").args(["-shared", "-fPIC", source, "-o", &library]))
+                .unwrap();
+            stage.cluster.plan_mut(0).env =
+                vec![("LD_PRELOAD".into(), library), ("FAILURE_TRIGGER".into(), trigger)];
+            stage.cluster.restart(0).unwrap();
+            stage.settle();
+        }
+        stage
+    }
+
+    /// Fails the first server's disk, and waits for it to end with an error that says why.
+    fn strike(self, stage: &mut Stage) {
+        let cause = match self {
+            Self::Full => {
+                limit_files(stage);
+                "file too large"
+            }
+            Self::Fsync => {
+                fs::write(stage.folder.path().join(TRIGGER), "").unwrap();
+                "an fsync failed"
+            }
+        };
+        let mut ending = Ok(());
+        eventually("its end", || {
+            ending = stage.cluster.check();
+            ending.is_err()
+        });
+        let last_words = ending.unwrap_err().to_string();
+        for words in ["exit status: 1", "can't save changes", cause, "check the disk"] {
+            assert_says(&last_words, words);
+        }
+    }
+}
+
+/// Lets no file of the first server's grow far.
+fn limit_files(stage: &Stage) {
+    // What it prints goes to a file too, and needs room.
+    let room_bytes = Some(fs::metadata(stage.cluster.log_file(0)).unwrap().len() + (64 << 10));
+    let pid = Pid::from_raw(stage.cluster.pids()[0].unwrap() as i32).unwrap();
+    prlimit(Some(pid), Resource::Fsize, Rlimit { current: room_bytes, maximum: room_bytes })
+        .unwrap();
+}
+
+/// With no other copy, an answer given for a write that failed would cost the traffic a version.
+fn check_lone_server(failure: Failure) {
+    let mut stage = failure.stage(1);
+    let traffic = Traffic::start(&stage);
+    failure.strike(&mut stage);
+    stage.cluster.restart(0).unwrap();
+    traffic.stop(&stage);
+}
+
+fn check_cluster(failure: Failure) {
+    let mut stage = failure.stage(3);
+    let traffic = Traffic::start(&stage);
+    failure.strike(&mut stage);
+    let (client, id) = (stage.connect(), ObjectId(500));
+    stage.runtime.block_on(client.create(id, Traffic::pose(id, Version(1)), b"")).unwrap();
+    stage.cluster.restart(0).unwrap();
+    stage.settle();
+    // Now nothing commits without it.
+    stage.cluster.kill(1);
+    stage.runtime.block_on(client.delete(id)).unwrap();
+    traffic.stop(&stage);
+}
+
+#[test]
+fn a_lone_server_that_cannot_write_stops_and_has_saved_all_that_it_acknowledged() {
+    check_lone_server(Failure::Full);
+}
+
+#[test]
+fn a_lone_server_whose_fsync_fails_stops_and_has_saved_all_that_it_acknowledged() {
+    check_lone_server(Failure::Fsync);
+}
+
+#[test]
+fn a_cluster_goes_on_without_a_server_that_cannot_write_and_takes_it_back() {
+    check_cluster(Failure::Full);
+}
+
+#[test]
+fn a_cluster_goes_on_without_a_server_whose_fsync_fails_and_takes_it_back() {
+    check_cluster(Failure::Fsync);
+}

@@ -1,0 +1,31 @@
+//! All that an operator may change in a running cluster.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Directory, Error, Ledger, Recovery};
+
+/// An operator's edit of the ledger. Servers go by name or id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    /// Move all that these servers have to the others.
+    Drain(Vec<String>),
+    /// Give them work again.
+    Undrain(Vec<String>),
+    /// Restart stopped regions from one copy each.
+    Recover(Vec<Recovery>),
+}
+
+impl Directory {
+    /// Writes all of `order` into the ledger, or none of it. The servers then carry it out.
+    pub fn give(&self, order: &Order) -> Result<Ledger, Error> {
+        self.edit(|ledger| match order {
+            Order::Drain(servers) => servers.iter().try_for_each(|server| ledger.drain(server)),
+            Order::Undrain(servers) => servers.iter().try_for_each(|server| ledger.undrain(server)),
+            Order::Recover(recoveries) => {
+                ledger.recoveries.clone_from(recoveries);
+                Ok(())
+            }
+        })
+    }
+}
