@@ -1,8 +1,6 @@
 //! Which objects a client holds: the part of decoding that a set and a skimmer share.
 
-use std::collections::hash_map::Entry;
-
-use meridian_world::{HashMap, ObjectId, Pose, Version};
+use meridian_world::{ObjectId, Pose, Version};
 
 use super::{
     Carry, Handle,
@@ -47,46 +45,41 @@ pub(super) fn read_moves<'a>(
     Ok((avatar_version, reader.varint32()?))
 }
 
-/// What a client keeps for each object, under the name that the server knows it by.
+pub(super) const NO_SUCH_HANDLE: Problem = "a leave names a handle that is not in the set";
+
+/// What earlier connections left, by position in the last `Watch`, until it is rebound.
 #[derive(Clone, Debug)]
-pub(super) struct Members<T> {
-    pub by_handle: HashMap<Handle, T>,
-    /// What earlier connections left, by position in the last `Watch`, until it is rebound.
-    pub by_position: Vec<Option<T>>,
-}
+pub(super) struct Brought<T>(Vec<Option<T>>);
 
-impl<T> Default for Members<T> {
+impl<T> Default for Brought<T> {
     fn default() -> Self {
-        Self { by_handle: HashMap::default(), by_position: Vec::new() }
+        Self(Vec::new())
     }
 }
 
-impl<T> Members<T> {
-    pub fn bind(&mut self, handle: Handle, member: T) -> Result<&mut T, Problem> {
-        match self.by_handle.entry(handle) {
-            Entry::Vacant(vacant) => Ok(vacant.insert(member)),
-            Entry::Occupied(_) => Err("a frame gives out a handle that is in use"),
-        }
+impl<T> Brought<T> {
+    pub fn get(&self, position: usize) -> Option<&T> {
+        self.0.get(position)?.as_ref()
     }
 
-    pub fn take_handle(&mut self, handle: Handle) -> Result<T, Problem> {
-        self.by_handle.remove(&handle).ok_or("a leave names a handle that is not in the set")
-    }
-
-    pub fn take_position(&mut self, position: u32) -> Result<T, Problem> {
-        let member = self.by_position.get_mut(position as usize).and_then(Option::take);
+    pub fn take(&mut self, position: u32) -> Result<T, Problem> {
+        let member = self.0.get_mut(position as usize).and_then(Option::take);
         member.ok_or("a frame names a position at which nothing is held")
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.by_handle.values().chain(self.by_position.iter().flatten())
+        self.0.iter().flatten()
     }
 
-    /// Forgets all handles, and lists the ids and versions for a `Watch`, in order of id.
-    pub fn resume(&mut self, name: impl Fn(&T) -> (ObjectId, Version)) -> (Vec<u64>, Vec<u64>) {
-        self.by_position.retain(Option::is_some);
-        self.by_position.extend(self.by_handle.drain().map(|(_, member)| Some(member)));
-        self.by_position.sort_unstable_by_key(|member| member.as_ref().map(&name));
+    /// Adds those that had handles, and lists all ids and versions for a `Watch`, in order of id.
+    pub fn resume(
+        &mut self,
+        bound: impl Iterator<Item = T>,
+        name: impl Fn(&T) -> (ObjectId, Version),
+    ) -> (Vec<u64>, Vec<u64>) {
+        self.0.retain(Option::is_some);
+        self.0.extend(bound.map(Some));
+        self.0.sort_unstable_by_key(|member| member.as_ref().map(&name));
         self.iter().map(name).map(|(id, version)| (id.0, version.0)).unzip()
     }
 }

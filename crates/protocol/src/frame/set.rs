@@ -1,11 +1,13 @@
 //! The objects that a client holds.
 
+use std::collections::hash_map::Entry;
+
 use meridian_world::{HashMap, Object, ObjectId, Version};
 
 use super::{
     Handle,
     bytes::{Problem, Reader},
-    members::{Members, Move, read_moves},
+    members::{Brought, Move, NO_SUCH_HANDLE, read_moves},
     update,
 };
 use crate::Malformed;
@@ -24,7 +26,8 @@ pub enum Event<'a> {
 /// The objects that a viewer has been sent. It outlives connections.
 #[derive(Clone, Debug, Default)]
 pub struct Set {
-    members: Members<Member>,
+    bound: HashMap<Handle, Member>,
+    brought: Brought<Member>,
     names: HashMap<ObjectId, Name>,
 }
 
@@ -54,7 +57,7 @@ impl Set {
         let (avatar_version, updates) =
             read_moves(&mut reader, |moved| self.apply_move(moved, &mut on_event))?;
         for _ in 0..updates {
-            let held = &mut self.members.by_handle;
+            let held = &mut self.bound;
             let object =
                 update::unpack(&mut reader, |handle| Some(&mut held.get_mut(&handle)?.object))?;
             on_event(Event::Update(object));
@@ -71,11 +74,11 @@ impl Set {
         on_event: &mut impl FnMut(Event<'_>),
     ) -> Result<(), Problem> {
         let gone = match moved {
-            Move::Drop { position } => self.members.take_position(position)?,
-            Move::Leave { handle } => self.members.take_handle(handle)?,
+            Move::Drop { position } => self.brought.take(position)?,
+            Move::Leave { handle } => self.bound.remove(&handle).ok_or(NO_SUCH_HANDLE)?,
             Move::Rebind { position, handle, state, data } => {
-                let member = self.members.take_position(position)?;
-                let Member { object, named } = self.members.bind(handle, member)?;
+                let member = self.brought.take(position)?;
+                let Member { object, named } = bind(&mut self.bound, handle, member)?;
                 self.names.insert(object.id, Name::Handle(handle));
                 if let Some((version, pose)) = state {
                     let data = data.map_or_else(|| object.data.clone(), Into::into);
@@ -93,7 +96,7 @@ impl Set {
                     return Err("an object enters that is in the set already");
                 }
                 let object = Object { id, version, pose, data: data.into() };
-                let member = self.members.bind(handle, Member { object, named: version })?;
+                let member = bind(&mut self.bound, handle, Member { object, named: version })?;
                 self.names.insert(id, Name::Handle(handle));
                 on_event(Event::Enter(&member.object));
                 return Ok(());
@@ -106,7 +109,8 @@ impl Set {
 
     /// Ends the old connection's handles, and gives `held_ids` and `held_versions` for a `Watch`.
     pub fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
-        let (ids, versions) = self.members.resume(|member| (member.object.id, member.named));
+        let bound = self.bound.drain().map(|(_, member)| member);
+        let (ids, versions) = self.brought.resume(bound, |member| (member.object.id, member.named));
         let positions = ids.iter().enumerate();
         self.names
             .extend(positions.map(|(position, &id)| (ObjectId(id), Name::Position(position))));
@@ -116,15 +120,15 @@ impl Set {
     /// The object with this id, if it is in the set.
     pub fn get(&self, id: ObjectId) -> Option<&Object> {
         let member = match *self.names.get(&id)? {
-            Name::Handle(handle) => self.members.by_handle.get(&handle)?,
-            Name::Position(position) => self.members.by_position.get(position)?.as_ref()?,
+            Name::Handle(handle) => self.bound.get(&handle)?,
+            Name::Position(position) => self.brought.get(position)?,
         };
         Some(&member.object)
     }
 
     /// Every object in the set, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &Object> {
-        self.members.iter().map(|member| &member.object)
+        self.bound.values().chain(self.brought.iter()).map(|member| &member.object)
     }
 
     /// How many objects are in the set.
@@ -135,5 +139,16 @@ impl Set {
     /// Whether there are none, as before the first frame.
     pub fn is_empty(&self) -> bool {
         self.names.is_empty()
+    }
+}
+
+fn bind(
+    bound: &mut HashMap<Handle, Member>,
+    handle: Handle,
+    member: Member,
+) -> Result<&mut Member, Problem> {
+    match bound.entry(handle) {
+        Entry::Vacant(vacant) => Ok(vacant.insert(member)),
+        Entry::Occupied(_) => Err("a frame gives out a handle that is in use"),
     }
 }

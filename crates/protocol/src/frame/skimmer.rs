@@ -1,19 +1,25 @@
 //! A cheap stand-in for a set, for bots that only make load.
 
-use meridian_world::{ObjectId, Version};
+use meridian_world::{HashMap, ObjectId, Version};
 
 use super::{
+    Handle,
     bytes::{Problem, Reader},
-    members::{Members, Move, read_moves},
+    members::{Brought, Move, NO_SUCH_HANDLE, read_moves},
 };
 use crate::Malformed;
 
 /// Follows which objects are in a set, and skips their updates unread.
 ///
 /// It resumes exactly as a [`Set`](super::Set) would, so a server can't tell the two apart.
+/// But it only jots enters and leaves down, and matches them up now and then: to look each one up
+/// at once would miss the cache every time. So it may notice a bad handle late, or never.
 #[derive(Clone, Debug, Default)]
 pub struct Skimmer {
-    members: Members<Member>,
+    bound: Vec<(Handle, Member)>,
+    /// Each undoes the first binding of its handle that is still there.
+    left: Vec<Handle>,
+    brought: Brought<Member>,
     len: usize,
 }
 
@@ -44,7 +50,11 @@ impl Skimmer {
         let mut skimmed = Skimmed::default();
         let (avatar_version, updates) =
             read_moves(&mut Reader(frame), |moved| self.apply_move(moved, &mut skimmed))?;
-        self.len = self.len + skimmed.enters as usize - skimmed.leaves as usize;
+        let len = (self.len + skimmed.enters as usize).checked_sub(skimmed.leaves as usize);
+        self.len = len.ok_or(NO_SUCH_HANDLE)?;
+        if self.left.len() > self.len / 2 {
+            self.match_up()?;
+        }
         Ok(Skimmed { avatar_version, updates: skimmed.updates.saturating_add(updates), ..skimmed })
     }
 
@@ -52,30 +62,45 @@ impl Skimmer {
     fn apply_move(&mut self, moved: Move, skimmed: &mut Skimmed) -> Result<(), Problem> {
         match moved {
             Move::Drop { position } => {
-                self.members.take_position(position)?;
+                self.brought.take(position)?;
                 skimmed.leaves += 1;
             }
             Move::Leave { handle } => {
-                self.members.take_handle(handle)?;
+                self.left.push(handle);
                 skimmed.leaves += 1;
             }
             Move::Rebind { position, handle, state, .. } => {
-                let held = self.members.take_position(position)?;
+                let held = self.brought.take(position)?;
                 let named = state.map_or(held.named, |(version, _)| version);
-                self.members.bind(handle, Member { named, ..held })?;
+                self.bound.push((handle, Member { named, ..held }));
                 skimmed.updates += u32::from(state.is_some());
             }
             Move::Enter { handle, id, state: (named, _), .. } => {
-                self.members.bind(handle, Member { id, named })?;
+                self.bound.push((handle, Member { id, named }));
                 skimmed.enters += 1;
             }
         }
         Ok(())
     }
 
+    fn match_up(&mut self) -> Result<(), Problem> {
+        let expected = self.bound.len().checked_sub(self.left.len());
+        let mut leaves = HashMap::<Handle, u32>::default();
+        leaves.reserve(self.left.len());
+        self.left.drain(..).for_each(|handle| *leaves.entry(handle).or_default() += 1);
+        self.bound.retain(|(handle, _)| {
+            let unmatched = leaves.get_mut(handle).filter(|count| **count > 0);
+            unmatched.map(|count| *count -= 1).is_none()
+        });
+        if expected == Some(self.bound.len()) { Ok(()) } else { Err(NO_SUCH_HANDLE) }
+    }
+
     /// Ends the old connection's handles, and gives `held_ids` and `held_versions` for a `Watch`.
     pub fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
-        self.members.resume(|member| (member.id, member.named))
+        // A leave that matches nothing has taken nothing away.
+        _ = self.match_up();
+        let bound = self.bound.drain(..).map(|(_, member)| member);
+        self.brought.resume(bound, |member| (member.id, member.named))
     }
 
     /// How many objects are in the set.
