@@ -120,6 +120,8 @@ impl Columns {
     }
 
     /// Finds what is visible `from` a place, asking `is_visible` where floating point can't tell.
+    ///
+    /// Given a squared distance, it also finds which of those are as `close` as that.
     #[inline(always)]
     pub fn see<L: Lanes>(
         &self,
@@ -127,14 +129,20 @@ impl Columns {
         from: Offset,
         is_visible: impl Fn(usize) -> bool,
         seen: &mut Mask,
+        close: Option<(f32, &mut Mask)>,
     ) {
         seen.words.resize(self.words, 0);
+        let (cutoff, close) = close.map_or((0.0, &mut [][..]), |(cutoff, close)| {
+            close.words.resize(self.words, 0);
+            (cutoff, &mut close.words[..])
+        });
         for (at, (block, word)) in self.blocks().zip(&mut seen.words).enumerate() {
-            let (mut visible, mut closest) = (0, lanes.splat(f32::MIN));
+            let (mut visible, mut within, mut closest) = (0, 0, lanes.splat(f32::MIN));
             for lane in (0..WORD).step_by(L::F32_LANES) {
                 let row = block.row(lanes, lane);
                 let distances = row.distances_squared(lanes, from);
                 visible |= distances.at_most(row.sight) << lane;
+                within |= distances.at_most(lanes.splat(cutoff)) << lane;
                 closest =
                     closest.max(row.sight * lanes.splat(DOUBT) - (distances - row.sight).abs());
             }
@@ -142,6 +150,7 @@ impl Columns {
             if lanes.splat(0.0).at_most(closest) != 0 {
                 *word = block.settle(from, visible, &|bit| is_visible(at * WORD + bit));
             }
+            close.get_mut(at).into_iter().for_each(|close| *close = within & *word);
         }
     }
 }

@@ -9,9 +9,9 @@ use crate::{
     bodies::Bodies,
     cell::Cell,
     columns::{Strip, offset},
-    lanes::{prefetch, with_lanes},
+    lanes::with_lanes,
     mask::{WORD, slots},
-    party::Party,
+    party::{Lineage, Plan},
     rank::{self, Order},
 };
 
@@ -22,7 +22,7 @@ pub struct Eye {
     /// Where it is aimed from.
     pub(crate) place: Place,
     /// Its party in the last preparation, and where it came in that preparation's order.
-    pub(crate) party: Option<usize>,
+    pub(crate) party: Option<Arc<Plan>>,
     pub(crate) order: usize,
     /// The cell, the list and the round of the last look.
     square: Square,
@@ -45,8 +45,11 @@ pub struct Look {
     /// If the eye has a new list: the old and the new slot of each object that stayed.
     moves: Option<Vec<(Slot, Slot)>>,
     seen: Mask,
-    /// What was seen and what was picked, by position among a party's tested candidates.
+    lineage: Lineage,
+    /// By position among the candidates that were tested: what was seen, what was within the
+    /// cut-off for the nearest, and what was picked.
     passed: Mask,
+    close: Mask,
     picked: Mask,
     /// By key, one more than its old slot. All zero between looks.
     old_slots: Vec<u32>,
@@ -62,6 +65,11 @@ impl Eye {
     /// Its turn in the last preparation. Eyes that look in this order find their data in cache.
     pub fn order(&self) -> usize {
         self.order
+    }
+
+    /// Whether the two share a party. One thread should look for both, or each sifts for it anew.
+    pub fn is_with(&self, other: &Self) -> bool {
+        self.party.as_ref().zip(other.party.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
     }
 
     /// The objects in view.
@@ -83,17 +91,18 @@ impl Eye {
         keys.resize(count + RUN, 0);
         with_lanes!(_lanes => {
             let (out, mut end) = (keys.as_mut_slice(), 0);
-            for (keys, &word) in self.keys.as_chunks::<WORD>().0.iter().zip(&mask.words) {
-                let (mut rest, mut at) = (word, end);
-                end += word.count_ones() as usize;
-                loop {
-                    for key in &mut out[at..at + RUN] {
-                        *key = keys[rest.trailing_zeros() as usize % WORD];
-                        rest &= rest.wrapping_sub(1);
-                    }
-                    at += RUN;
-                    if rest == 0 {
-                        break;
+            let (blocks, _) = self.keys.as_chunks::<WORD>();
+            for (blocks, words) in blocks.chunks(WORD).zip(mask.words.chunks(WORD)) {
+                let filled = words.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
+                for at in slots(0, filled) {
+                    let (keys, mut rest, mut to) = (&blocks[at], words[at], end);
+                    end += rest.count_ones() as usize;
+                    while rest != 0 {
+                        for key in &mut out[to..to + RUN] {
+                            *key = keys[rest.trailing_zeros() as usize % WORD];
+                            rest &= rest.wrapping_sub(1);
+                        }
+                        to += RUN;
                     }
                 }
             }
@@ -111,22 +120,20 @@ impl Eye {
         if self.wants_nearest { self.cutoffs[Order::Nearest as usize] * 1.5 } else { -1.0 }
     }
 
-    pub(crate) fn look(
-        &mut self,
-        cell: &Cell,
-        party: Option<&Party>,
-        bodies: &Bodies,
-        look: &mut Look,
-    ) {
-        prefetch(self.seen.words.as_slice());
+    pub(crate) fn look(&mut self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
+        self.seen.prefetch();
         let from = offset(self.place, cell.origin);
         let is_visible = |slot: Slot| bodies.is_visible(cell.keys[slot], self.place);
-        if let Some(party) = party {
+        let Look { lineage, seen, passed, close, .. } = look;
+        close.clear();
+        let close = self.wants_nearest.then_some((self.cutoffs[Order::Nearest as usize], close));
+        if let Some(plan) = &self.party {
+            let party = lineage.party(cell, plan);
             let is_visible = |position| is_visible(party.slot(position));
-            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, &mut look.passed));
-            party.spread_with_covering(&look.passed, &mut look.seen);
+            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, passed, close));
+            party.spread_with_covering(passed, seen);
         } else {
-            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, &mut look.seen));
+            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, close));
         }
         look.entered.clear();
         look.left.clear();
@@ -158,21 +165,29 @@ impl Eye {
 
     pub(crate) fn best(
         &mut self,
-        (cell, party): (&Cell, Option<&Party>),
+        cell: &Cell,
         order: Order,
         wanted: RangeInclusive<usize>,
         look: &mut Look,
         best: &mut Mask,
     ) {
         let (from, cutoff) = (offset(self.place, cell.origin), &mut self.cutoffs[order as usize]);
-        let Look { scores, passed, picked, .. } = look;
+        let Look { lineage, scores, passed, close, picked, .. } = look;
+        let party = self.party.as_ref().map(|plan| lineage.party(cell, plan));
+        self.wants_nearest |= order == Order::Nearest;
+        if order == Order::Nearest && wanted.contains(&close.len()) {
+            match party {
+                Some(party) => party.spread(close, best),
+                None => best.copy(close),
+            }
+            return best.intersect(&self.seen);
+        }
         let mut pick = |columns, among, cutoff: &mut f32, picked: &mut Mask| {
             with_lanes!(lanes => {
                 rank::score(lanes, order, columns, from, scores);
                 rank::pick(lanes, (scores, among), wanted.clone(), cutoff, picked);
             })
         };
-        self.wants_nearest |= order == Order::Nearest;
         if let Some(party) = party.filter(|party| order == Order::Nearest && *cutoff <= party.near)
         {
             pick(&party.columns, passed, cutoff, picked);

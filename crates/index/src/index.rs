@@ -11,7 +11,7 @@ use crate::{
     edges::{Edges, Side},
     grid::{Grid, Reach},
     lanes::{Lanes, with_lanes},
-    party::{Parties, Party},
+    party,
 };
 
 /// How many lots [`Index::lots`] deals objects into.
@@ -24,7 +24,6 @@ pub struct Index {
     bodies: Bodies,
     edges: Edges,
     cells: HashMap<Square, Cell>,
-    parties: Parties,
     /// Scratch space for [`Cell::refresh`].
     listed: Vec<bool>,
 }
@@ -42,7 +41,6 @@ impl Index {
             bodies: Bodies::new(world.threshold),
             edges: Edges::default(),
             cells: HashMap::default(),
-            parties: Parties::default(),
             listed: Vec::new(),
         }
     }
@@ -108,24 +106,22 @@ impl Index {
         let grid = self.grid;
         let square_of = |eye: &&mut Eye| grid.square_at(eye.place);
         eyes.sort_by_cached_key(square_of);
-        self.parties.clear();
         for eyes in eyes.chunk_by_mut(|a, b| square_of(a) == square_of(b)) {
             let square = square_of(&eyes[0]);
             self.watch(square);
-            self.parties.form(&self.cells[&square], eyes);
+            party::plan(grid.origin_of(square), eyes);
         }
         eyes.iter_mut().enumerate().for_each(|(order, eye)| eye.order = order);
     }
 
     /// Brings the set of an eye of the last preparation up to date, and says how it has changed.
     pub fn look(&self, eye: &mut Eye, look: &mut Look) {
-        let (cell, party) = self.prepared(eye);
-        eye.look(cell, party, &self.bodies, look);
+        eye.look(self.prepared(eye), &self.bodies, look);
     }
 
     /// After a look: puts in `changed` the objects that stayed in view, and were set meanwhile.
     pub fn changed(&self, eye: &Eye, look: &Look, changed: &mut Mask) {
-        eye.changed(self.prepared(eye).0, &self.bodies, look, changed);
+        eye.changed(self.prepared(eye), &self.bodies, look, changed);
     }
 
     /// After a look: puts in `best` a `wanted` number of the objects in view, the first in `order`.
@@ -146,7 +142,7 @@ impl Index {
     /// After a look: puts in `lots` the slots whose key's remainder by [`LOTS`] is one of `count`
     /// numbers from `first`, going round. An object's lot is the same in every cell.
     pub fn lots(&self, eye: &Eye, first: u8, count: u8, lots: &mut Mask) {
-        let tags = &self.prepared(eye).0.tags;
+        let tags = &self.prepared(eye).tags;
         lots.words.resize(tags.len(), 0);
         with_lanes!(lanes => for (word, &(mut tags)) in lots.words.iter_mut().zip(tags) {
             for tag in &mut tags {
@@ -156,10 +152,10 @@ impl Index {
         });
     }
 
-    fn prepared(&self, eye: &Eye) -> (&Cell, Option<&Party>) {
+    fn prepared(&self, eye: &Eye) -> &Cell {
         let cell = self.cells.get(&self.grid.square_at(eye.place));
         let cell = cell.filter(|cell| cell.watched == self.bodies.round);
-        (cell.expect("an eye is prepared before each look"), eye.party.map(|n| self.parties.get(n)))
+        cell.expect("an eye is prepared before each look")
     }
 
     fn watch(&mut self, square: Square) {

@@ -1,6 +1,6 @@
 //! Sets of a cell's candidates, one bit each.
 
-use crate::lanes::with_lanes;
+use crate::lanes::{prefetch, with_lanes};
 
 /// A candidate's position in its cell's list.
 pub type Slot = usize;
@@ -66,6 +66,12 @@ impl Mask {
     #[inline]
     pub fn subtract(&mut self, other: &Self) {
         self.combine(other, |mine, theirs| mine & !theirs);
+    }
+
+    /// A hint that it is about to be used.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.words.as_slice());
     }
 
     /// How many slots there are.

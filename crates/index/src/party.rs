@@ -3,6 +3,11 @@
 //! Cells are large, because their upkeep is dear. In a busy one, the eyes are cut into parties. An
 //! object that is seen from all of a party's box, or from none of it, needs no test by its eyes.
 //! Boxes follow the eyes in three dimensions, so a crowd may be as dense or as tall as it likes.
+//!
+//! A preparation only *plans* the parties. Each is sifted when one of its eyes first looks, by the
+//! thread that looks, so sifting runs in parallel and its result is in the right cache.
+
+use std::sync::Arc;
 
 use meridian_world::Place;
 
@@ -19,6 +24,23 @@ const LEAST_EYES: usize = 12;
 /// How many times smaller a party must be than the one that it is cut from.
 const SHRINK: usize = 3;
 
+/// Where a party's eyes stand, and the larger party that it is cut from.
+#[derive(Debug)]
+pub(crate) struct Plan {
+    bounds: Bounds,
+    /// Whatever any eye sees within this squared distance is to be tested.
+    near: f32,
+    parent: Option<Arc<Plan>>,
+}
+
+/// The box around some eyes.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    centre: Offset,
+    half: Offset,
+}
+
+/// A plan, carried out.
 #[derive(Debug, Default)]
 pub(crate) struct Party {
     /// The cell's slots that all its eyes see, and those that each must test.
@@ -26,91 +48,65 @@ pub(crate) struct Party {
     tested: Mask,
     /// The tested candidates, in order, with no gaps.
     pub columns: Columns,
-    /// Whatever any eye sees within this squared distance is among the tested.
+    /// As planned.
     pub near: f32,
 }
 
-/// The parties of the last preparation, and after them spare ones whose memory is used again.
+/// The party of the last eye to look, after the larger ones that it was cut from.
 #[derive(Debug, Default)]
-pub(crate) struct Parties {
+pub(crate) struct Lineage {
+    plans: Vec<Arc<Plan>>,
+    /// One for each plan, and then spare ones whose memory is used again.
     parties: Vec<Party>,
-    count: usize,
     /// Scratch space: [`Party::covering`] and [`Party::tested`] by position in the parent.
     verdicts: [Mask; 2],
 }
 
-/// The box around some eyes.
-#[derive(Clone, Copy)]
-struct Bounds {
-    centre: Offset,
-    half: Offset,
+/// Gives each of a cell's `eyes` its party, if it is worth one, and puts them in that order.
+pub(crate) fn plan(origin: Place, eyes: &mut [&mut Eye]) {
+    divide(origin, eyes, None, usize::MAX);
 }
 
-impl Parties {
-    pub fn get(&self, number: usize) -> &Party {
-        &self.parties[number]
+/// `party` is the smallest so far that has all these eyes, and has `size` in all.
+fn divide(origin: Place, eyes: &mut [&mut Eye], mut party: Option<Arc<Plan>>, mut size: usize) {
+    if eyes.len() >= LEAST_EYES {
+        let bounds = Bounds::around(eyes, origin);
+        if eyes.len() * SHRINK <= size {
+            let near = eyes.iter().map(|eye| eye.near()).fold(-1.0, f32::max);
+            (party, size) = (Some(Arc::new(Plan { bounds, near, parent: party })), eyes.len());
+        }
+        let axis = (0..3).max_by(|&a, &b| bounds.half[a].total_cmp(&bounds.half[b])).unwrap_or(0);
+        if size >= LEAST_EYES * SHRINK && bounds.half[axis] > 0.0 {
+            let along = |eye: &&mut Eye| offset(eye.place, origin)[axis];
+            let middle = eyes.len() / 2;
+            eyes.select_nth_unstable_by(middle, |a, b| along(a).total_cmp(&along(b)));
+            let (low, high) = eyes.split_at_mut(middle);
+            divide(origin, low, party.clone(), size);
+            return divide(origin, high, party, size);
+        }
+    }
+    eyes.iter_mut().for_each(|eye| eye.party.clone_from(&party));
+}
+
+impl Lineage {
+    /// The party of `plan`, sifted now unless it was for an earlier eye.
+    pub fn party(&mut self, cell: &Cell, plan: &Arc<Plan>) -> &Party {
+        let depth = self.reach(cell, plan);
+        &self.parties[depth]
     }
 
-    pub fn clear(&mut self) {
-        // What a crowd needed goes bit by bit once it has left.
-        if self.parties.len() > 2 * self.count + 64 {
-            self.parties.pop();
+    /// Returns how many larger parties come before this one.
+    fn reach(&mut self, cell: &Cell, plan: &Arc<Plan>) -> usize {
+        if let Some(depth) = self.plans.iter().position(|known| Arc::ptr_eq(known, plan)) {
+            return depth;
         }
-        self.count = 0;
-    }
-
-    /// Gives each of a cell's `eyes` its party, if it is worth one, and puts them in that order.
-    pub fn form(&mut self, cell: &Cell, eyes: &mut [&mut Eye]) {
-        self.divide(cell, eyes, None, usize::MAX);
-    }
-
-    fn divide(
-        &mut self,
-        cell: &Cell,
-        eyes: &mut [&mut Eye],
-        mut party: Option<usize>,
-        mut size: usize,
-    ) {
-        if eyes.len() >= LEAST_EYES {
-            let bounds = Bounds::around(eyes, cell.origin);
-            if eyes.len() * SHRINK <= size {
-                let near = eyes.iter().map(|eye| eye.near()).fold(-1.0, f32::max);
-                (party, size) = (Some(self.narrow(cell, party, bounds, near)), eyes.len());
-            }
-            let axis =
-                (0..3).max_by(|&a, &b| bounds.half[a].total_cmp(&bounds.half[b])).unwrap_or(0);
-            if size >= LEAST_EYES * SHRINK && bounds.half[axis] > 0.0 {
-                let is_high =
-                    |eye: &&mut Eye| offset(eye.place, cell.origin)[axis] > bounds.centre[axis];
-                eyes.sort_unstable_by_key(is_high);
-                let (low, high) = eyes.split_at_mut(eyes.partition_point(|eye| !is_high(eye)));
-                self.divide(cell, low, party, size);
-                return self.divide(cell, high, party, size);
-            }
-        }
-        eyes.iter_mut().for_each(|eye| eye.party = party);
-    }
-
-    /// Makes a party from a larger one, or else from the whole cell.
-    fn narrow(&mut self, cell: &Cell, parent: Option<usize>, bounds: Bounds, near: f32) -> usize {
-        if self.count == self.parties.len() {
-            self.parties.push(Party::default());
-        }
-        let (older, newer) = self.parties.split_at_mut(self.count);
-        let (party, parent) = (&mut newer[0], parent.map(|number| &older[number]));
-        party.near = near;
-        let from = parent.map_or(&cell.columns, |parent| &parent.columns);
-        with_lanes!(lanes => party.sift(lanes, from, bounds, &mut self.verdicts));
-        let [covering, tested] = &mut self.verdicts;
-        if let Some(parent) = parent {
-            parent.spread_with_covering(covering, &mut party.covering);
-            parent.spread(tested, &mut party.tested);
-        } else {
-            std::mem::swap(covering, &mut party.covering);
-            std::mem::swap(tested, &mut party.tested);
-        }
-        self.count += 1;
-        self.count - 1
+        let depth = plan.parent.as_ref().map_or(0, |parent| self.reach(cell, parent) + 1);
+        self.plans.truncate(depth);
+        self.plans.push(plan.clone());
+        self.parties.resize_with(self.parties.len().max(depth + 1), Party::default);
+        let (larger, rest) = self.parties.split_at_mut(depth);
+        rest[0].narrow(cell, larger.last(), plan, &mut self.verdicts);
+        depth
     }
 }
 
@@ -139,6 +135,27 @@ impl Party {
     pub fn spread_with_covering(&self, positions: &Mask, slots: &mut Mask) {
         self.spread(positions, slots);
         slots.unite(&self.covering);
+    }
+
+    /// Becomes the party of `plan`, from a larger one or else from the whole cell.
+    fn narrow(
+        &mut self,
+        cell: &Cell,
+        parent: Option<&Self>,
+        plan: &Plan,
+        verdicts: &mut [Mask; 2],
+    ) {
+        self.near = plan.near;
+        let from = parent.map_or(&cell.columns, |parent| &parent.columns);
+        with_lanes!(lanes => self.sift(lanes, from, plan.bounds, verdicts));
+        let [covering, tested] = verdicts;
+        if let Some(parent) = parent {
+            parent.spread_with_covering(covering, &mut self.covering);
+            parent.spread(tested, &mut self.tested);
+        } else {
+            std::mem::swap(covering, &mut self.covering);
+            std::mem::swap(tested, &mut self.tested);
+        }
     }
 
     /// Copies from `from` the candidates that must be tested.

@@ -24,7 +24,7 @@ pub use config::Config;
 pub use frame::{Scratch, Written};
 pub use inspection::Prospect;
 pub use meridian_feed::Source;
-pub use meridian_index::{Edge, Key};
+pub use meridian_index::{Edge, Key, prefetch};
 pub use view::View;
 pub use viewer::Viewer;
 

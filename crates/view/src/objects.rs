@@ -80,6 +80,12 @@ impl Objects {
         prefetch(self.entry(key));
     }
 
+    #[inline]
+    pub fn prefetch_with_life(&self, key: Key) {
+        self.prefetch(key);
+        prefetch(&self.lives[key as usize]);
+    }
+
     /// The entries of `items`, fetched ahead of their use. Few of them are in the cache.
     #[inline]
     pub fn entries<T>(

@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
-use meridian_index::LOTS;
+use meridian_index::{LOTS, prefetch};
 
 use crate::{Config, Step};
 
@@ -102,6 +102,12 @@ impl Ration {
         self.budget_bytes_per_s = asked.max(LEAST_BUDGET_BYTES_PER_S) as f32;
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        <[_; 2]>::from(self.recent.as_slices()).into_iter().for_each(prefetch);
+        self.rota.as_deref().into_iter().for_each(prefetch);
+    }
+
     pub fn is_throttled(&self) -> bool {
         self.now < self.throttled_until
     }
@@ -140,7 +146,8 @@ impl Ration {
         let overdue = now.saturating_sub(self.config.steps_in((lap_ms + tick_ms) as u32));
         let overdue = (self.paid < overdue).then_some(overdue);
         let (config, has_credit) = (self.config, self.credit_bytes > 0.0);
-        let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now)));
+        let rota =
+            self.rota.get_or_insert_with(|| Box::new(Rota::new(now * Step::from(config.step_ms))));
         let pace = if may_be_late && has_credit { HASTE } else { 1.0 };
         let (first_lot, lots) = rota.turn(pace * elapsed_ms / lap_ms, overdue.unwrap_or(0), now);
         let every = |span_ms: u32, last: &mut Step| {
@@ -189,9 +196,9 @@ impl Ration {
 }
 
 impl Rota {
-    /// Hands start at different lots, so that an unlucky object isn't late for everyone at once.
-    fn new(now: Step) -> Self {
-        let hand = (now % Step::from(LOTS)) as f32;
+    /// All hands start in step, so that one step's frames copy the same few records, from cache.
+    fn new(now_ms: u64) -> Self {
+        let hand = (now_ms % LAP_MS as u64) as f32 / LAP_MS * f32::from(LOTS);
         Self { hand, lots: [0; _], nearest: 0, largest: 0, picked_largest: 0 }
     }
 
@@ -201,7 +208,8 @@ impl Rota {
     /// last turn was before `overdue`.
     fn turn(&mut self, laps: f32, overdue: Step, now: Step) -> (u8, u8) {
         let (first, end) = (self.hand as u8, self.hand + laps.min(1.0) * f32::from(LOTS));
-        let late = self.lots.iter().filter(|&&last| last < overdue).count();
+        let ahead = (first..first + LOTS).map(|lot| self.lots[usize::from(lot % LOTS)]);
+        let late = ahead.take_while(|&last| last < overdue).count();
         let count = (end as u8 - first).max(late as u8).min(LOTS);
         (first..first + count).for_each(|lot| self.lots[usize::from(lot % LOTS)] = now);
         self.hand = f32::from((first + count) % LOTS) + end.fract().min(0.999);

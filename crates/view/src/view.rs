@@ -1,7 +1,7 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
 use meridian_feed::Scene;
-use meridian_index::{Eye, Index, Mask};
+use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_world::{Data, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World};
 
 use crate::{
@@ -20,6 +20,8 @@ const RIDING_MM: u64 = 600;
 const RIDING_MS: u32 = 300;
 /// By then the clients of a failed server have found another, and their changes have gone round.
 const LATE_CHANGES_MS: u32 = 2_400;
+/// So many viewers are fetched at a time.
+const LOOKAHEAD: usize = 16;
 
 /// All that one server's viewers share.
 #[derive(Debug)]
@@ -59,6 +61,12 @@ impl View {
     pub fn place_of(&self, viewer: &Viewer) -> Option<Place> {
         let key = self.objects.find(viewer.avatar, viewer.avatar_key)?;
         Some(self.objects.entry(key).object.pose.place)
+    }
+
+    /// A hint that [`View::place_of`] is about to be asked.
+    #[inline]
+    pub fn expect_place_of(&self, viewer: &Viewer) {
+        viewer.avatar_key.into_iter().for_each(|key| self.objects.prefetch_with_life(key));
     }
 
     /// Whether, since the last call, the mirror has lost an avatar that a viewer was seeing from.
@@ -122,7 +130,11 @@ impl View {
     /// A viewer that is due may be left out for any time, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
-        due.iter_mut().for_each(|viewer| self.aim(viewer));
+        for viewers in due.chunks_mut(LOOKAHEAD) {
+            viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
+            viewers.iter().for_each(|viewer| self.expect_place_of(viewer));
+            viewers.iter_mut().for_each(|viewer| self.aim(viewer));
+        }
         let aimed = due.iter_mut().filter(|viewer| viewer.aimed == self.now);
         self.index.advance();
         self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));

@@ -43,6 +43,18 @@ impl Viewer {
         self.eye.order()
     }
 
+    /// Whether the two share so much work that one thread should write both their frames.
+    pub fn is_with(&self, other: &Self) -> bool {
+        self.eye.is_with(&other.eye)
+    }
+
+    /// A hint that its frame is about to be written.
+    #[inline]
+    pub fn prefetch(&self) {
+        [self.eye.seen(), &self.owed, &self.largest].into_iter().for_each(Mask::prefetch);
+        self.ration.prefetch();
+    }
+
     /// Lowers the budget. 0, or anything above the default, means the default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.ration.set_budget(bytes_per_s);

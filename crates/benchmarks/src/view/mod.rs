@@ -25,6 +25,9 @@ pub struct Args {
     /// Run only this one of them, counted from 0, for a quicker answer.
     #[arg(long, value_name = "N")]
     only: Option<usize>,
+    /// Serve one viewer in so many, as each member of a crowd's team does.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    one_in: usize,
 }
 
 /// Shorter than a script's own warm-up, since there is nothing to wait for but the logins.
@@ -57,7 +60,7 @@ pub fn run(args: &Args) -> Result<()> {
             let version = versions.entry(id).or_insert(Version(0));
             *version = version.next();
             let object = apply(&mut truth, &timed.change, *version);
-            homeless.extend(is_login.then_some(id));
+            homeless.extend((is_login && track % args.one_in == 0).then_some(id));
             servers.iter_mut().for_each(|server| server.hear(id, object));
         }
         for avatar in std::mem::take(&mut homeless).iter().filter_map(|id| truth.get(id)) {
