@@ -43,6 +43,7 @@ const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 const PROMPT_BATCH: usize = 128;
 const MIN_SPARE_FILES: usize = 256;
 const READS_A_TURN: usize = 8;
+const LOOKAHEAD: usize = 16;
 
 /// The socket of a client that the front serves.
 pub struct Client {
@@ -147,7 +148,14 @@ impl Clients {
         }
         keys.sort_unstable();
         keys.dedup();
-        keys.into_iter().for_each(|key| self.read(now, front, key));
+        for keys in keys.chunks(LOOKAHEAD) {
+            let ids = keys.iter().filter_map(|&key| match self.slots.get(key)? {
+                Slot::Served { id, .. } => Some(*id),
+                Slot::Doorway { .. } => None,
+            });
+            front.expect(&Vec::from_iter(ids));
+            keys.iter().for_each(|&key| self.read(now, front, key));
+        }
         self.clear_doorway(now);
         Ok(())
     }

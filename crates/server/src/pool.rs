@@ -1,24 +1,30 @@
 //! Extra threads for a step or a snapshot that one thread would not finish in time.
 
-use std::sync::Arc;
-
 use meridian_node::Workers;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// A step's work is bounded by what the one front thread can feed, so more would only idle.
 const MAX_THREADS: usize = 8;
 
-#[derive(Clone)]
-pub struct Pool(Arc<ThreadPool>);
+pub struct Pool(ThreadPool);
 
 impl Pool {
-    /// With 0 `threads`, as many as there are cores and work for.
-    pub fn new(threads: usize) -> anyhow::Result<Self> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = if threads == 0 { (cores - 1).clamp(1, MAX_THREADS) } else { threads };
-        let builder = ThreadPoolBuilder::new().num_threads(threads);
-        Ok(Self(builder.thread_name(|index| format!("worker-{index}")).build()?.into()))
+    /// A pool that any thread may use. With 0 `threads`, as many as there are cores and work for.
+    pub fn beside(threads: usize) -> anyhow::Result<Self> {
+        Ok(Self(builder(threads).build()?))
     }
+
+    /// A pool that the calling thread is one of. That thread can then take back a job that no other
+    /// has begun, and needn't wait for a busy machine to run them all.
+    pub fn around(threads: usize) -> anyhow::Result<Self> {
+        Ok(Self(builder(threads).use_current_thread().build()?))
+    }
+}
+
+fn builder(threads: usize) -> ThreadPoolBuilder {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = if threads == 0 { cores.min(MAX_THREADS) } else { threads };
+    ThreadPoolBuilder::new().num_threads(threads).thread_name(|index| format!("worker-{index}"))
 }
 
 impl Workers for Pool {

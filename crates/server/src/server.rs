@@ -98,7 +98,6 @@ impl Server {
 
         let disk = DiskThread { disk, writes, saved };
         let (host_calls, calls) = sync_channel(QUEUED_CALLS);
-        let pool = Pool::new(config.threads)?;
         let mut host = HostThread {
             calls,
             host: Host::new(&settings, map.clone(), stored, now),
@@ -117,13 +116,13 @@ impl Server {
             from_front,
             is_saving: false,
         };
-        host.host.set_workers(pool.clone());
+        host.host.set_workers(Pool::beside(config.threads)?);
         let (front_calls, calls) = sync_channel(QUEUED_CALLS);
         let front = FrontThread {
             calls,
             front: Front::new(&settings, map.clone(), now),
             clients: Clients::new(client_listener, config.client_tls)?,
-            pool,
+            threads: config.threads,
             to_host,
             from_host,
         };

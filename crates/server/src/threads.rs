@@ -208,7 +208,7 @@ impl HostThread {
 pub struct FrontThread {
     pub front: Front<Client>,
     pub clients: Clients,
-    pub pool: Pool,
+    pub threads: usize,
     pub to_host: SyncSender<Vec<ToHost>>,
     pub from_host: Receiver<Vec<ToFront>>,
     pub calls: Receiver<Call<Front<Client>>>,
@@ -216,6 +216,7 @@ pub struct FrontThread {
 
 impl FrontThread {
     pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
+        let pool = Pool::around(self.threads)?;
         while !shared.is_stopping.load(Relaxed) {
             self.clients.wait(self.front.next_step() - shared.clock.now())?;
             self.front.handle_wall_clock(wall_clock());
@@ -225,7 +226,7 @@ impl FrontThread {
                 if shared.refresh(&mut map) {
                     self.front.handle_map(now, map.clone());
                 }
-                self.step(shared)?;
+                self.step(shared, &pool)?;
                 shared.end_round(now, |rounds| &mut rounds.step);
                 self.calls.try_iter().for_each(|call| call(&mut self.front));
             }
@@ -233,7 +234,7 @@ impl FrontThread {
         Ok(())
     }
 
-    fn step(&mut self, shared: &Shared) -> Result<()> {
+    fn step(&mut self, shared: &Shared, pool: &Pool) -> Result<()> {
         self.clients.serve_batch(shared.clock.now(), &mut self.front)?;
         let now = shared.clock.now();
         for message in self.from_host.try_iter().flatten() {
@@ -242,7 +243,7 @@ impl FrontThread {
         // First, so that changes are being committed while the frames are written.
         self.front.forward(now);
         self.tell_host(shared)?;
-        self.front.step(now, &self.pool);
+        self.front.step(now, pool);
         self.clients.see_off(now, &mut self.front);
         shared.is_ready.store(self.front.is_ready(), Relaxed);
         self.tell_host(shared)

@@ -7,6 +7,7 @@ use std::{
 
 use bytes::{Buf, BytesMut};
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+use socket2::SockRef;
 
 use crate::Ended;
 
@@ -158,7 +159,8 @@ impl Wire {
         let mut taken = 0;
         if self.is_writable && self.unsent.is_empty() {
             // An error comes again in the flush below.
-            taken = self.tcp.write_vectored(parts).unwrap_or(0);
+            // `writev` would go through the kernel's file layer first.
+            taken = SockRef::from(&self.tcp).send_vectored(parts).unwrap_or(0);
         }
         for part in parts {
             let skipped = taken.min(part.len());

@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use meridian_protocol::wire::{self, Notice, close::Reason};
 use meridian_region::{Answer, Contents, Errand};
-use meridian_view::Viewer;
+use meridian_view::{Viewer, prefetch};
 use meridian_world::{Edit, Moment, Object, ObjectId, Outcome, Place, Refusal, RegionId};
 
 use super::{seal::Ticket, track::Pending, warden::Badge};
@@ -259,6 +259,10 @@ impl<O> Connections<O> {
 
     pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut Connection<O>> {
         self.slots.get_mut(id.index())?.as_mut().filter(|open| open.id == id)
+    }
+
+    pub fn prefetch(&self, id: ConnectionId) {
+        self.slots.get(id.index()).into_iter().for_each(prefetch);
     }
 
     pub fn len(&self) -> usize {

@@ -1,9 +1,9 @@
 //! One message for each viewer each tick, with its answers riding along.
 
-use std::{iter, sync::Mutex, time::Duration};
+use std::{mem, ops::RangeInclusive, sync::Mutex, time::Duration};
 
 use meridian_protocol::{join_notice, wire::Notice};
-use meridian_view::{Scratch, View, Viewer};
+use meridian_view::{Scratch, View, Viewer, prefetch};
 use meridian_world::Moment;
 
 use super::{Front, Outlet, connection::Connection};
@@ -17,11 +17,13 @@ const MAX_BACKLOG_BYTES: usize = 32 << 10;
 pub(super) const FIRST_FRAME_BYTES: usize = 64 << 10;
 /// Writing to a socket at all costs about as much as this many bytes of frame.
 pub(super) const WRITE_WORK_BYTES: usize = 8 << 10;
-/// A few milliseconds. Less work than this isn't worth waking another thread for.
+/// About 8 ms. Other threads cost a fifth more, in wake-ups and cold caches, so up to this much is
+/// done alone.
+const LONE_WORK_BYTES: usize = 5 << 20;
 const THREAD_WORK_BYTES: usize = 2 << 20;
 const MAX_THREADS: usize = 16;
 /// Few enough that threads finish together, and enough that neighbours share a thread's cache.
-const VIEWERS_AT_A_TIME: usize = 16;
+const VIEWERS_AT_A_TIME: RangeInclusive<usize> = 16..=64;
 
 /// Somewhere to run independent jobs.
 pub trait Workers {
@@ -33,6 +35,7 @@ pub trait Workers {
 #[derive(Default)]
 pub(super) struct Desk {
     scratch: Scratch,
+    floor: Vec<u8>,
     message: Vec<u8>,
     sent_bytes: u64,
 }
@@ -56,27 +59,60 @@ impl<O: Outlet> Front<O> {
         }
         let mut viewers: Vec<_> = due.iter_mut().filter_map(|due| due.viewer.as_mut()).collect();
         self.view.step(&mut viewers);
-        due.sort_by_key(|due| due.viewer.as_ref().map(Viewer::neighbourhood));
+        due.sort_by_cached_key(|due| due.viewer.as_ref().map(Viewer::neighbourhood));
 
         self.floor = self.floor.max(self.mirror.horizon());
         let floor = self.seal.close(&self.floor);
         let work: usize = due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum();
-        let job_count = work.div_ceil(THREAD_WORK_BYTES).clamp(1, MAX_THREADS);
+        let job_count = match work {
+            ..LONE_WORK_BYTES => 1,
+            _ => work.div_ceil(THREAD_WORK_BYTES).min(MAX_THREADS),
+        };
         self.desks.resize_with(job_count.max(self.desks.len()), Desk::default);
-        let pile = Mutex::new(due.chunks_mut(VIEWERS_AT_A_TIME));
-        let draw = || pile.lock().ok()?.next();
+        let pile = Mutex::new(due.as_mut_slice());
         workers.run(&mut self.desks[..job_count], |desk| {
-            iter::from_fn(draw)
-                .flatten()
-                .for_each(|due| due.write_frame(now, &self.view, &floor, desk));
+            desk.floor.clone_from(&floor);
+            while let Some(viewers) = draw(&pile) {
+                desk.write_frames(now, &self.view, viewers);
+            }
         });
 
         for desk in &mut self.desks[..job_count] {
-            self.counters.frame_bytes += std::mem::take(&mut desk.sent_bytes);
+            self.counters.frame_bytes += mem::take(&mut desk.sent_bytes);
             for (region, floor) in desk.scratch.drain_awaited() {
                 self.counters.holdbacks += 1;
                 self.mirror.await_stamp(region, floor);
             }
+        }
+    }
+}
+
+/// Takes the next few viewers from the `pile`, without parting neighbours if that can be helped.
+fn draw<'a, 'c, O>(
+    pile: &Mutex<&'a mut [&'c mut Connection<O>]>,
+) -> Option<&'a mut [&'c mut Connection<O>]> {
+    let mut pile = pile.lock().ok().filter(|pile| !pile.is_empty())?;
+    let is_cut = |&at: &usize| {
+        let [last, next] = [at - 1, at].map(|at| pile.get(at).and_then(|it| it.viewer.as_ref()));
+        !last.zip(next).is_some_and(|(last, next)| last.is_with(next))
+    };
+    let count = VIEWERS_AT_A_TIME.into_iter().find(is_cut).unwrap_or(*VIEWERS_AT_A_TIME.end());
+    let count = count.min(pile.len());
+    pile.split_off_mut(..count)
+}
+
+impl Desk {
+    fn write_frames<O: Outlet>(
+        &mut self,
+        now: Moment,
+        view: &View,
+        due: &mut [&mut Connection<O>],
+    ) {
+        for at in 0..due.len() {
+            // In two stages, since a connection must be read to find the rest of its memory.
+            due.get(at + 2).into_iter().for_each(|later| prefetch::<Connection<O>>(later));
+            due.get(at + 1).into_iter().for_each(|next| next.prefetch());
+            due[at].write_frame(now, view, self);
         }
     }
 }
@@ -89,13 +125,13 @@ impl<O: Outlet> Connection<O> {
         self.send(now, message);
     }
 
-    fn write_frame(&mut self, now: Moment, view: &View, floor: &[u8], desk: &mut Desk) {
+    fn write_frame(&mut self, now: Moment, view: &View, desk: &mut Desk) {
         let has_news = self.has_news(now);
         let Some(viewer) = &mut self.viewer else { return };
-        floor.clone_into(&mut self.notice.floor);
         desk.message.clear();
+        mem::swap(&mut self.notice.floor, &mut desk.floor);
         join_notice(&self.notice, &mut desk.message);
-        self.notice.floor.clear();
+        mem::swap(&mut self.notice.floor, &mut desk.floor);
         let notice_bytes = desk.message.len();
         view.write_frame(viewer, &mut desk.scratch, &mut desk.message);
         self.frame_bytes = desk.message.len() - notice_bytes;
@@ -105,6 +141,12 @@ impl<O: Outlet> Connection<O> {
             self.speak(now, &mut desk.message);
         }
         desk.sent_bytes += self.frame_bytes as u64;
+    }
+
+    fn prefetch(&self) {
+        prefetch(self.notice.answered.as_slice());
+        prefetch(self.notice.outcomes.as_slice());
+        self.viewer.iter().for_each(Viewer::prefetch);
     }
 
     fn has_news(&self, now: Moment) -> bool {

@@ -2,17 +2,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::{Answer, Batch, Command, Errand, Request, WriterId};
-use meridian_world::{
-    Edit, HashMap, HashSet, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version,
-};
+use meridian_region::{Answer, Batch, Command, Errand, Request};
+use meridian_world::{Edit, HashSet, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version};
 
 use super::{
     ConnectionId,
-    track::{Pending, Subject, Track},
+    track::{Pending, Subject},
+    writers::{TrackKey, Writers},
 };
 
-const LOOKAHEAD: usize = 64;
+/// So many tracks are fetched at a time.
+const LOOKAHEAD: usize = 32;
 const MAX_BATCH_REQUESTS: usize = 8192;
 /// The most errands of one track in one batch.
 const MAX_RUN: usize = 256;
@@ -28,10 +28,6 @@ const REPEAT_AFTER: Duration = Duration::from_millis(90);
 const MAX_REPEATED_ERRANDS: usize = 8192;
 /// A region with no owner for longer than any failover takes has lost its majority.
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
-/// How long the route to an object that isn't being changed is remembered.
-const TRACK_LIFE: Duration = Duration::from_secs(120);
-/// How long the errands of a client that has gone are still carried.
-const LINGER: Duration = Duration::from_secs(1);
 
 /// What the gateway needs from the rest of the front.
 pub(super) trait Clients {
@@ -47,17 +43,16 @@ pub(super) trait Clients {
 pub(super) type Sighting = (RegionId, Version);
 /// A command to send, after its region's owner and its region.
 pub(super) type Order = (ServerId, RegionId, Command);
-type TrackId = (ConnectionId, Subject);
 
 pub(super) struct Gateway {
     me: ServerId,
     land: Land,
-    writers: HashMap<ConnectionId, Writer>,
+    pub writers: Writers,
     /// Each track with errands is either ready, or in exactly one flight.
-    ready: BTreeMap<RegionId, Vec<TrackId>>,
+    ready: BTreeMap<RegionId, Vec<TrackKey>>,
     flights: BTreeMap<u64, Flight>,
     /// The ready tracks that have just missed their object.
-    outrun: HashSet<TrackId>,
+    outrun: HashSet<TrackKey>,
     routes: Vec<Route>,
     /// The last known owner of each region.
     owners: BTreeMap<RegionId, ServerId>,
@@ -65,14 +60,6 @@ pub(super) struct Gateway {
     pub waiting: usize,
     pub retries: u64,
     pub misses: u64,
-}
-
-struct Writer {
-    id: WriterId,
-    tracks: HashMap<Subject, Track>,
-    answers_read: u64,
-    waiting: usize,
-    closed_at: Option<Moment>,
 }
 
 struct Flight {
@@ -83,7 +70,7 @@ struct Flight {
     /// When its last copy left.
     sent_at: Moment,
     give_up_at: Moment,
-    runs: Vec<(TrackId, usize)>,
+    runs: Vec<(TrackKey, usize)>,
 }
 
 impl Flight {
@@ -95,20 +82,15 @@ impl Flight {
         (self.owner, self.region, command)
     }
 
-    /// The same requests again, unless one of their writers has been forgotten.
-    fn copy_requests(
-        &self,
-        writers: &mut HashMap<ConnectionId, Writer>,
-        clock: Stamp,
-    ) -> Option<Vec<Request>> {
+    /// The same requests again.
+    fn copy_requests(&self, writers: &mut Writers, clock: Stamp) -> Vec<Request> {
         let mut requests = Vec::new();
-        for &((connection, subject), count) in &self.runs {
-            let writer = writers.get_mut(&connection)?;
-            let track = writer.tracks.get_mut(&subject)?;
+        for &(key, count) in &self.runs {
+            let (track, writer) = writers.with_writer(key);
             track.doubt(count);
-            track.fill(&mut requests, count, writer.id, writer.answers_read, clock);
+            track.fill(&mut requests, count, writer, clock);
         }
-        Some(requests)
+        requests
     }
 }
 
@@ -126,7 +108,7 @@ impl Gateway {
         Self {
             me,
             land,
-            writers: HashMap::default(),
+            writers: Writers::default(),
             ready: BTreeMap::new(),
             flights: BTreeMap::new(),
             outrun: HashSet::default(),
@@ -139,61 +121,40 @@ impl Gateway {
         }
     }
 
-    pub fn open(&mut self, connection: ConnectionId, id: WriterId) {
-        self.writers.insert(
-            connection,
-            Writer { id, tracks: HashMap::default(), answers_read: 0, waiting: 0, closed_at: None },
-        );
-    }
-
-    pub fn close(&mut self, now: Moment, connection: ConnectionId) {
-        self.writers.entry(connection).and_modify(|writer| writer.closed_at = Some(now));
-    }
-
-    pub fn set_answers_read(&mut self, connection: ConnectionId, count: u64) {
-        self.writers.entry(connection).and_modify(|writer| writer.answers_read = count);
-    }
-
     /// How many errands of `connection` have no answer yet.
     pub fn waiting_for(&self, connection: ConnectionId) -> usize {
-        self.writers.get(&connection).map_or(0, |writer| writer.waiting)
+        self.writers.get(connection).map_or(0, |writer| writer.waiting)
     }
 
     /// How many of those are about one object.
     pub fn waiting_on(&self, connection: ConnectionId, id: ObjectId) -> usize {
-        let track = self.writers.get(&connection).and_then(|w| w.tracks.get(&Subject::Object(id)));
-        track.map_or(0, |track| track.queue.len())
-    }
-
-    /// A hint that these tracks are about to be used. They are cold, and reading many in a row
-    /// lets the cache misses overlap.
-    pub fn expect(&self, tracks: impl Iterator<Item = TrackId>) {
-        let track = |(connection, subject)| self.writers.get(&connection)?.tracks.get(&subject);
-        tracks.filter_map(track).for_each(Track::warm);
+        let key = self.writers.find(connection, Subject::Object(id));
+        key.map_or(0, |key| self.writers[key].queue.len())
     }
 
     /// `seen_in` says where the mirror last saw an object.
     pub fn submit(
         &mut self,
         now: Moment,
-        (connection, subject): TrackId,
+        (connection, subject): (ConnectionId, Subject),
         pending: Pending,
         seen_in: impl Fn(ObjectId) -> Option<Sighting>,
     ) {
-        let Some(writer) = self.writers.get_mut(&connection) else { return };
-        let track = writer.tracks.entry(subject).or_insert_with(|| {
-            let guess = match subject {
-                Subject::Region(region) => region,
-                Subject::Object(id) => seen_in(id)
-                    .map_or_else(|| guess(&self.land, id, &pending), |(region, _)| region),
-            };
-            Track::new(now, guess)
-        });
+        let guess = || match subject {
+            Subject::Region(region) => region,
+            Subject::Object(id) => {
+                seen_in(id).map_or_else(|| guess(&self.land, id, &pending), |(region, _)| region)
+            }
+        };
+        let Some(key) = self.writers.find_or_start(now, (connection, subject), guess) else {
+            return;
+        };
+        let (track, writer) = self.writers.with_writer(key);
         if track.queue.is_empty() {
             if let (Some(_), Subject::Object(id)) = (track.chased, subject) {
                 track.chase(seen_in(id));
             }
-            self.ready.entry(track.region).or_default().push((connection, subject));
+            self.ready.entry(track.region).or_default().push(key);
         }
         track.queue.push(pending);
         track.used_at = now;
@@ -219,8 +180,8 @@ impl Gateway {
                 self.hold(now, region, tracks, clients);
                 continue;
             };
-            for id in self.take_outrun(&mut tracks) {
-                batches.push(self.launch((now, clock), (region, owner), true, &mut vec![id]));
+            for key in self.take_outrun(&mut tracks) {
+                batches.push(self.launch((now, clock), (region, owner), true, &mut vec![key]));
             }
             while !tracks.is_empty() {
                 batches.push(self.launch((now, clock), (region, owner), false, &mut tracks));
@@ -231,11 +192,11 @@ impl Gateway {
     }
 
     /// Removes and returns the tracks that have just missed their object.
-    fn take_outrun(&mut self, tracks: &mut Vec<TrackId>) -> Vec<TrackId> {
+    fn take_outrun(&mut self, tracks: &mut Vec<TrackKey>) -> Vec<TrackKey> {
         if self.outrun.is_empty() {
             return Vec::new();
         }
-        tracks.extract_if(.., |id| self.outrun.remove(id)).collect()
+        tracks.extract_if(.., |key| self.outrun.remove(key)).collect()
     }
 
     fn launch(
@@ -243,20 +204,18 @@ impl Gateway {
         (now, clock): (Moment, Stamp),
         (region, owner): (RegionId, ServerId),
         is_pursuit: bool,
-        tracks: &mut Vec<TrackId>,
+        tracks: &mut Vec<TrackKey>,
     ) -> Order {
         let room = tracks.len().min(MAX_BATCH_REQUESTS);
         let (mut requests, mut runs) = (Vec::with_capacity(room), Vec::with_capacity(room));
-        while let Some(id) = tracks.pop_if(|_| requests.len() < MAX_BATCH_REQUESTS) {
+        while let Some(key) = tracks.pop_if(|_| requests.len() < MAX_BATCH_REQUESTS) {
             if runs.len().is_multiple_of(LOOKAHEAD) {
-                self.expect(tracks.iter().rev().take(LOOKAHEAD).copied());
+                self.writers.expect(tracks.iter().rev().take(LOOKAHEAD).copied());
             }
-            let Some(writer) = self.writers.get_mut(&id.0) else { continue };
-            let track = writer.tracks.get_mut(&id.1).expect("a track with errands is kept");
-            runs.push((
-                id,
-                track.fill(&mut requests, MAX_RUN, writer.id, writer.answers_read, clock),
-            ));
+            if !self.drop_if_forsaken(now, key) {
+                let (track, writer) = self.writers.with_writer(key);
+                runs.push((key, track.fill(&mut requests, MAX_RUN, writer, clock)));
+            }
         }
         let give_up_at = now + self.routes[region.index()].patience;
         self.next_batch += 1;
@@ -271,15 +230,30 @@ impl Gateway {
         order
     }
 
-    /// Keeps tracks whose region has no owner. Once it has stopped, refuses all that can be.
-    fn hold(&mut self, now: Moment, region: RegionId, ids: Vec<TrackId>, out: &mut impl Clients) {
-        if now - *self.routes[region.index()].ownerless_since.get_or_insert(now) < STOPPED_AFTER {
-            return self.ready.entry(region).or_default().extend(ids);
+    /// Drops a ready track's errands if its client went a while ago, and says whether it did.
+    fn drop_if_forsaken(&mut self, now: Moment, key: TrackKey) -> bool {
+        let (track, writer) = self.writers.with_writer(key);
+        let is_forsaken = writer.is_gone(now);
+        if is_forsaken {
+            let dropped = std::mem::take(&mut track.queue).len();
+            writer.waiting -= dropped;
+            self.waiting -= dropped;
         }
-        for (connection, subject) in ids {
-            let Some(writer) = self.writers.get_mut(&connection) else { continue };
-            let track = writer.tracks.get_mut(&subject).expect("a track with errands is kept");
-            match subject {
+        is_forsaken
+    }
+
+    /// Keeps tracks whose region has no owner. Once it has stopped, refuses all that can be.
+    fn hold(&mut self, now: Moment, region: RegionId, keys: Vec<TrackKey>, out: &mut impl Clients) {
+        if now - *self.routes[region.index()].ownerless_since.get_or_insert(now) < STOPPED_AFTER {
+            return self.ready.entry(region).or_default().extend(keys);
+        }
+        for key in keys {
+            if self.drop_if_forsaken(now, key) {
+                continue;
+            }
+            let (track, writer) = self.writers.with_writer(key);
+            let connection = writer.connection;
+            match track.subject {
                 // It was only a guess that the object is there.
                 Subject::Object(id) if !track.is_told && self.land.home_of(id) != region => {
                     track.region = self.land.home_of(id);
@@ -302,7 +276,7 @@ impl Gateway {
                 if track.region == region {
                     out.warn(connection, region);
                 }
-                self.ready.entry(track.region).or_default().push((connection, subject));
+                self.ready.entry(track.region).or_default().push(key);
             }
         }
     }
@@ -324,10 +298,10 @@ impl Gateway {
         self.routes[flight.region.index()] = Route { patience, ..HEALTHY };
         let mut answers = answers.into_iter();
         for runs in flight.runs.chunks(LOOKAHEAD) {
-            self.expect(runs.iter().map(|(id, _)| *id));
-            for &(id, count) in runs {
+            self.writers.expect(runs.iter().map(|(key, _)| *key));
+            for &(key, count) in runs {
                 let mut run = answers.by_ref().take(count);
-                self.land_run(id, flight.region, &mut run, clients);
+                self.land_run(key, flight.region, &mut run, clients);
                 run.for_each(drop);
             }
         }
@@ -335,16 +309,15 @@ impl Gateway {
 
     fn land_run(
         &mut self,
-        (connection, subject): TrackId,
+        key: TrackKey,
         asked: RegionId,
         answers: impl Iterator<Item = Answer>,
         clients: &mut impl Clients,
     ) {
-        let Some(writer) = self.writers.get_mut(&connection) else { return };
-        let track = writer.tracks.get_mut(&subject).expect("a track with errands is kept");
+        let (track, writer) = self.writers.with_writer(key);
         for answer in answers {
             let was_told = std::mem::replace(&mut track.is_told, true);
-            if let (Answer::Elsewhere(next), Subject::Object(id)) = (&answer, subject) {
+            if let (Answer::Elsewhere(next), Subject::Object(id)) = (&answer, track.subject) {
                 // "Ask the home" is all that a region can say of a record still on its way there.
                 let sighting = clients.locate(id);
                 let is_expected = !was_told && sighting.is_some_and(|(region, _)| region == asked);
@@ -352,7 +325,7 @@ impl Gateway {
                     if is_expected && *next == self.land.home_of(id) { asked } else { *next };
                 track.chase(sighting.filter(|(region, _)| *region != asked));
                 if self.outrun.len() < MAX_PURSUITS_A_STEP {
-                    self.outrun.insert((connection, subject));
+                    self.outrun.insert(key);
                 }
                 self.misses += 1;
                 break;
@@ -365,7 +338,7 @@ impl Gateway {
             }
             let pending = track.take_first();
             let number = pending.number;
-            let ordinal = clients.reply(connection, pending, Some(answer));
+            let ordinal = clients.reply(writer.connection, pending, Some(answer));
             if is_change {
                 track.note_answer(ordinal, number);
             }
@@ -373,7 +346,7 @@ impl Gateway {
             self.waiting -= 1;
         }
         if !track.queue.is_empty() {
-            self.ready.entry(track.region).or_default().push((connection, subject));
+            self.ready.entry(track.region).or_default().push(key);
         }
     }
 
@@ -396,10 +369,9 @@ impl Gateway {
         }
         let mut copies = Vec::new();
         for (&number, flight) in &mut self.flights {
-            if (flight.owner == server || flight.is_pursuit)
-                && now - flight.sent_at >= REPEAT_AFTER
-                && let Some(requests) = flight.copy_requests(&mut self.writers, clock)
+            if (flight.owner == server || flight.is_pursuit) && now - flight.sent_at >= REPEAT_AFTER
             {
+                let requests = flight.copy_requests(&mut self.writers, clock);
                 flight.sent_at = now;
                 copies.push(flight.order(Batch {
                     gateway: self.me,
@@ -422,11 +394,9 @@ impl Gateway {
     fn recall(&mut self, is_lost: impl Fn(&Flight) -> bool) -> Vec<RegionId> {
         let mut regions = Vec::new();
         for (_, flight) in self.flights.extract_if(.., |_, flight| is_lost(flight)) {
-            for (id, count) in flight.runs {
-                let track = self.writers.get_mut(&id.0).and_then(|w| w.tracks.get_mut(&id.1));
-                let Some(track) = track else { continue };
-                track.doubt(count);
-                self.ready.entry(flight.region).or_default().push(id);
+            for (key, count) in flight.runs {
+                self.writers[key].doubt(count);
+                self.ready.entry(flight.region).or_default().push(key);
             }
             self.retries += 1;
             regions.push(flight.region);
@@ -434,18 +404,6 @@ impl Gateway {
         regions.sort_unstable();
         regions.dedup();
         regions
-    }
-
-    /// Forgets writers that have gone, and routes that aren't used.
-    pub fn tidy(&mut self, now: Moment) {
-        self.writers.retain(|_, writer| {
-            let is_gone = writer.closed_at.is_some_and(|then| now - then > LINGER);
-            self.waiting -= if is_gone { writer.waiting } else { 0 };
-            let is_idle =
-                |t: &Track| now - t.used_at > TRACK_LIFE && t.is_spent(writer.answers_read);
-            writer.tracks.retain(|_, track| !is_idle(track));
-            !is_gone
-        });
     }
 }
 

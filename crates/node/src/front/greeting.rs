@@ -144,7 +144,7 @@ impl<O: Outlet> Front<O> {
         let session = connection.session.as_mut().expect("a Watch follows a Hello");
         session.watching_since = Some(now);
         session.resent_below = session.resent_below.max(watch.next_sequence);
-        self.gateway.open(id, session.ticket.writer);
+        self.gateway.writers.open(id, session.ticket.writer);
         if let Some(avatar) = &mut session.avatar {
             let ids = watch.held_ids.into_iter().map(ObjectId);
             let held = ids.zip(watch.held_versions.into_iter().map(Version)).collect();

@@ -18,6 +18,7 @@ mod strain;
 mod tests;
 mod track;
 mod warden;
+mod writers;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -50,6 +51,8 @@ use crate::{
 
 /// Each connection, and the seating, is reviewed once in this many steps.
 const STEPS_PER_REVIEW: usize = 5;
+/// So many connections are fetched at a time.
+const LOOKAHEAD: usize = 16;
 const STEPS_PER_TIDY: usize = 100;
 const MAX_MISSED_STEPS: u32 = 100;
 /// About as long as a server takes to get over an overload that has ended.
@@ -195,6 +198,13 @@ impl<O: Outlet> Front<O> {
         self.connections.insert(now, outlet)
     }
 
+    /// A hint that these clients have sent something. All that is kept for each is cold, and this
+    /// lets the cache misses overlap.
+    pub fn expect(&self, ids: &[ConnectionId]) {
+        ids.iter().for_each(|&id| self.connections.prefetch(id));
+        self.gateway.writers.expect_more_from(ids);
+    }
+
     /// A client has sent a message. If it is bad, the connection ends with the reason.
     pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
         if self.connections.get(id).is_some()
@@ -211,7 +221,7 @@ impl<O: Outlet> Front<O> {
         self.counters.collect_refusals(&mut connection);
         let was_throttled = connection.session.as_ref().is_some_and(|it| it.is_throttled);
         self.counters.throttled_viewers -= usize::from(was_throttled);
-        self.gateway.close(self.next_step, id);
+        self.gateway.writers.close(self.next_step, id);
         connection.session.iter().for_each(|session| self.warden.leave(&session.badge));
         self.counters.viewers -= usize::from(connection.viewer.is_some());
         connection.viewer.into_iter().for_each(|viewer| self.view.remove_viewer(viewer));
@@ -367,14 +377,19 @@ impl<O: Outlet> Front<O> {
             self.tell_host(Instruction::Announce(self.seating.presence()));
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
-            self.gateway.tidy(now);
+            self.gateway.writers.tidy(now);
             self.warden.tidy(now);
             self.tell_host(Instruction::Owners { owners: self.owners().collect(), are_new: false });
         }
         self.spare_redirects = REDIRECTS_PER_STEP;
-        for id in self.connections.share(self.steps, STEPS_PER_REVIEW) {
-            if let Err(farewell) = self.review(now, id) {
-                self.end(now, id, Some(farewell));
+        for ids in self.connections.share(self.steps, STEPS_PER_REVIEW).chunks(LOOKAHEAD) {
+            self.expect(ids);
+            let viewers = ids.iter().filter_map(|&id| self.connections[id].viewer.as_ref());
+            viewers.for_each(|viewer| self.view.expect_place_of(viewer));
+            for &id in ids {
+                if let Err(farewell) = self.review(now, id) {
+                    self.end(now, id, Some(farewell));
+                }
             }
         }
         self.mind_the_adrift(now);

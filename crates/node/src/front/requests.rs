@@ -111,11 +111,13 @@ impl<O: Outlet> Front<O> {
             changes.push((change.sequence, Change::try_from(change)?));
         }
         self.spare_intake = self.spare_intake.saturating_sub(changes.len());
-        self.gateway.set_answers_read(id, submit.answers_read);
-        self.gateway.expect(changes.iter().map(|(_, change)| (id, Subject::Object(change.id))));
-        changes
-            .into_iter()
-            .for_each(|(sequence, change)| self.take_change(now, id, sequence, change));
+        let writers = &mut self.gateway.writers;
+        writers.get_mut(id).expect("a Submit follows a Watch").answers_read = submit.answers_read;
+        let track = |(_, change): &(_, Change)| writers.find(id, Subject::Object(change.id));
+        writers.expect(changes.iter().filter_map(track));
+        for (sequence, change) in changes {
+            self.take_change(now, id, sequence, change);
+        }
         // A teleport can't wait for the next review, or for its own commit.
         self.usher(now, id);
         Ok(())

@@ -4,13 +4,11 @@
 //! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
-use std::{hint::black_box, mem::discriminant};
-
-use meridian_region::{Errand, Request, WriterId};
+use meridian_region::{Errand, Request};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
 use smallvec::SmallVec;
 
-use super::gateway::Sighting;
+use super::{gateway::Sighting, writers::Writer};
 
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +31,7 @@ pub(super) struct Pending {
 
 #[derive(Debug)]
 pub(super) struct Track {
+    pub subject: Subject,
     /// Where to try next.
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
@@ -46,8 +45,9 @@ pub(super) struct Track {
 }
 
 impl Track {
-    pub fn new(now: Moment, guess: RegionId) -> Self {
+    pub fn new(now: Moment, subject: Subject, guess: RegionId) -> Self {
         Self {
+            subject,
             region: guess,
             is_told: false,
             chased: None,
@@ -72,11 +72,10 @@ impl Track {
         &mut self,
         requests: &mut Vec<Request>,
         most: usize,
-        writer: WriterId,
-        answers_read: u64,
+        writer: &Writer,
         clock: Stamp,
     ) -> usize {
-        self.unread.retain(|(ordinal, _)| *ordinal >= answers_read);
+        self.unread.retain(|(ordinal, _)| *ordinal >= writer.answers_read);
         let mut oldest_retry = self.unread.iter().map(|(_, sequence)| *sequence).min();
         let run = &self.queue[..self.queue.len().min(most)];
         requests.extend(run.iter().map(|pending| {
@@ -85,7 +84,7 @@ impl Track {
                 *retry_depth = sequence.saturating_sub(*oldest_retry.get_or_insert(*sequence));
                 *age_ms = clock.0.saturating_sub(pending.born.0).div_ceil(1000);
             }
-            Request { writer, errand }
+            Request { writer: writer.id, errand }
         }));
         run.len()
     }
@@ -98,12 +97,6 @@ impl Track {
             self.queue = SmallVec::new();
         }
         first
-    }
-
-    /// Reads a little of each of its cache lines.
-    pub fn warm(&self) {
-        let first = self.queue.first().map(|it| (it.number, discriminant(&it.errand)));
-        black_box((self.region, self.used_at, self.unread.len(), first));
     }
 
     /// A copy of the first `count` errands may take effect without the gateway hearing of it.
