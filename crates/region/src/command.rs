@@ -115,6 +115,7 @@ pub struct Batch {
     /// The gateway's clock when it sent the batch.
     pub sent: Stamp,
     /// A writer's changes to one object start with its oldest unanswered one, and are in order.
+    #[serde(with = "crate::packing")]
     pub requests: Vec<Request>,
 }
 

@@ -15,6 +15,7 @@ mod effects;
 mod encoding;
 mod gait;
 mod handoff;
+mod packing;
 mod receipts;
 mod record;
 mod region;

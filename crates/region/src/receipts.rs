@@ -1,6 +1,6 @@
 //! What lets a retried change take effect once.
 
-use meridian_world::{Outcome, Refusal, Stamp};
+use meridian_world::{Outcome, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -27,10 +27,31 @@ pub(crate) struct Receipts {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Receipt {
-    pub writer: WriterId,
-    pub sequence: u64,
-    pub outcome: Outcome,
-    pub stamp: Stamp,
+    writer: WriterId,
+    sequence: u64,
+    outcome: Outcome,
+    stamp: Stamp,
+    /// It also stands for this many changes before it, which made the versions before its own.
+    /// So an avatar's backlog of a thousand moves leaves one receipt.
+    streak: u64,
+}
+
+impl Receipt {
+    pub fn new(writer: WriterId, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
+        Self { writer, sequence, outcome, stamp, streak: 0 }
+    }
+
+    /// The outcome of its writer's change `sequence`, if it stands for that one.
+    fn outcome_of(&self, sequence: u64) -> Option<Outcome> {
+        let back = self.sequence.checked_sub(sequence).filter(|&back| back <= self.streak)?;
+        Some(self.outcome.map(|version| Version(version.0.saturating_sub(back))))
+    }
+
+    fn is_followed_by(&self, next: &Self) -> bool {
+        self.writer == next.writer
+            && self.sequence.checked_add(1) == Some(next.sequence)
+            && self.outcome.is_ok_and(|version| Ok(version.next()) == next.outcome)
+    }
 }
 
 impl Receipts {
@@ -43,8 +64,8 @@ impl Receipts {
             None => (Some(born) < self.forgotten).then_some(Err(Refusal::Forgotten)),
             Some(newest) if sequence > newest.sequence => None,
             Some(_) => {
-                let same = newest_first.find(|receipt| receipt.sequence == sequence);
-                Some(same.map_or(Err(Refusal::Forgotten), |receipt| receipt.outcome))
+                let outcome = newest_first.find_map(|receipt| receipt.outcome_of(sequence));
+                Some(outcome.unwrap_or(Err(Refusal::Forgotten)))
             }
         }
     }
@@ -59,11 +80,17 @@ impl Receipts {
 
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
     pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
-        if !self.knows(receipt.writer) {
-            self.make_room_for_a_writer(receipt.stamp);
+        let is_spent =
+            |kept: &Receipt| kept.writer == receipt.writer && kept.sequence < oldest_retry;
+        match self.kept.iter().find(|kept| kept.writer == receipt.writer) {
+            None => self.make_room_for_a_writer(receipt.stamp),
+            Some(oldest) if is_spent(oldest) => self.kept.retain(|kept| !is_spent(kept)),
+            Some(_) => {}
         }
-        self.kept.retain(|kept| kept.writer != receipt.writer || kept.sequence >= oldest_retry);
-        self.kept.push(receipt);
+        match self.kept.last_mut().filter(|last| last.is_followed_by(&receipt)) {
+            Some(last) => *last = Receipt { streak: last.streak.saturating_add(1), ..receipt },
+            None => self.kept.push(receipt),
+        }
         if self.kept.len() == 1 {
             // Or one slow answer would cost this record an extra cache miss for ever.
             self.kept.shrink_to_fit();
@@ -93,23 +120,39 @@ impl Receipts {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::Version;
-
     use super::*;
 
     fn receipt(writer: u64, sequence: u64, stamp: u64) -> Receipt {
-        let outcome = Ok(Version(sequence));
-        Receipt { writer: WriterId(writer), sequence, outcome, stamp: Stamp(stamp) }
+        Receipt::new(WriterId(writer), sequence, Ok(Version(sequence)), Stamp(stamp))
     }
 
     #[test]
     fn a_writer_keeps_only_what_it_may_retry() {
         let mut receipts = Receipts::default();
-        (1..=100).for_each(|n| receipts.keep(receipt(7, n, n), n.saturating_sub(1)));
+        (2..=100).step_by(2).for_each(|n| receipts.keep(receipt(7, n, n), n - 2));
         assert_eq!(receipts.kept.len(), 2);
-        assert_eq!(receipts.recall(WriterId(7), 99, Stamp(0)), Some(Ok(Version(99))));
-        assert_eq!(receipts.recall(WriterId(7), 5, Stamp(0)), Some(Err(Refusal::Forgotten)));
+        assert_eq!(receipts.recall(WriterId(7), 98, Stamp(0)), Some(Ok(Version(98))));
+        assert_eq!(receipts.recall(WriterId(7), 6, Stamp(0)), Some(Err(Refusal::Forgotten)));
         assert_eq!(receipts.recall(WriterId(7), 101, Stamp(0)), None);
+    }
+
+    #[test]
+    fn a_backlog_takes_one_receipt_for_each_break_in_it_and_every_answer_is_recalled() {
+        let outcome = |sequence| match sequence {
+            ..400 => Ok(Version(sequence + 10)),
+            400 => Err(Refusal::WrongVersion),
+            401..700 => Ok(Version(sequence + 9)),
+            // Someone else has changed the object.
+            700.. => Ok(Version(sequence + 20)),
+        };
+        let mut receipts = Receipts::default();
+        (5..=1000)
+            .for_each(|n| receipts.keep(Receipt::new(WriterId(7), n, outcome(n), Stamp(n)), 5));
+        assert_eq!(receipts.kept.len(), 4);
+        for n in 5..=1000 {
+            assert_eq!(receipts.recall(WriterId(7), n, Stamp(0)), Some(outcome(n)));
+        }
+        assert_eq!(receipts.recall(WriterId(7), 4, Stamp(0)), Some(Err(Refusal::Forgotten)));
     }
 
     #[test]

@@ -65,7 +65,7 @@ impl Record {
     /// Makes `change` whole, or refuses it and changes nothing.
     pub fn change(
         &mut self,
-        change: Change,
+        change: &Change,
         writer: WriterId,
         as_avatar: bool,
         pace: Option<Pace>,
@@ -85,17 +85,19 @@ impl Record {
                 return Err(Refusal::OverLimit);
             }
         }
-        match (change.edit, &mut self.body) {
-            (Edit::Create(pose, data), None) => self.body = Some(Body { pose, data, login: None }),
+        match (&change.edit, &mut self.body) {
+            (Edit::Create(pose, data), None) => {
+                self.body = Some(Body { pose: *pose, data: data.clone(), login: None });
+            }
             (Edit::Login(pose, data), None | Some(Body { login: Some(_), .. })) => {
                 let login = Some(Login { writer, silent_sweeps: 0 });
-                self.body = Some(Body { pose, data, login });
+                self.body = Some(Body { pose: *pose, data: data.clone(), login });
             }
             (Edit::Create(..) | Edit::Login(..), Some(_)) => return Err(Refusal::DuplicateId),
             (Edit::Update(patch), Some(body)) => {
                 body.pose = patch.applied_to(body.pose);
-                if let Some(data) = patch.data {
-                    body.data = data;
+                if let Some(data) = &patch.data {
+                    body.data = data.clone();
                 }
             }
             (Edit::Update(_) | Edit::Delete, _) => self.body = None,

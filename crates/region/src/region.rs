@@ -82,19 +82,18 @@ impl Region {
     fn serve<E: Effects>(&mut self, batch: Batch, effects: &mut E) {
         let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
         let mut unsettled: Option<Unsettled> = None;
-        let mut requests = batch.requests.into_iter();
-        for served in 0usize.. {
-            if served.is_multiple_of(LOOKAHEAD) {
-                self.warm(requests.as_slice());
-            }
-            let Some(request) = requests.next() else { break };
-            if let Some(run) = unsettled.take_if(|run| Some(run.id) != request.errand.object()) {
-                self.settle(run, effects);
-            }
-            if E::HEARD {
-                answers.push(self.answer(request, batch.sent, &mut unsettled));
-            } else if request.errand != Errand::Scan {
-                self.answer(request, batch.sent, &mut unsettled);
+        for requests in batch.requests.chunks(LOOKAHEAD) {
+            self.warm(requests);
+            for request in requests {
+                if let Some(run) = unsettled.take_if(|run| Some(run.id) != request.errand.object())
+                {
+                    self.settle(run, effects);
+                }
+                if E::HEARD {
+                    answers.push(self.answer(request, batch.sent, &mut unsettled));
+                } else if !matches!(request.errand, Errand::Scan) {
+                    self.answer(request, batch.sent, &mut unsettled);
+                }
             }
         }
         if let Some(run) = unsettled {
@@ -117,7 +116,7 @@ impl Region {
 
     /// Each record is cold, and reading several in a row lets their cache misses overlap.
     fn warm(&self, coming: &[Request]) {
-        for id in coming.iter().take(LOOKAHEAD).filter_map(|request| request.errand.object()) {
+        for id in coming.iter().filter_map(|request| request.errand.object()) {
             black_box(
                 self.records.get(&id).map(|it| (it.version, it.pose(), it.receipts.newest())),
             );
@@ -126,11 +125,10 @@ impl Region {
 
     fn answer(
         &mut self,
-        request: Request,
+        &Request { writer, ref errand }: &Request,
         sent: Stamp,
         unsettled: &mut Option<Unsettled>,
     ) -> Answer {
-        let Request { writer, errand } = request;
         let Some(id) = errand.object() else { return Answer::Scanned(Box::new(self.contents())) };
         let record = self.records.get_mut(&id);
         if record.is_none() {
@@ -139,7 +137,8 @@ impl Region {
                 return Answer::Elsewhere(next);
             }
         }
-        let Errand::Change { change, sequence, retry_depth, age_ms, as_avatar, pace } = errand
+        let Errand::Change { ref change, sequence, retry_depth, age_ms, as_avatar, ref pace } =
+            *errand
         else {
             return match errand {
                 Errand::Touch(_) => {
@@ -162,7 +161,7 @@ impl Region {
         }
         let (before, sets_data) = (record.pose(), change.edit.data().is_some());
         let outcome = record.change(change, writer, as_avatar, pace.as_deref().copied());
-        let receipt = Receipt { writer, sequence, outcome, stamp: self.stamp };
+        let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
         record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
         if outcome.is_ok() {
             unsettled.get_or_insert(Unsettled { id, before, sets_data }).sets_data |= sets_data;

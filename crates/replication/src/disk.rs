@@ -22,7 +22,7 @@ use crate::{
     record::{Base, Record},
 };
 
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 /// The engine's group for facts about the whole disk. No region's number is this large.
 const DISK_GROUP: u64 = 1 << 32;
 const FORMAT_KEY: &[u8] = b"format";

@@ -1,0 +1,147 @@
+//! How a batch's requests are written down.
+//!
+//! Each is decoded four times, and its bytes are copied a dozen. Nearly all are plain moves, and
+//! come in runs from one writer. So those have a short form, and a writer is named once for a run.
+
+use std::{borrow::Cow, fmt};
+
+use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+    ser::SerializeSeq,
+};
+
+use crate::{Errand, Request, WriterId};
+
+/// A peer's word for how many requests follow is believed only this far.
+const MAX_RESERVED: usize = 8192;
+
+#[derive(Serialize, Deserialize)]
+enum Item<'a> {
+    /// Whose requests follow.
+    Writer(WriterId),
+    Move(Move),
+    Other(Box<Cow<'a, Errand>>),
+}
+
+/// An update of the place, and perhaps the rest of the pose, with no conditions.
+#[derive(Serialize, Deserialize)]
+struct Move {
+    id: ObjectId,
+    place: Place,
+    size_mm: Option<u32>,
+    rotation: Option<Rotation>,
+    sequence: u64,
+    retry_depth: u64,
+    age_ms: u64,
+    as_avatar: bool,
+}
+
+impl Move {
+    fn of(errand: &Errand) -> Option<Self> {
+        let Errand::Change { ref change, sequence, retry_depth, age_ms, as_avatar, pace: None } =
+            *errand
+        else {
+            return None;
+        };
+        let Change { id, edit: Edit::Update(ref patch), expected: None } = *change else {
+            return None;
+        };
+        let Patch { place: Some(place), size_mm, rotation, data: None } = *patch else {
+            return None;
+        };
+        Some(Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar })
+    }
+
+    #[inline]
+    fn into_errand(self) -> Errand {
+        let Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar } = self;
+        let edit = Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None });
+        let change = Change { id, edit, expected: None };
+        Errand::Change { change, sequence, retry_depth, age_ms, as_avatar, pace: None }
+    }
+}
+
+pub fn serialize<S: Serializer>(requests: &[Request], serializer: S) -> Result<S::Ok, S::Error> {
+    let runs = || requests.chunk_by(|one, next| one.writer == next.writer);
+    let mut items = serializer.serialize_seq(Some(runs().count() + requests.len()))?;
+    for run in runs() {
+        items.serialize_element(&Item::Writer(run[0].writer))?;
+        for Request { errand, .. } in run {
+            let in_full = || Item::Other(Box::new(Cow::Borrowed(errand)));
+            items.serialize_element(&Move::of(errand).map_or_else(in_full, Item::Move))?;
+        }
+    }
+    items.end()
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Request>, D::Error> {
+    deserializer.deserialize_seq(Unpacker)
+}
+
+struct Unpacker;
+
+impl<'de> Visitor<'de> for Unpacker {
+    type Value = Vec<Request>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("requests, each after its writer")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+        let mut requests = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX_RESERVED));
+        let mut named = None;
+        while let Some(item) = items.next_element()? {
+            match (item, named) {
+                (Item::Writer(writer), _) => named = Some(writer),
+                (Item::Move(it), Some(writer)) => {
+                    requests.push(Request { writer, errand: it.into_errand() })
+                }
+                (Item::Other(it), Some(writer)) => {
+                    requests.push(Request { writer, errand: it.into_owned() })
+                }
+                (_, None) => return Err(Error::custom("a request has no writer")),
+            }
+        }
+        Ok(requests)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{ServerId, Stamp, Version};
+
+    use super::*;
+    use crate::{Batch, Command, Pace};
+
+    #[test]
+    fn whatever_is_more_than_a_plain_move_loses_nothing() {
+        let moved = Patch { place: Some(Place::new(1, 2, 3)), ..Patch::default() };
+        let pace = Pace { at: Stamp(5), speed_mm_per_s: 6.try_into().unwrap(), teleport_gap_s: 7 };
+        let change = |patch: &Patch, expected, pace| Errand::Change {
+            change: Change { id: ObjectId(8), edit: Edit::Update(patch.clone()), expected },
+            sequence: 9,
+            retry_depth: 10,
+            age_ms: 11,
+            as_avatar: true,
+            pace,
+        };
+        let rotation = Some(Rotation { yaw: 12, pitch: 13, roll: 14 });
+        let errands = [
+            change(&moved, None, None),
+            change(&Patch { size_mm: Some(4), rotation, ..moved.clone() }, None, None),
+            change(&Patch { data: Some(b"x"[..].into()), ..moved.clone() }, None, None),
+            change(&Patch::default(), None, None),
+            change(&moved, Some(Version(15)), None),
+            change(&moved, None, Some(pace.into())),
+            Errand::Scan,
+        ];
+        let requests = errands.into_iter().zip([1, 1, 2, 1, 1, 1, 3]);
+        let requests =
+            requests.map(|(errand, id)| Request { writer: WriterId(id), errand }).collect();
+        let command =
+            Command::Serve(Batch { gateway: ServerId(0), number: 1, sent: Stamp(2), requests });
+        assert_eq!(postcard::from_bytes(&command.encode()), Ok(command));
+    }
+}
