@@ -315,6 +315,8 @@ impl Gateway {
         clients: &mut impl Clients,
     ) {
         let (track, writer) = self.writers.with_writer(key);
+        // A backlog may have thousands, which must not all shift up for each answer.
+        track.queue.reverse();
         for answer in answers {
             let was_told = std::mem::replace(&mut track.is_told, true);
             if let (Answer::Elsewhere(next), Subject::Object(id)) = (&answer, track.subject) {
@@ -336,7 +338,7 @@ impl Gateway {
                 track.chased =
                     track.chased.map(|chased| outcome.map_or(chased, |made| made.max(chased)));
             }
-            let pending = track.take_first();
+            let pending = track.queue.pop().expect("a flight has no more errands than its track");
             let number = pending.number;
             let ordinal = clients.reply(writer.connection, pending, Some(answer));
             if is_change {
@@ -345,7 +347,11 @@ impl Gateway {
             writer.waiting -= 1;
             self.waiting -= 1;
         }
-        if !track.queue.is_empty() {
+        track.queue.reverse();
+        if track.queue.is_empty() {
+            // Or one slow commit would cost this track an extra cache miss for ever.
+            track.queue.shrink_to_fit();
+        } else {
             self.ready.entry(track.region).or_default().push(key);
         }
     }

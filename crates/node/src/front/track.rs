@@ -89,16 +89,6 @@ impl Track {
         run.len()
     }
 
-    /// Removes the oldest errand, which has been answered.
-    pub fn take_first(&mut self) -> Pending {
-        let first = self.queue.remove(0);
-        if self.queue.is_empty() && self.queue.spilled() {
-            // Or one slow commit would cost this track an extra cache miss for ever.
-            self.queue = SmallVec::new();
-        }
-        first
-    }
-
     /// A copy of the first `count` errands may take effect without the gateway hearing of it.
     pub fn doubt(&mut self, count: usize) {
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);

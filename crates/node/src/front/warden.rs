@@ -12,8 +12,9 @@ use ring::digest;
 use super::connection::{Connection, Farewell};
 use crate::Settings;
 
-/// Enough for one connection to keep a busy region's worth of objects moving through a failover.
-const SERVICE_WINDOW: u32 = 1 << 18;
+/// Enough for 30,000 changes a second to ride out a failover. Regions keep a receipt for each
+/// unread answer, so a longer backlog is better left with the client.
+const SERVICE_WINDOW: u32 = 1 << 15;
 const PLAYER_WINDOW: u32 = 1 << 10;
 /// Enough for a client that is racing several Hellos, while an old connection has yet to die.
 const MAX_CONNECTIONS_A_PLAYER: u32 = 8;
