@@ -1,6 +1,6 @@
 //! A region's log, from both ends: proposing each slot's entry, and acting on what is committed.
 
-use meridian_region::{Command, Entry, Region, Unheard};
+use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
 use meridian_world::RegionId;
 
@@ -40,16 +40,26 @@ impl Host {
 
     pub(super) fn handle_replication(&mut self, event: Event) {
         match event {
-            Event::Committed { region, entry } => self.apply(region, &entry),
+            Event::Committed { region, entry } if self.owned.contains_key(&region) => {
+                self.apply(region, &entry);
+            }
+            Event::Committed { region, entry } => self.follow(region, entry),
             Event::Restored { region, state } => {
+                self.arrears.remove(&region);
                 self.regions.insert(region, Region::restore(&state));
+                #[cfg(feature = "planted-bugs")]
+                if self.settings.bug == Some(crate::Bug::AdmitTwice) {
+                    self.regions.entry(region).and_modify(Region::plant_double_admission);
+                }
             }
             Event::WantSnapshot { region } => {
+                self.clear_arrears(region);
                 let snapshot = (self.take_snapshot)(&self.regions[&region]);
                 self.replicas.handle_snapshot(region, snapshot.into());
             }
             Event::Leading { region } => {
                 tracing::debug!(%region, "now the owner");
+                self.clear_arrears(region);
                 self.owned.insert(region, Ownership::new(self.now, &self.map.world));
                 self.succeed(region);
                 self.has_waiting = true;
@@ -59,6 +69,7 @@ impl Host {
             Event::Removed { region } => {
                 self.resign(region);
                 self.announce_resignation(region);
+                self.arrears.remove(&region);
                 self.regions.remove(&region);
             }
         }
@@ -67,13 +78,7 @@ impl Host {
     fn apply(&mut self, id: RegionId, entry: &[u8]) {
         self.applied_bytes += entry.len();
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
-        #[cfg(feature = "planted-bugs")]
-        if self.settings.bug == Some(crate::Bug::AdmitTwice) {
-            region.plant_double_admission();
-        }
-        let Some(ownership) = self.owned.get_mut(&id) else {
-            return region.apply(entry, &mut Unheard);
-        };
+        let ownership = self.owned.get_mut(&id).expect("only an owner applies at once");
         if let Some(then) = ownership.proposed_at.pop_front() {
             self.counters.commit_time.record(self.now - then);
         }

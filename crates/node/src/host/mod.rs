@@ -4,6 +4,7 @@ mod courier;
 mod log;
 mod ownership;
 mod succession;
+mod understudy;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,7 +19,7 @@ use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{Replicas, Stored, Write, WriteId};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings};
 
-use self::{ownership::Ownership, succession::Kept};
+use self::{ownership::Ownership, succession::Kept, understudy::Arrears};
 use crate::{
     Settings, ToFront, ToHost, Workers,
     mesh::Mesh,
@@ -31,7 +32,7 @@ const TICK: Duration = Duration::from_millis(20);
 const HURRY: Duration = Duration::from_millis(150);
 /// A backlog of entries is applied this much at a time, so that heartbeats go on and load sets off
 /// no election.
-const MAX_APPLIED_BYTES: usize = 1 << 20;
+const MAX_APPLIED_BYTES: usize = 512 << 10;
 const HURRIED_SLOT: Duration = Duration::from_millis(2);
 
 /// A front that has announced nothing for this long is stuck, and must be sent no clients.
@@ -49,6 +50,8 @@ pub struct Host {
     mesh: Mesh,
     replicas: Replicas,
     regions: HashMap<RegionId, Region>,
+    /// For regions that others own, what has yet to be applied.
+    arrears: HashMap<RegionId, Arrears>,
     owned: BTreeMap<RegionId, Ownership>,
     kept: BTreeMap<RegionId, Kept>,
     /// Regions that were owned here until just now, and when mirrors must be told so.
@@ -66,6 +69,8 @@ pub struct Host {
     applied_bytes: usize,
     hurried_until: Moment,
     next_slot: Moment,
+    /// While it is set, nothing goes to the disk.
+    next_write: Option<Moment>,
     next_tick: Moment,
     next_beat: Moment,
     counters: HostCounters,
@@ -107,6 +112,7 @@ impl Host {
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
+            arrears: HashMap::default(),
             owned: BTreeMap::new(),
             kept: BTreeMap::new(),
             resignations: BTreeMap::new(),
@@ -121,6 +127,7 @@ impl Host {
             applied_bytes: 0,
             hurried_until: now,
             next_slot: now,
+            next_write: None,
             next_tick: now,
             next_beat: now,
             counters: HostCounters::default(),
@@ -199,7 +206,8 @@ impl Host {
         if self.applied_bytes >= MAX_APPLIED_BYTES {
             return self.now;
         }
-        if self.has_waiting { self.next_slot.min(self.next_tick) } else { self.next_tick }
+        let next_slot = self.has_waiting.then_some(self.next_slot);
+        next_slot.into_iter().chain(self.next_write).fold(self.next_tick, Moment::min)
     }
 
     /// Does what is due. The wall clock may be wrong, and may jump.
@@ -211,9 +219,14 @@ impl Host {
             self.next_tick = now.next_beat(TICK, self.settings.slot);
             self.tick();
         }
+        self.next_write.take_if(|due| now >= *due);
         if now >= self.next_slot {
             let slot = if self.is_hurried() { HURRIED_SLOT } else { self.settings.slot };
             self.next_slot = now.next_beat(slot, Duration::ZERO);
+            if self.has_waiting && !self.is_hurried() {
+                // Other servers close their slots now too, and their entries can share the fsync.
+                self.next_write.get_or_insert(now.next_beat(slot / 2, Duration::ZERO));
+            }
             self.close_slot();
         }
     }
@@ -232,7 +245,7 @@ impl Host {
     /// The next thing to write and fsync.
     pub fn poll_write(&mut self) -> Option<Write> {
         self.catch_up();
-        self.replicas.poll_write()
+        if self.next_write.is_some() { None } else { self.replicas.poll_write() }
     }
 
     /// The next thing to tell this server's front.
@@ -272,7 +285,7 @@ impl Host {
 
     fn hurry(&mut self) {
         self.hurried_until = self.now + HURRY;
-        self.next_slot = self.now;
+        (self.next_slot, self.next_write) = (self.now, None);
     }
 
     fn tick(&mut self) {
