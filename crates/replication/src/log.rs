@@ -88,13 +88,22 @@ impl Log {
         self.entries.push_back(entry);
     }
 
-    /// Takes a newer snapshot of this same log, and drops the entries that the last one covered.
+    /// Takes a newer snapshot of this same log. Of the entries that it covers, keeps those that a
+    /// lagging follower could be sent more cheaply than the snapshot.
     pub fn compact(&mut self, snapshot: Snapshot) {
         self.changes.retain(|(at, _)| *at > snapshot.position.index);
-        if let Some(previous) = self.snapshot.replace(snapshot) {
-            self.entries.drain(..(previous.position.index - self.base.index) as usize);
-            self.base = previous.position;
+        let mut covered =
+            self.entries.range(..(snapshot.position.index - self.base.index) as usize);
+        let mut tail_bytes = 0;
+        let last_dropped = covered.rposition(|entry| {
+            tail_bytes += entry.size_bytes();
+            tail_bytes > snapshot.state.len()
+        });
+        if let Some(last) = last_dropped {
+            self.base = self.entries[last].position;
+            self.entries.drain(..=last);
         }
+        self.snapshot = Some(snapshot);
     }
 }
 
