@@ -53,13 +53,16 @@ impl<O: Outlet> Front<O> {
             .filter(is_here)
             .or(mirrored.map(|avatar| avatar.pose.place).filter(is_here))
             .or(near);
-        if let Some(server) = self.seating.better_server(near, lot).filter(|_| !insists) {
+        let better = self.seating.better_server(near, lot);
+        if let Some(server) = better.filter(|_| !insists) {
             self.redirect(now, id, server);
             self.end(now, id, None);
             return Ok(());
         }
         let is_login = hello.ticket.is_empty() && ticket.avatar.is_some();
-        if is_login && self.strain.relief() >= Relief::RefusingLogins {
+        // One that belongs elsewhere costs a wider mirror too, so it is refused sooner.
+        let refusing = if better.is_some() { Relief::Rationing } else { Relief::RefusingLogins };
+        if is_login && self.strain.relief() >= refusing {
             self.counters.refused_logins += 1;
             return Err(Farewell(
                 Reason::Busy,

@@ -111,6 +111,7 @@ impl<O: Outlet> Front<O> {
     pub fn new(settings: &Settings, map: Arc<Map>, now: Moment) -> Self {
         let mut mirror = Mirror::new(&map.world.land, settings.incarnation);
         mirror.set_publishers(now, &[settings.me]);
+        let step = Duration::from_millis(settings.view.step_ms.into());
         Self {
             settings: settings.clone(),
             clock: Stamp(0),
@@ -125,15 +126,14 @@ impl<O: Outlet> Front<O> {
             adrift: Vec::new(),
             gateway: Gateway::new(settings.me, map.world.land, settings.incarnation),
             seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
-            strain: Strain::default(),
+            strain: Strain::new(step, settings.view.steps_per_tick),
             spare_redirects: 0,
             spare_intake: CHANGES_PER_STEP,
             mirror,
             view: View::new(&map.world, settings.view),
             desks: Vec::new(),
             steps: 0,
-            next_step: now
-                .next_beat(Duration::from_millis(settings.view.step_ms.into()), Duration::ZERO),
+            next_step: now.next_beat(step, Duration::ZERO),
             to_host: VecDeque::new(),
             closed: Vec::new(),
             counters: FrontCounters::default(),
@@ -277,9 +277,7 @@ impl<O: Outlet> Front<O> {
     fn keep_time(&mut self, now: Moment) -> usize {
         let step = Duration::from_millis(self.settings.view.step_ms.into());
         let is_strained = self.strain.relief() >= Relief::Rationing;
-        let limit =
-            if is_strained { step + step / 2 } else { step * self.settings.view.steps_per_tick };
-        self.strain.note_step(now, limit, self.gateway.waiting > BACKLOG_ERRANDS);
+        self.strain.note_step(now, self.gateway.waiting > BACKLOG_ERRANDS);
         let missed = ((now - self.next_step).as_micros() / step.as_micros()) as u32;
         self.next_step = self.next_step + step * (1 + missed);
         let counted = if is_strained { 0 } else { missed.min(MAX_MISSED_STEPS) };

@@ -6,10 +6,12 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
-use super::{ConnectionId, Front, Outlet, connection::Farewell, track::Subject};
+use super::{ConnectionId, Front, Outlet, Relief, connection::Farewell, track::Subject};
 
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
+/// Under strain every move is slow, and to mirror more for each would add to the strain.
+const STRAINED_REDIRECT_GRACE: Duration = Duration::from_millis(900);
 const REDIRECT_AGAIN: Duration = Duration::from_secs(1);
 /// A place that the client gave counts for this long, and then the mirror knows better.
 const PLACE_LIFE: Duration = Duration::from_millis(500);
@@ -146,7 +148,9 @@ impl<O: Outlet> Front<O> {
         if better.is_none() {
             session.redirected_at = None;
         }
-        let has_stayed = session.redirected_at.is_some_and(|then| now - then > REDIRECT_GRACE);
+        let is_strained = self.strain.relief() >= Relief::Rationing;
+        let grace = if is_strained { STRAINED_REDIRECT_GRACE } else { REDIRECT_GRACE };
+        let has_stayed = session.redirected_at.is_some_and(|then| now - then > grace);
         let insist = better.is_none() || has_stayed;
         let is_served = place.is_none_or(|place| self.seating.accommodate(now, place, insist));
 

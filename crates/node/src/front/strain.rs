@@ -10,6 +10,8 @@ const RATIONING_AFTER: Duration = Duration::from_millis(800);
 const REFUSING_AFTER: Duration = Duration::from_millis(2000);
 const PUSHING_BACK_AFTER: Duration = Duration::from_millis(3000);
 const MAX_ARREARS: Duration = Duration::from_millis(3500);
+/// While rationing is enough, arrears go no higher, and so no harsher remedy follows.
+const RATIONED_ARREARS: Duration = Duration::from_millis(1400);
 
 /// Each level also does what those before it do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,21 +28,34 @@ pub enum Relief {
 }
 
 /// How long the server has been behind, less twice how long it has since kept up.
-#[derive(Default)]
 pub(super) struct Strain {
+    /// Steps further apart than a tick are always behind.
+    tick: Duration,
+    /// Under rationing they are light, so they are behind unless they come about on time.
+    slow_step: Duration,
     arrears: Duration,
     last_step: Option<Moment>,
 }
 
 impl Strain {
-    /// A step begins. It is behind if it comes more than `limit` after the last one.
-    pub fn note_step(&mut self, now: Moment, limit: Duration, has_backlog: bool) {
+    pub fn new(step: Duration, steps_per_tick: u32) -> Self {
+        let (tick, slow_step) = (step * steps_per_tick, step + step / 2);
+        Self { tick, slow_step, arrears: Duration::ZERO, last_step: None }
+    }
+
+    /// A step begins.
+    pub fn note_step(&mut self, now: Moment, has_backlog: bool) {
         let stride = now - self.last_step.replace(now).unwrap_or(now);
-        self.arrears = if has_backlog || stride > limit {
-            MAX_ARREARS.min(self.arrears + stride.min(MAX_STRIDE))
+        let deserved = if has_backlog || stride > self.tick {
+            MAX_ARREARS
+        } else if self.relief() >= Relief::Rationing && stride > self.slow_step {
+            RATIONED_ARREARS
         } else {
-            self.arrears.saturating_sub(2 * stride)
+            Duration::ZERO
         };
+        let (least, most) =
+            (self.arrears.saturating_sub(2 * stride), self.arrears + stride.min(MAX_STRIDE));
+        self.arrears = deserved.clamp(least, most);
     }
 
     pub fn relief(&self) -> Relief {
@@ -59,10 +74,11 @@ mod tests {
 
     /// The levels that a server goes through, given runs of steps as (count, milliseconds apart).
     fn levels(runs: &[(u64, u64)]) -> Vec<Relief> {
-        let (mut strain, mut now, mut levels) = (Strain::default(), Moment(0), Vec::new());
+        let (mut strain, mut now, mut levels) =
+            (Strain::new(Duration::from_millis(20), 5), Moment(0), Vec::new());
         for stride_ms in runs.iter().flat_map(|&(count, ms)| (0..count).map(move |_| ms)) {
             now = now + Duration::from_millis(stride_ms);
-            strain.note_step(now, Duration::from_millis(100), false);
+            strain.note_step(now, false);
             levels.push(strain.relief());
         }
         levels.dedup();
@@ -75,6 +91,14 @@ mod tests {
         let there_and_back =
             [None, Rationing, RefusingLogins, PushingBack, RefusingLogins, Rationing, None];
         assert_eq!(levels(&[(10, 20), (1000, 150), (100, 20)]), there_and_back);
+    }
+
+    #[test]
+    fn logins_are_refused_only_while_rationing_is_not_enough() {
+        use Relief::*;
+        assert_eq!(levels(&[(10, 150), (1000, 60)]), [None, Rationing]);
+        let eased = [None, Rationing, RefusingLogins, Rationing];
+        assert_eq!(levels(&[(18, 150), (1000, 60)]), eased);
     }
 
     #[test]
