@@ -40,7 +40,7 @@ pub(crate) struct Cell {
     /// A mask made here in this round or a later one still fits the list.
     pub fits_since: Round,
     tidied: Round,
-    refreshed: Round,
+    pub refreshed: Round,
     /// The last round in which an eye was aimed from here.
     pub watched: Round,
 }
@@ -84,8 +84,8 @@ impl Cell {
         }
     }
 
-    /// Catches up with the objects. `listed` is all false before and after, and as long as `bodies`.
-    pub fn refresh(&mut self, bodies: &Bodies, listed: &mut [bool]) {
+    /// Catches up with the objects.
+    pub fn refresh(&mut self, bodies: &Bodies) {
         if self.refreshed == bodies.round {
             return;
         }
@@ -94,7 +94,7 @@ impl Cell {
         }
         let changed = with_lanes!(_lanes => self.copy_changes(bodies));
         if !self.arrivals.is_empty() {
-            self.admit_arrivals(&changed, bodies, listed);
+            self.admit_arrivals(&changed, bodies);
         }
         self.news.push_back((bodies.round, changed));
         self.refreshed = bodies.round;
@@ -145,13 +145,18 @@ impl Cell {
     }
 
     /// An arrival may have gone again, or come back to its old slot, which is then among `changed`.
-    fn admit_arrivals(&mut self, changed: &Mask, bodies: &Bodies, listed: &mut [bool]) {
+    fn admit_arrivals(&mut self, changed: &Mask, bodies: &Bodies) {
         let mut arrivals = std::mem::take(&mut self.arrivals);
-        for &key in &arrivals {
-            listed[key as usize] = bodies.get(key).reach.covers(self.square);
-        }
-        changed.iter().for_each(|slot| listed[self.keys[slot] as usize] = false);
-        arrivals.retain(|&key| std::mem::take(&mut listed[key as usize]));
+        // By key, not by slot.
+        let mut unlisted = Mask::default();
+        unlisted.grow(bodies.len().div_ceil(WORD));
+        arrivals.iter().for_each(|&key| unlisted.insert(key as usize));
+        changed.iter().for_each(|slot| unlisted.remove(self.keys[slot] as usize));
+        arrivals.retain(|&key| {
+            let is_new = unlisted.contains(key as usize);
+            unlisted.remove(key as usize);
+            is_new && bodies.get(key).reach.covers(self.square)
+        });
         if !arrivals.is_empty() {
             self.admit(&arrivals, bodies);
         }

@@ -67,9 +67,9 @@ impl Eye {
         self.order
     }
 
-    /// Whether the two share a party. One thread should look for both, or each sifts for it anew.
+    /// Whether the two last looked from one cell. If so one thread should look for both.
     pub fn is_with(&self, other: &Self) -> bool {
-        self.party.as_ref().zip(other.party.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+        self.square == other.square
     }
 
     /// The objects in view.

@@ -1,6 +1,9 @@
 //! The index as a whole: objects on edges, and the cells that viewers stand in.
 
-use std::ops::RangeInclusive;
+use std::{
+    ops::RangeInclusive,
+    sync::{RwLock, RwLockReadGuard},
+};
 
 use meridian_world::{Area, HashMap, Place, World};
 
@@ -17,15 +20,16 @@ use crate::{
 /// How many lots [`Index::lots`] deals objects into.
 pub const LOTS: u8 = 64;
 
+const UNPOISONED: &str = "no holder panics";
+
 /// Objects, indexed by where they can be seen from. All places must be on the world's land.
 #[derive(Debug)]
 pub struct Index {
     grid: Grid,
     bodies: Bodies,
     edges: Edges,
-    cells: HashMap<Square, Cell>,
-    /// Scratch space for [`Cell::refresh`].
-    listed: Vec<bool>,
+    /// Each is refreshed by the first eye to look from it, so that too runs in parallel.
+    cells: HashMap<Square, RwLock<Cell>>,
 }
 
 impl Index {
@@ -41,7 +45,6 @@ impl Index {
             bodies: Bodies::new(world.threshold),
             edges: Edges::default(),
             cells: HashMap::default(),
-            listed: Vec::new(),
         }
     }
 
@@ -94,9 +97,8 @@ impl Index {
         self.bodies.round += 1;
         let round = self.bodies.round;
         if round.is_multiple_of(PATIENCE / 4) {
-            self.cells.retain(|_, cell| round - cell.watched < PATIENCE);
+            self.cells.retain(|_, cell| round - unlock(cell).watched < PATIENCE);
         }
-        self.listed.resize(self.bodies.len(), false);
     }
 
     /// Does the work that these eyes can share, and sorts them by [`Eye::order`].
@@ -116,12 +118,12 @@ impl Index {
 
     /// Brings the set of an eye of the last preparation up to date, and says how it has changed.
     pub fn look(&self, eye: &mut Eye, look: &mut Look) {
-        eye.look(self.prepared(eye), &self.bodies, look);
+        eye.look(&self.prepared(eye), &self.bodies, look);
     }
 
     /// After a look: puts in `changed` the objects that stayed in view, and were set meanwhile.
     pub fn changed(&self, eye: &Eye, look: &Look, changed: &mut Mask) {
-        eye.changed(self.prepared(eye), &self.bodies, look, changed);
+        eye.changed(&self.prepared(eye), &self.bodies, look, changed);
     }
 
     /// After a look: puts in `best` a `wanted` number of the objects in view, the first in `order`.
@@ -136,7 +138,7 @@ impl Index {
         look: &mut Look,
         best: &mut Mask,
     ) {
-        eye.best(self.prepared(eye), order, wanted, look, best);
+        eye.best(&self.prepared(eye), order, wanted, look, best);
     }
 
     /// After a look: puts in `lots` the slots whose key's remainder by [`LOTS`] is one of `count`
@@ -152,20 +154,31 @@ impl Index {
         });
     }
 
-    fn prepared(&self, eye: &Eye) -> &Cell {
-        let cell = self.cells.get(&self.grid.square_at(eye.place));
-        let cell = cell.filter(|cell| cell.watched == self.bodies.round);
-        cell.expect("an eye is prepared before each look")
+    fn prepared(&self, eye: &Eye) -> RwLockReadGuard<'_, Cell> {
+        const PREPARED: &str = "an eye is prepared before each look";
+        let lock = self.cells.get(&self.grid.square_at(eye.place)).expect(PREPARED);
+        let cell = lock.read().expect(UNPOISONED);
+        assert_eq!(cell.watched, self.bodies.round, "{PREPARED}");
+        if cell.refreshed == self.bodies.round {
+            return cell;
+        }
+        drop(cell);
+        lock.write().expect(UNPOISONED).refresh(&self.bodies);
+        lock.read().expect(UNPOISONED)
     }
 
     fn watch(&mut self, square: Square) {
         if let Some(cell) = self.cells.get_mut(&square) {
+            let cell = unlock(cell);
             cell.watched = self.bodies.round;
-            cell.refresh(&self.bodies, &mut self.listed);
+            // Its arrivals mustn't pile up for eyes that are prepared and never look.
+            if cell.watched - cell.refreshed >= PATIENCE {
+                cell.refresh(&self.bodies);
+            }
         } else {
             let keys = self.candidates(square);
             let cell = Cell::new(square, self.grid.origin_of(square), keys, &self.bodies);
-            self.cells.insert(square, cell);
+            self.cells.insert(square, RwLock::new(cell));
         }
     }
 
@@ -174,7 +187,8 @@ impl Index {
         for side in Side::ALL {
             if let Some(neighbour) = side.beyond(square).and_then(|next| self.cells.get_mut(&next))
             {
-                neighbour.refresh(&self.bodies, &mut self.listed);
+                let neighbour = unlock(neighbour);
+                neighbour.refresh(&self.bodies);
                 let mut keys = neighbour.candidates();
                 self.edges.cross(square, side, &mut keys);
                 return keys;
@@ -188,15 +202,19 @@ impl Index {
         if new.area() <= self.cells.len() as u64 {
             for square in new.squares().filter(|&square| !old.covers(square)) {
                 if let Some(cell) = self.cells.get_mut(&square) {
-                    cell.arrivals.push(key);
+                    unlock(cell).arrivals.push(key);
                 }
             }
         } else {
             for (&square, cell) in &mut self.cells {
                 if new.covers(square) && !old.covers(square) {
-                    cell.arrivals.push(key);
+                    unlock(cell).arrivals.push(key);
                 }
             }
         }
     }
+}
+
+fn unlock(cell: &mut RwLock<Cell>) -> &mut Cell {
+    cell.get_mut().expect(UNPOISONED)
 }

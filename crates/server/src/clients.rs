@@ -17,7 +17,6 @@ use meridian_world::Moment;
 use mio::{Events, Poll, Token, net::TcpStream};
 use rustix::process::{Resource, getrlimit};
 use slab::Slab;
-use socket2::SockRef;
 
 use crate::{
     clock::wait,
@@ -53,7 +52,14 @@ pub struct Client {
 
 impl Outlet for Client {
     fn send(&mut self, message: &[u8]) {
+        if message.len() <= SEND_BUFFER_BYTES {
+            return self.socket.send(message);
+        }
+        // A crowd's first frame would otherwise trickle out over many steps, a buffer at a time.
+        // If the kernel won't make room, that is all that happens.
+        _ = self.socket.set_send_buffer(message.len().min(MAX_MESSAGE_BYTES));
         self.socket.send(message);
+        _ = self.socket.set_send_buffer(SEND_BUFFER_BYTES);
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -173,9 +179,9 @@ impl Clients {
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
-        SockRef::from(&tcp).set_send_buffer_size(SEND_BUFFER_BYTES)?;
         give_up_after(&tcp, VANISHED_AFTER)?;
         let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
+        socket.set_send_buffer(SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
         self.doorway.insert((now, self.slots.insert(Slot::Doorway { since: now })), socket);
         Ok(())

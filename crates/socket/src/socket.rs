@@ -95,6 +95,11 @@ impl Socket {
         self.decoder.limit_bytes = limit_bytes;
     }
 
+    /// Changes how much the kernel takes before there is a backlog. What it has, it keeps.
+    pub fn set_send_buffer(&self, bytes: usize) -> io::Result<()> {
+        self.stream.set_send_buffer(bytes)
+    }
+
     /// Reads once, and replaces what `inbox` holds with the messages that this completes.
     /// There may be some even with an error: those that came before it.
     pub fn receive(&mut self, inbox: &mut Inbox) -> Result<(), Ended> {

@@ -114,6 +114,10 @@ impl Stream {
         self.wire.take_records(tls);
     }
 
+    pub(crate) fn set_send_buffer(&self, bytes: usize) -> io::Result<()> {
+        SockRef::from(&self.wire.tcp).set_send_buffer_size(bytes)
+    }
+
     /// How much has been sent that the kernel has yet to take.
     pub fn backlog_bytes(&self) -> usize {
         self.wire.unsent.len()

@@ -3,8 +3,6 @@
 //! A client's floor is above every version that it was ever sent. This mirror may be behind the
 //! client's last one, so an object is held back until it is known to be current as of the floor.
 
-use std::borrow::Cow;
-
 use meridian_index::{Eye, Slot};
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, ObjectId, RegionId, Stamp, Version};
@@ -53,6 +51,15 @@ struct Brought {
     id: ObjectId,
     position: u32,
     version: Version,
+    verdict: Verdict,
+}
+
+/// What the frame being written has found of a brought object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    Unseen,
+    HeldBack,
+    Rebound,
 }
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
@@ -76,9 +83,10 @@ impl Gate<'_> {
 
 impl Admission {
     pub fn new(floor: Stamp, held: Vec<(ObjectId, Version)>) -> Self {
-        let brought = held.into_iter().zip(0..);
-        let mut brought: Vec<_> =
-            brought.map(|((id, version), position)| Brought { id, position, version }).collect();
+        let (held, verdict) = (held.into_iter().zip(0..), Verdict::Unseen);
+        let mut brought: Vec<_> = held
+            .map(|((id, version), position)| Brought { id, position, version, verdict })
+            .collect();
         brought.sort_by_key(|brought| brought.id);
         brought.dedup_by_key(|brought| brought.id);
         Self { floor, brought, is_settled: false, is_holding_back: false }
@@ -103,8 +111,7 @@ impl Admission {
     /// Whether this object could enter now.
     pub fn allows(&self, key: Key, gate: &mut Gate) -> bool {
         let entry = gate.objects.entry(key);
-        let at = self.brought.binary_search_by_key(&entry.object.id, |brought| brought.id);
-        self.is_current(entry, at.ok().map(|at| &self.brought[at]), gate)
+        self.is_current(entry, self.find(entry).map(|at| &self.brought[at]), gate)
     }
 
     /// Decides on each object that has come into view, and on all that is left of the old set.
@@ -115,37 +122,29 @@ impl Admission {
         gate: &mut Gate,
         moves: &mut Moves,
     ) {
-        let objects = gate.objects;
-        let mut entered = Cow::from(entered);
-        if !self.brought.is_empty() {
-            entered.to_mut().sort_by_cached_key(|&(_, key)| objects.entry(key).object.id);
-        }
-        let mut old_set = std::mem::take(&mut self.brought).into_iter().peekable();
         self.is_holding_back = false;
-        for (&(slot, key), entry) in entered.iter().zip(objects.entries(&entered, |&(_, key)| key))
-        {
-            while let Some(unseen) = old_set.next_if(|brought| brought.id < entry.object.id) {
-                self.keep_or_drop(unseen, moves);
-            }
-            let brought = old_set.next_if(|brought| brought.id == entry.object.id);
-            if !self.is_current(entry, brought.as_ref(), gate) {
-                eye.forget(slot);
-                self.is_holding_back = true;
-                self.brought.extend(brought);
-            } else if let Some(Brought { position, version, .. }) = brought {
-                let carry = match version {
-                    _ if version == entry.object.version => Carry::Nothing,
-                    _ if (entry.data_version..entry.object.version).contains(&version) => {
-                        Carry::State
-                    }
-                    _ => Carry::StateAndData,
-                };
-                moves.rebinds.push((position, key, carry));
-            } else {
-                moves.enters.push(key);
+        let entries = gate.objects.entries(entered, |&(_, key)| key);
+        for (&(slot, key), entry) in entered.iter().zip(entries) {
+            let at = self.find(entry);
+            let is_current = self.is_current(entry, at.map(|at| &self.brought[at]), gate);
+            match at.map(|at| &mut self.brought[at]) {
+                brought if !is_current => {
+                    eye.forget(slot);
+                    self.is_holding_back = true;
+                    brought.into_iter().for_each(|brought| brought.verdict = Verdict::HeldBack);
+                }
+                Some(brought) => {
+                    moves.rebinds.push((brought.position, key, brought.lack(entry)));
+                    brought.verdict = Verdict::Rebound;
+                }
+                None => moves.enters.push(key),
             }
         }
-        old_set.for_each(|unseen| self.keep_or_drop(unseen, moves));
+        self.drop_the_unseen(moves);
+    }
+
+    fn find(&self, entry: &Entry) -> Option<usize> {
+        self.brought.binary_search_by_key(&entry.object.id, |brought| brought.id).ok()
     }
 
     /// Whether the mirror's version of this object is as new as any that the client can have had.
@@ -158,11 +157,31 @@ impl Admission {
 
     /// All that is out of view goes at once, whether or not the mirror has it. Otherwise a client
     /// could claim an id, and tell from when it is dropped whether such an object is about.
-    fn keep_or_drop(&mut self, unseen: Brought, moves: &mut Moves) {
-        if self.is_settled {
-            moves.drops.push(unseen.position);
+    fn drop_the_unseen(&mut self, moves: &mut Moves) {
+        self.brought.retain_mut(|brought| {
+            match std::mem::replace(&mut brought.verdict, Verdict::Unseen) {
+                Verdict::Unseen if self.is_settled => {
+                    moves.drops.push(brought.position);
+                    false
+                }
+                verdict => verdict != Verdict::Rebound,
+            }
+        });
+        if self.brought.is_empty() {
+            self.brought.shrink_to_fit();
+        }
+    }
+}
+
+impl Brought {
+    /// How much of the mirror's object the client lacks.
+    fn lack(&self, entry: &Entry) -> Carry {
+        if self.version == entry.object.version {
+            Carry::Nothing
+        } else if (entry.data_version..entry.object.version).contains(&self.version) {
+            Carry::State
         } else {
-            self.brought.push(unseen);
+            Carry::StateAndData
         }
     }
 }

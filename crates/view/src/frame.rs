@@ -1,6 +1,6 @@
 //! One viewer's frame: look, admit, ration, write.
 
-use meridian_index::{Key, Look, Mask, Order, prefetch};
+use meridian_index::{Key, Look, Mask, Order};
 use meridian_protocol::frame::{Rebind, Writer};
 use meridian_world::{Object, Place, RegionId, Stamp};
 
@@ -10,9 +10,6 @@ use crate::{
     objects::{Entry, LINGER},
     ration::{LARGEST, NEAREST, Share},
 };
-
-/// More enters than this are an arrival, and are put in order of distance.
-const ORDINARY_ENTERS: usize = 64;
 
 /// Working memory for [`View::write_frame`]. Keep one for each thread.
 #[derive(Debug, Default)]
@@ -140,15 +137,16 @@ impl View {
         }
     }
 
-    /// Puts an arrival's enters in order of distance, and sends for the first ones' data.
-    fn order_enters(&self, enters: &mut [Key], from: Place) {
-        let object = |key: Key| &self.objects.entry(key).object;
-        if enters.len() > ORDINARY_ENTERS {
-            // Floats' bits are in their order, and sort faster than the exact numbers would.
-            let distance = |&key: &Key| object(key).pose.place.distance_squared(from) as f32;
-            enters.sort_by_cached_key(|key| distance(key).to_bits());
-        }
-        enters.iter().take(ORDINARY_ENTERS).for_each(|&key| prefetch(&*object(key).data));
+    /// For a set that is being filled.
+    fn put_nearest_first(&self, enters: &mut [Key], from: Place) {
+        // Floats' bits are in their order, and sort faster than the exact numbers would.
+        let rank =
+            |entry: &Entry| (entry.object.pose.place.distance_squared(from) as f32).to_bits();
+        let ranks = self.objects.entries(enters, |&key| key).map(rank).zip(&*enters);
+        let mut ranked: Vec<_> =
+            ranks.map(|(rank, &key)| u64::from(rank) << Key::BITS | u64::from(key)).collect();
+        ranked.sort_unstable();
+        enters.iter_mut().zip(ranked).for_each(|(key, ranked)| *key = ranked as Key);
     }
 
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
@@ -171,7 +169,9 @@ impl View {
         if written == Written::default() {
             return written;
         }
-        self.order_enters(&mut moves.enters, avatar.pose.place);
+        if moves.enters.len() > 1 && 2 * moves.enters.len() > viewer.eye.seen().len() {
+            self.put_nearest_first(&mut moves.enters, avatar.pose.place);
+        }
         let rebinds =
             moves.rebinds.iter().zip(self.objects.entries(&moves.rebinds, |&(_, key, _)| key));
         let rebinds = rebinds.map(|(&(position, handle, carry), entry)| Rebind {
@@ -180,7 +180,7 @@ impl View {
             object: &entry.object,
             carry,
         });
-        let enters = moves.enters.iter().zip(self.objects.entries(&moves.enters, |&key| key));
+        let enters = moves.enters.iter().zip(self.objects.entries_with_data(&moves.enters));
         let mut writer = Writer::new(out, avatar.version)
             .drops(&moves.drops)
             .leaves(&moves.leaves)

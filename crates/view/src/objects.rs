@@ -10,6 +10,8 @@ use crate::{Key, Source, Step, records::History};
 
 /// How long a removed object keeps its key, in case it comes back before a viewer has noticed.
 pub(crate) const LINGER: Step = 256;
+/// How far ahead of their use entries are fetched.
+const AHEAD: usize = 16;
 
 /// An object, in two cache lines.
 #[derive(Debug)]
@@ -93,11 +95,21 @@ impl Objects {
         items: &[T],
         key: impl Fn(&T) -> Key,
     ) -> impl ExactSizeIterator<Item = &Entry> {
-        const AHEAD: usize = 16;
         items.iter().take(AHEAD).for_each(|item| self.prefetch(key(item)));
         items.iter().enumerate().map(move |(at, item)| {
             items.get(at + AHEAD).into_iter().for_each(|next| self.prefetch(key(next)));
             self.entry(key(item))
+        })
+    }
+
+    /// The same, with their data fetched too, as soon as the entries have come to say where it is.
+    #[inline]
+    pub fn entries_with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
+        let prefetch_data = |&key: &Key| prefetch(&*self.entry(key).object.data);
+        keys.iter().take(AHEAD / 2).for_each(prefetch_data);
+        self.entries(keys, |&key| key).enumerate().map(move |(at, entry)| {
+            keys.get(at + AHEAD / 2).into_iter().for_each(prefetch_data);
+            entry
         })
     }
 

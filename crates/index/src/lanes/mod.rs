@@ -36,8 +36,13 @@ pub(crate) use with_lanes;
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     #[cfg(target_arch = "x86_64")]
-    for at in (0..size_of_val(value)).step_by(64) {
-        x86::prefetch(std::ptr::from_ref(value).cast::<i8>().wrapping_add(at));
+    {
+        const LINE: usize = 64;
+        let start = std::ptr::from_ref(value).cast::<i8>();
+        let skew = if align_of_val(value) >= size_of_val(value) { 0 } else { start.addr() % LINE };
+        for at in (0..skew + size_of_val(value)).step_by(LINE) {
+            x86::prefetch(start.wrapping_add(at));
+        }
     }
 }
 

@@ -23,7 +23,7 @@ const LONE_WORK_BYTES: usize = 5 << 20;
 const THREAD_WORK_BYTES: usize = 2 << 20;
 const MAX_THREADS: usize = 16;
 /// Few enough that threads finish together, and enough that neighbours share a thread's cache.
-const VIEWERS_AT_A_TIME: RangeInclusive<usize> = 16..=64;
+const VIEWERS_AT_A_TIME: RangeInclusive<usize> = 16..=128;
 
 /// Somewhere to run independent jobs.
 pub trait Workers {

@@ -117,6 +117,24 @@ impl Pack for Packer {
         self.bytes[self.length..][..4].copy_from_slice(&value.into().to_le_bytes());
         self.length += length;
     }
+
+    /// With no loop, whose end the processor would often guess wrong.
+    #[inline(always)]
+    fn varint(&mut self, value: impl Into<u64>) {
+        let mut value = value.into();
+        while value >> 56 != 0 {
+            self.fixed(value as u8 | 0x80, 1);
+            value >>= 7;
+        }
+        let last = (value | 1).ilog2() / 7;
+        // Cuts the bits into halves, quarters and eighths, and moves them apart.
+        let halves = value & 0x0FFF_FFFF | (value & 0x00FF_FFFF_F000_0000) << 4;
+        let quarters = halves & 0x0000_3FFF_0000_3FFF | (halves & 0x0FFF_C000_0FFF_C000) << 2;
+        let eighths = quarters & 0x007F_007F_007F_007F | (quarters & 0x3F80_3F80_3F80_3F80) << 1;
+        let bytes = eighths | 0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1);
+        self.bytes[self.length..][..8].copy_from_slice(&bytes.to_le_bytes());
+        self.length += last as usize + 1;
+    }
 }
 
 impl Packer {
