@@ -45,3 +45,6 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | If a region's owner restarted and the region stayed without a majority, mirrors went on naming that server as its owner. So changes waited, and weren't refused as `UNAVAILABLE`. | reading, while making that fix | A region counts as stopped unless its owner's present subscription feeds it |
 | **A region could fork** after it had moved: an old disk, a laggard and a former member that was wiped long before restarted it. | argument, then a model of moves and two stories on the real code | A member without a copy vouches for nothing ([rejoining.md](rejoining.md#a-region-that-has-moved)) |
 | A failed fsync ended the server with the log engine's `unwrap()` and "a thread panicked". Nothing was lost, but nothing said to check the disk. | the first test that failed a real fsync | That panic is reported as the disk's failure |
+| An object in mid-handoff still flickered at most failovers. A widened interest brought nothing from outboxes, and a mirror counted as complete while it withheld objects. | the audit, 131 drops with no cause, seed 430323941 | Both mended ([held-objects.md](held-objects.md)) |
+| A session could hear of a newer login 39 ms later than the 2 s promised. | the same run | Avatars are touched every 1.7 s |
+| Two servers of a crowd passed 700 viewers a second back and forth for ever. Each was heavy for one of its teams, and shed within another. | watching the metrics of `crowd-sudden` | Each team's surplus is its own |

@@ -34,3 +34,7 @@ current after it left.
 ## Wrong guesses
 
 We first took this for a matter of start-up, since the audit found it after a blackout. But counting by region removed two thirds of what that fix had left.
+
+We then took the simulator's count for the whole answer. The audit, which counts what clients see, still found 131 drops with no
+cause in 16 faults. All that it traced were in mid-handoff. A snapshot had always included the outbox, but the difference that is sent
+when an interest widens had not. An object that the mirror withholds, for the sake of order, looked missing too. With both mended, five more failovers gave none.

@@ -269,6 +269,14 @@ impl<K: Copy> Merge<K> {
         }
     }
 
+    /// For each withheld object: the region that told of it, and the one that can release it.
+    pub fn withholding(&self) -> impl Iterator<Item = (RegionId, RegionId)> {
+        self.withheld.keys().map(|id| {
+            let teller = self.objects[id].teller;
+            (teller, self.handoffs.get(id).map_or(teller, |(departure, _)| departure.target))
+        })
+    }
+
     /// What regions must say before withheld objects and slow handoffs are settled.
     pub fn questions(&self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
         let floors = self.withheld.iter().filter_map(|(id, &(_, past))| {

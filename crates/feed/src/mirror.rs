@@ -1,6 +1,9 @@
 //! The receiving end: subscriptions to every server, and which of them speaks for each region.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meridian_world::{Land, Moment, RegionId, ServerId, Stamp};
 
@@ -27,6 +30,8 @@ pub struct Mirror<K> {
     merge: Merge<K>,
     /// Stamps that viewers are waiting for regions to pass.
     awaited: BTreeMap<RegionId, Ask>,
+    /// Revisions for which regions have told all, but of which something may still be withheld.
+    told: BTreeMap<RegionId, u64>,
     new_owners: Vec<(RegionId, ServerId)>,
     gaps: u64,
 }
@@ -37,7 +42,7 @@ struct Feed {
     owner: Option<(ServerId, u64)>,
     /// When the owner was last asked something, unless it has spoken since.
     asked_at: Option<Moment>,
-    /// The newest revision of the interest for which the region has told all.
+    /// The newest revision of the interest for which the scene has all of the region.
     revision: Option<u64>,
     /// When an owner was last heard from, or else when one was first missed.
     heard_at: Option<Moment>,
@@ -55,6 +60,7 @@ impl<K: Copy> Mirror<K> {
             feeds: vec![Feed::default(); land.region_count()],
             merge: Merge::new(*land),
             awaited: BTreeMap::new(),
+            told: BTreeMap::new(),
             new_owners: Vec::new(),
             gaps: 0,
         }
@@ -115,6 +121,18 @@ impl<K: Copy> Mirror<K> {
             self.gaps += 1;
             self.resubscribe(now, from);
         }
+        self.complete_revisions();
+    }
+
+    fn complete_revisions(&mut self) {
+        if self.told.is_empty() {
+            return;
+        }
+        let awaited = self.merge.withholding().filter(|(_, by)| !self.feeds[by.index()].is_stopped);
+        let unfinished: BTreeSet<_> = awaited.map(|(teller, _)| teller).collect();
+        for (region, revision) in self.told.extract_if(.., |it, _| !unfinished.contains(it)) {
+            self.feeds[region.index()].revision = Some(revision);
+        }
     }
 
     /// Returns whether the sender's stream can go on.
@@ -140,8 +158,10 @@ impl<K: Copy> Mirror<K> {
             }
             _ => return true,
         }
-        (feed.asked_at, feed.is_stopped) = (None, false);
-        (feed.revision, feed.heard_at) = (Some(delivery.revision), Some(now));
+        (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
+        if feed.revision != Some(delivery.revision) {
+            self.told.insert(page.region, delivery.revision);
+        }
         self.merge.apply(now, page, scene)
     }
 

@@ -226,7 +226,11 @@ fn snapshot(region: &Region, ruler: Ruler, interest: &Interest) -> Page {
 }
 
 fn difference(region: &Region, ruler: Ruler, old: &Interest, new: &Interest) -> Page {
-    let events = events_between(region.owned(), ruler, Some(old), new);
+    // What has departed may be new to the mirror. That it is gone is not this region's to say.
+    let is_reached =
+        |it: &Transition| new.is_reached_by(it.after.map(|(pose, _)| ruler.reach(pose)));
+    let objects = region.owned().chain(region.departed().filter(is_reached));
+    let events = events_between(objects, ruler, Some(old), new);
     Page::new(region.id(), region.stamp(), PageKind::Changes, events)
 }
 

@@ -285,3 +285,17 @@ fn a_region_that_has_stopped_is_not_waited_for_even_if_its_old_owner_returns() {
     reach(&mut run, &[0, 1], 100);
     assert!(run.mirror.is_complete());
 }
+
+#[test]
+fn new_ground_brings_what_is_in_mid_handoff_too() {
+    let mut run = Run::new(0);
+    run.mirror.set_interest(Interest::default());
+    reach(&mut run, &[0, 1, 2], 100);
+    while run.owners.iter().all(|owner| owner.region.departed().count() == 0) {
+        run.change_something();
+    }
+    run.mirror.set_interest(Interest::new([run.world.land.area()]));
+    reach(&mut run, &[0, 1, 2], 100);
+    let mut departed = run.owners.iter().flat_map(|owner| owner.region.departed());
+    assert!(run.mirror.is_complete() && departed.all(|it| run.shown.objects.contains_key(&it.id)));
+}

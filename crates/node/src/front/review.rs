@@ -21,7 +21,8 @@ const ARRIVAL: Duration = Duration::from_millis(40);
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 /// A touch this recent needn't be repeated, so a moving viewer's change of server costs none.
 const FRESH_TOUCH: Duration = Duration::from_millis(200);
-const MAX_TOUCH_INTERVAL: Duration = Duration::from_secs(2);
+/// A session is promised to hear of a newer login within 2 s.
+const MAX_TOUCH_INTERVAL: Duration = Duration::from_millis(1700);
 /// How long a client has to follow its Hello with a Watch, and its Watch with a login.
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// How long a session that has lost its avatar may wait for its last answers.
