@@ -21,10 +21,24 @@ const CALM: Duration = Duration::from_secs(3);
 const WRITER_MOVE: Duration = Duration::from_millis(700);
 
 /// Shares of a load, in percent. The gaps between them are what prevents oscillation.
-const INVITE_ABOVE_MEAN: Work = 120;
-const RETIRE_BELOW_MEAN: Work = 105;
-const RETIRE_BELOW_COMFORT: Work = 60;
+const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
+const RETIRE_BELOW: Mark = Mark { comfort: [60, 170], mean: [105, 95] };
 const SHED_ABOVE_TEAM: Work = 115;
+
+/// A load that follows the cluster's mean, and follows it more closely when that is high: a busy
+/// cluster can't afford to leave a server out.
+struct Mark {
+    /// Each in percent, for a quiet cluster and for a busy one.
+    comfort: [Work; 2],
+    mean: [Work; 2],
+}
+
+impl Mark {
+    fn load(&self, comfort: Work, mean: Work) -> Work {
+        let mark = |at: usize| percent(self.comfort[at], comfort).max(percent(self.mean[at], mean));
+        mark(0).min(mark(1))
+    }
+}
 
 pub(super) struct Crowds {
     me: ServerId,
@@ -40,8 +54,8 @@ pub(super) struct Crowds {
     helping: BTreeMap<RegionId, Help>,
     teams: BTreeMap<RegionId, Team>,
     invitations: Vec<(RegionId, ServerId)>,
-    /// How much may be shed before the next count.
-    surplus: Work,
+    /// How much has been shed since the last count.
+    shed: Work,
     pub counters: CrowdCounters,
 }
 
@@ -98,7 +112,7 @@ impl Crowds {
             helping: BTreeMap::new(),
             teams: BTreeMap::new(),
             invitations: Vec::new(),
-            surplus: 0,
+            shed: 0,
             counters: CrowdCounters::default(),
         }
     }
@@ -137,12 +151,7 @@ impl Crowds {
         self.everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
         self.invite(seats);
         self.retire(now);
-
-        let mine = self.teams.values().filter(|team| team.has(self.me));
-        let lightest = mine.map(Team::mean).min().unwrap_or(Work::MAX / 1000);
-        let is_heavy = self.load() > percent(SHED_ABOVE_TEAM, lightest).max(self.comfort / 2);
-        // A part at a time, since the others' loads are known only a heartbeat late.
-        self.surplus = if is_heavy { (self.load() - lightest) / 8 } else { 0 };
+        self.shed = 0;
     }
 
     fn form_teams(&mut self, servers: &[(ServerId, &Presence)], seats: &[ServerId]) {
@@ -163,7 +172,7 @@ impl Crowds {
     /// Asks for help with the regions that make up the heavier half of this server's load.
     fn invite(&mut self, seats: &[ServerId]) {
         self.invitations.clear();
-        let bearable = self.comfort.max(percent(INVITE_ABOVE_MEAN, self.everyone.mean()));
+        let bearable = INVITE_ABOVE.load(self.comfort, self.everyone.mean());
         if self.load() <= bearable {
             return;
         }
@@ -195,9 +204,7 @@ impl Crowds {
     }
 
     fn retire(&mut self, now: Moment) {
-        let mean = self.everyone.mean();
-        let easy =
-            percent(RETIRE_BELOW_COMFORT, self.comfort).max(percent(RETIRE_BELOW_MEAN, mean));
+        let easy = RETIRE_BELOW.load(self.comfort, self.everyone.mean());
         let (load, helped) = (self.load(), self.helping.len());
         self.helping.retain(|region, help| {
             let Some(team) = self.teams.get(region).filter(|_| help.is_ready) else { return true };
@@ -244,9 +251,15 @@ impl Crowds {
 
     /// A lighter server for one of this server's viewers, if it should go.
     pub fn shed_viewer(&mut self, region: RegionId, work: Work, lot: u64) -> Option<ServerId> {
-        let team = self.teams.get(&region).filter(|_| self.surplus >= work)?;
-        let lighter = team.draw(team.mean().min(self.load().saturating_sub(2 * work)), lot)?;
-        self.surplus -= work;
+        let team = self.teams.get(&region).filter(|team| team.has(self.me))?;
+        let (load, mean) = (self.load(), team.mean());
+        let is_heavy = load > percent(SHED_ABOVE_TEAM, mean).max(self.comfort / 2);
+        // A part at a time, since the others' loads are known only a heartbeat late.
+        if !is_heavy || self.shed + work > (load - mean) / 8 {
+            return None;
+        }
+        let lighter = team.draw(mean.min(load.saturating_sub(2 * work)), lot)?;
+        self.shed += work;
         self.counters.shed += 1;
         Some(lighter)
     }
@@ -367,6 +380,20 @@ mod tests {
         );
         assert!(crowds.shed_writer(now, COMFORT / 2, 5).is_some_and(|to| to != ServerId(0)));
         assert_eq!(crowds.shed_writer(now, COMFORT / 2, 5), None);
+    }
+
+    #[test]
+    fn a_server_that_is_heavy_for_one_team_sheds_nobody_within_another() {
+        let (mut crowds, [crowded, quiet]) =
+            (Crowds::new(ServerId(0), COMFORT), [0, 1].map(RegionId));
+        let helper = |region, load| Presence { load, helping: vec![region], ..Presence::default() };
+        let (equal, light) = (helper(crowded, 2900), helper(quiet, 300));
+        crowds.count(Some(crowded), 2990);
+        crowds.count(Some(quiet), 10);
+        let peers = [(ServerId(1), &equal), (ServerId(2), &light)];
+        crowds.review(Moment(0), &peers, &[ServerId(0); 2], |_| true);
+        assert_eq!(crowds.shed_viewer(crowded, 1, 5), None);
+        assert_eq!(crowds.shed_viewer(quiet, 1, 5), Some(ServerId(2)));
     }
 
     #[test]
