@@ -223,6 +223,17 @@ impl Ledger {
         self.planned_for = self.available().map(|(id, domain)| (id, domain.clone())).collect();
     }
 
+    /// Plans again, but only for the regions of busy owners. Evening out the rest would help nobody.
+    pub(crate) fn relieve(&mut self, loads: &[u64], is_busy: impl Fn(&ServerId) -> bool) {
+        let before = self.plan.clone();
+        self.replan(loads);
+        for (servers, old) in self.plan.iter_mut().zip(before) {
+            if !old.first().is_some_and(&is_busy) {
+                *servers = old;
+            }
+        }
+    }
+
     /// The servers that may hold copies, with their domains.
     pub(crate) fn available(&self) -> impl Iterator<Item = (ServerId, &String)> {
         let available = self.listings.iter().filter(|(_, listing)| listing.phase.keeps_copies());

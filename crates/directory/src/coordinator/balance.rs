@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_world::Moment;
+use meridian_world::{Moment, ServerId};
 
 use crate::{Ledger, Owned};
 
@@ -12,6 +12,8 @@ const IDLE_LOAD: f64 = 1000.0;
 const SMOOTHING: f64 = 0.05;
 /// The busiest server must be this far above the mean…
 const TOLERANCE: f64 = 1.25;
+/// …and above this, which is about a core's work…
+const LIGHT_LOAD: f64 = 150_000.0;
 /// …for this long…
 const PATIENCE: Duration = Duration::from_secs(30);
 /// …and a new plan must bring the highest load down to this part of it.
@@ -42,28 +44,34 @@ impl Balance {
         self.averages.iter().map(|load| (load.unwrap_or(typical) + IDLE_LOAD) as u64).collect()
     }
 
-    /// Plans again if the load has been uneven for long, while nothing else was going on.
+    /// Relieves the busy servers, if there have been some for long while nothing else was going on.
     pub fn review(&mut self, now: Moment, ledger: &mut Ledger, is_calm: bool) {
         let loads = self.loads();
         let mean = loads.iter().sum::<u64>() as f64 / ledger.available().count() as f64;
-        let highest = highest_load(ledger, &loads);
-        if !is_calm || highest <= TOLERANCE * mean {
+        let mut busy = loads_by_owner(ledger, &loads);
+        busy.retain(|_, load| *load > LIGHT_LOAD.max(TOLERANCE * mean));
+        if !is_calm || busy.is_empty() {
             self.uneven_since = None;
         } else if now - *self.uneven_since.get_or_insert(now) >= PATIENCE {
             self.uneven_since = None;
-            let mut evened = ledger.clone();
-            evened.replan(&loads);
-            if highest_load(&evened, &loads) <= WORTHWHILE * highest {
-                *ledger = evened;
+            let mut eased = ledger.clone();
+            eased.relieve(&loads, |owner| busy.contains_key(owner));
+            if highest(&loads_by_owner(&eased, &loads)) <= WORTHWHILE * highest(&busy) {
+                *ledger = eased;
             }
         }
     }
 }
 
-fn highest_load(ledger: &Ledger, loads: &[u64]) -> f64 {
-    let mut by_owner = BTreeMap::<_, u64>::new();
-    for (servers, load) in ledger.plan().iter().zip(loads) {
-        *by_owner.entry(servers.first()).or_default() += load;
+fn loads_by_owner(ledger: &Ledger, loads: &[u64]) -> BTreeMap<ServerId, f64> {
+    let mut by_owner = BTreeMap::new();
+    let owners = ledger.plan().iter().filter_map(|servers| servers.first());
+    for (&owner, &load) in owners.zip(loads) {
+        *by_owner.entry(owner).or_default() += load as f64;
     }
-    by_owner.into_values().max().unwrap_or(0) as f64
+    by_owner
+}
+
+fn highest(loads: &BTreeMap<ServerId, f64>) -> f64 {
+    loads.values().copied().fold(0.0, f64::max)
 }

@@ -167,13 +167,26 @@ fn placement_follows_a_lasting_crowd_once_and_ignores_a_passing_one() {
     let mut cluster = Cluster::new(4);
     let block = [0, 1, 4, 5];
     for _ in 0..10 {
-        block.iter().for_each(|&region| cluster.loads[region] = 15_000);
+        block.iter().for_each(|&region| cluster.loads[region] = 50_000);
         assert_eq!(cluster.run(10), 0);
         cluster.loads = [5000; 16];
         assert_eq!(cluster.run(50), 0);
     }
-    block.iter().for_each(|&region| cluster.loads[region] = 15_000);
+    block.iter().for_each(|&region| cluster.loads[region] = 50_000);
     assert_eq!(cluster.run(3600), 1);
     let placement = cluster.ledger.map().placement;
     assert!(block.iter().any(|&region| placement[region][0] != placement[0][0]));
+}
+
+#[test]
+fn only_a_busy_server_gives_up_regions() {
+    let mut cluster = Cluster::new(4);
+    let before = cluster.ledger.map().placement;
+    let [busy, uneven] = [[0, 1, 4, 5], [10, 11, 14, 15]];
+    uneven.iter().for_each(|&region| cluster.loads[region] = 35_000);
+    assert_eq!(cluster.run(600), 0);
+    busy.iter().for_each(|&region| cluster.loads[region] = 60_000);
+    assert_eq!(cluster.run(600), 1);
+    let after = cluster.ledger.map().placement;
+    assert!((0..16).all(|region| after[region] == before[region] || busy.contains(&region)));
 }
