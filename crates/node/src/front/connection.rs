@@ -49,6 +49,7 @@ pub(super) struct Connection<O> {
     /// Given since the last review.
     pub uncounted_refusals: Vec<Refusal>,
     pub spoke_at: Moment,
+    pub heard_at: Moment,
     /// The size of the last frame, which predicts the work of the next.
     pub frame_bytes: usize,
     pub backed_up_since: Option<Moment>,
@@ -239,6 +240,7 @@ impl<O> Connections<O> {
             notice: Notice::default(),
             uncounted_refusals: Vec::new(),
             spoke_at: now,
+            heard_at: now,
             frame_bytes: 0,
             backed_up_since: None,
             session: None,

@@ -57,7 +57,9 @@ const STEPS_PER_TIDY: usize = 100;
 const MAX_MISSED_STEPS: u32 = 100;
 /// About as long as a server takes to get over an overload that has ended.
 const RETRY_AFTER_MS: u32 = 2000;
-const REDIRECTS_PER_STEP: usize = 10;
+/// Each arrival costs its new server a whole set, so viewers move slowly unless this one is leaving.
+const REDIRECTS_PER_STEP: usize = 2;
+const REDIRECTS_PER_STEP_WHEN_LEAVING: usize = 10;
 /// So many errands waiting for regions are a strain, and so many more are the limit.
 const BACKLOG_ERRANDS: usize = 1 << 17;
 const MAX_WAITING_ERRANDS: usize = 1 << 18;
@@ -207,9 +209,14 @@ impl<O: Outlet> Front<O> {
 
     /// A client has sent a message. If it is bad, the connection ends with the reason.
     pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
-        if self.connections.get(id).is_some()
-            && let Err(farewell) = self.serve(now, id, message)
-        {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        let heard_at = std::mem::replace(&mut connection.heard_at, now);
+        if self.seating.is_back_since(now, heard_at) {
+            // This is seconds of changes from a client that has most likely gone, and has sent them
+            // again elsewhere. All clients' together would hold up every region.
+            self.redirect(now, id, self.settings.me);
+            self.end(now, id, None);
+        } else if let Err(farewell) = self.serve(now, id, message) {
             self.end(now, id, Some(farewell));
         }
     }
@@ -379,7 +386,10 @@ impl<O: Outlet> Front<O> {
             self.warden.tidy(now);
             self.tell_host(Instruction::Owners { owners: self.owners().collect(), are_new: false });
         }
-        self.spare_redirects = REDIRECTS_PER_STEP;
+        self.spare_redirects = match self.seating.is_leaving() {
+            true => REDIRECTS_PER_STEP_WHEN_LEAVING,
+            false => REDIRECTS_PER_STEP,
+        };
         for ids in self.connections.share(self.steps, STEPS_PER_REVIEW).chunks(LOOKAHEAD) {
             self.expect(ids);
             let viewers = ids.iter().filter_map(|&id| self.connections[id].viewer.as_ref());

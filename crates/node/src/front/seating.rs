@@ -139,6 +139,12 @@ impl Seating {
         }
     }
 
+    /// Whether this server is just back from an absence, which may have begun after `then`.
+    pub fn is_back_since(&self, now: Moment, then: Moment) -> bool {
+        let has_just_woken = self.present_at.is_some_and(|present| now - present > ABSENCE);
+        now - then > ABSENCE && !self.is_cut_off && (has_just_woken || now < self.rests_until)
+    }
+
     /// Mirrors what the newest map brings, by degrees: all in one step would hold up its viewers.
     fn cover_coming_regions(&mut self, now: Moment) {
         let is_next = |region: &RegionId| self.map.servers_of(*region).first() == Some(&self.me);
@@ -203,6 +209,10 @@ impl Seating {
         self.is_open
     }
 
+    pub fn is_leaving(&self) -> bool {
+        !self.is_serving(self.me)
+    }
+
     /// Whether this server is open, and takes every other that it can reach to be.
     pub fn is_settled(&self) -> bool {
         let serving = self.peers.keys().filter(|&&id| self.is_serving(id));
@@ -216,7 +226,7 @@ impl Seating {
             return pick(&self.lost_elsewhere(), lot);
         }
         let Some(place) = place else {
-            return self.any_trusted(lot).filter(|_| !self.is_serving(self.me));
+            return self.any_trusted(lot).filter(|_| self.is_leaving());
         };
         let region =
             Some(self.land().region_at(place)).filter(|_| self.seat_near(place).is_none())?;

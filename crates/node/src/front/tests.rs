@@ -89,3 +89,15 @@ fn a_server_that_falls_behind_throttles_then_refuses_logins_and_then_recovers() 
     run(&mut town, 500);
     assert!(notices(&town.guests[2]).any(|notice| notice.welcome.is_some()));
 }
+
+#[test]
+fn a_server_that_wakes_leaves_old_backlogs_unread_and_a_client_that_stayed_sends_its_own_again() {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    town.farewells.clear();
+    town.now = town.now + Duration::from_secs(7);
+    run(&mut town, 1000);
+    let mut last_words = town.farewells.iter().filter_map(|pipe| pipe.last_notice());
+    assert!(last_words.any(|notice| notice.redirect.is_some()));
+    assert!(town.guests[SERVICE].session.unanswered() < 10);
+}
