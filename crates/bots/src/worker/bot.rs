@@ -24,7 +24,8 @@ pub struct Books {
     pub newest: HashMap<ObjectId, Version>,
     /// How often each avatar has logged in.
     pub logins: HashMap<ObjectId, u32>,
-    /// The regions that have yet to be read back, by the number of their request.
+    /// The regions that have yet to be read back: those not asked for, and by the bot that asked.
+    pub unscanned: Vec<RegionId>,
     pub scans: HashMap<u64, RegionId>,
 }
 
@@ -80,10 +81,13 @@ impl<E: Eyes> Bot<E> {
         self.is_leaving |= change.edit == Edit::Delete && self.avatar.is_some();
     }
 
-    /// Asks for all that `region` stores, to go in the history.
-    pub fn scan(&mut self, region: RegionId, books: &mut Books) {
-        // A scan that can't be sent stays open, and the conductor gives up on it.
-        books.scans.insert(self.session.scan(region).unwrap_or(0), region);
+    /// Asks for all that the next region stores, to go in the history.
+    pub fn scan_next(&mut self, books: &mut Books) {
+        if let Some(region) = books.unscanned.pop() {
+            // A scan that can't be sent stays open, and the conductor gives up on it.
+            _ = self.session.scan(region);
+            books.scans.insert(self.number, region);
+        }
     }
 
     pub fn handle_news(&mut self, now: Moment, id: ConnectionId, news: News, books: &mut Books) {
@@ -108,14 +112,15 @@ impl<E: Eyes> Bot<E> {
                 Event::Answered { sequence, id, outcome } => {
                     self.note_answer(now, sequence, id, outcome, books);
                 }
-                Event::Scanned { request, result } => {
-                    match (books.scans.remove(&request), result, &books.recorder) {
+                Event::Scanned { result, .. } => {
+                    match (books.scans.remove(&self.number), result, &books.recorder) {
                         (Some(region), Ok(scan), Some(recorder)) => {
                             recorder.stored(region, &scan.owned, &scan.departed);
                         }
-                        (Some(region), Err(_), _) => self.scan(region, books),
+                        (Some(region), Err(_), _) => books.unscanned.insert(0, region),
                         _ => {}
                     }
+                    self.scan_next(books);
                 }
                 Event::Status(Status::Connected { .. }) => {
                     books.tally.moves += u64::from(self.has_connected);

@@ -28,6 +28,8 @@ const OPEN_CREATES: u64 = 8192;
 const OPEN_LOGINS: u64 = 64;
 /// A bot is told this many servers, as a game would be. They name the others.
 const KNOWN_SERVERS: usize = 4;
+/// One connection would take over a minute to read four million objects back.
+const SCANNERS: usize = 16;
 
 pub struct Troupe<E> {
     share: Share,
@@ -200,11 +202,14 @@ impl<E: Eyes> Troupe<E> {
     }
 
     fn scan(&mut self) {
-        let (number, now) = (self.bots.len(), self.clock.now());
-        let mut bot = Bot::new(number, self.urls_from(0), None, &self.share.passes, now);
-        self.share.script.world.land.regions().for_each(|it| bot.scan(it, &mut self.books));
-        self.bots.push(bot);
-        self.attend(number, now);
+        self.books.unscanned.extend(self.share.script.world.land.regions());
+        for entry in 0..SCANNERS {
+            let (number, now) = (self.bots.len(), self.clock.now());
+            let mut bot = Bot::new(number, self.urls_from(entry), None, &self.share.passes, now);
+            bot.scan_next(&mut self.books);
+            self.bots.push(bot);
+            self.attend(number, now);
+        }
         self.has_begun_scan = true;
     }
 
