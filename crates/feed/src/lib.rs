@@ -13,6 +13,7 @@ mod merge;
 mod message;
 mod mirror;
 mod publisher;
+mod snapshots;
 mod stream;
 
 pub use interest::Interest;

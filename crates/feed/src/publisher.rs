@@ -1,6 +1,6 @@
 //! The sending end: each committed change goes to the servers that it reaches, and to no other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meridian_region::{Region, Transition};
 use meridian_world::{HashMap, Land, RegionId, ServerId, World};
@@ -9,6 +9,7 @@ use crate::{
     Ask, Delivery, Interest,
     interest::Ruler,
     message::{Event, Page, PageKind},
+    snapshots::Snapshots,
 };
 
 /// The feeds of all the regions that one server owns.
@@ -24,6 +25,9 @@ pub struct Publisher {
     asks: BTreeMap<RegionId, BTreeMap<ServerId, Ask>>,
     /// Subscribers that are owed a delivery.
     owed: BTreeSet<ServerId>,
+    /// Subscribers that are owed a region's first snapshot. Until then they ignore its changes.
+    unopened: VecDeque<(RegionId, ServerId)>,
+    snapshots: Snapshots,
 }
 
 #[derive(Debug)]
@@ -47,6 +51,8 @@ impl Publisher {
             audiences: HashMap::default(),
             asks: BTreeMap::new(),
             owed: BTreeSet::new(),
+            unopened: VecDeque::new(),
+            snapshots: Snapshots::new(ruler),
         }
     }
 
@@ -57,13 +63,15 @@ impl Publisher {
         (subscription, revision, interest): (u64, u64, Interest),
         owned: impl Iterator<Item = &'a Region>,
     ) {
-        let ruler = self.ruler;
-        match self.subscriber(server).filter(|old| old.next.subscription == subscription) {
+        let is_same = |old: &&mut Subscriber| old.next.subscription == subscription;
+        match find(&mut self.subscribers, server).filter(is_same) {
             Some(same) if same.next.revision >= revision => {}
+            // The mirror asks until it is answered.
+            _ if !self.snapshots.can_afford_more() => return,
             Some(same) => {
                 // Even an empty page, since the mirror must hear from every region.
                 let pages =
-                    owned.map(|region| difference(region, ruler, &same.interest, &interest));
+                    owned.map(|it| self.snapshots.difference(it, &same.interest, &interest));
                 same.next.pages.extend(pages);
                 (same.next.revision, same.interest) = (revision, interest);
                 self.audiences.clear();
@@ -71,7 +79,7 @@ impl Publisher {
             None => {
                 self.unsubscribe(server);
                 self.next_stream = self.next_stream.wrapping_add(1);
-                let pages = owned.map(|region| snapshot(region, ruler, &interest)).collect();
+                let pages = owned.map(|region| self.snapshots.whole(region, &interest)).collect();
                 let stream = self.next_stream;
                 let next = Delivery { subscription, stream, number: 0, revision, pages };
                 let at = self.subscribers.partition_point(|other| other.server < server);
@@ -84,19 +92,42 @@ impl Publisher {
     /// Stops feeding `server`. It will notice the silence, and subscribe again if it can.
     pub fn unsubscribe(&mut self, server: ServerId) {
         self.subscribers.retain(|subscriber| subscriber.server != server);
+        self.unopened.retain(|(_, waiting)| *waiting != server);
         self.audiences.clear();
     }
 
     /// This server has become `region`'s owner, and has committed a stamp of its own there.
     pub fn open(&mut self, region: &Region) {
-        let ruler = self.ruler;
-        self.tell_all(|interest| snapshot(region, ruler, interest));
+        for subscriber in &mut self.subscribers {
+            if self.snapshots.can_afford_more() {
+                subscriber.next.pages.push(self.snapshots.whole(region, &subscriber.interest));
+                self.owed.insert(subscriber.server);
+            } else {
+                self.unopened.push_back((region.id(), subscriber.server));
+            }
+        }
+    }
+
+    /// Sends more of the snapshots that are owed. `open` finds a region, if it is still open here.
+    pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
+        self.snapshots.handle_tick();
+        while self.snapshots.can_afford_more()
+            && let Some((region, server)) = self.unopened.pop_front()
+        {
+            if let Some((region, them)) = open(region).zip(find(&mut self.subscribers, server)) {
+                them.next.pages.push(self.snapshots.whole(region, &them.interest));
+                self.owed.insert(server);
+            }
+        }
     }
 
     /// This server is no longer `region`'s owner.
     pub fn close(&mut self, region: &Region) {
         self.asks.remove(&region.id());
-        self.tell_all(|_| Page::new(region.id(), region.stamp(), PageKind::Resigned, Vec::new()));
+        self.unopened.retain(|(unopened, _)| *unopened != region.id());
+        let page = || Page::new(region.id(), region.stamp(), PageKind::Resigned, Vec::new());
+        self.subscribers.iter_mut().for_each(|them| them.next.pages.push(page()));
+        self.keep_alive();
     }
 
     /// Starts on the events of one committed entry of an open region.
@@ -145,7 +176,9 @@ impl Publisher {
     pub fn poll_delivery(&mut self) -> Option<(ServerId, Delivery)> {
         loop {
             let server = self.owed.pop_first()?;
-            let Some(Subscriber { next, .. }) = self.subscriber(server) else { continue };
+            let Some(Subscriber { next, .. }) = find(&mut self.subscribers, server) else {
+                continue;
+            };
             let delivery = Delivery { pages: std::mem::take(&mut next.pages), ..*next };
             next.number += 1;
             return Some((server, delivery));
@@ -156,23 +189,18 @@ impl Publisher {
         let Some(asks) = self.asks.get_mut(&region.id()) else { return };
         let answerable: Vec<_> = asks.extract_if(.., |_, ask| ask.past <= region.stamp()).collect();
         for (server, ask) in answerable {
-            let Some(subscriber) = self.subscriber(server) else { continue };
+            let Some(subscriber) = find(&mut self.subscribers, server) else { continue };
             let admitted = ask.sources.iter().map(|&from| (from, region.admitted(from))).collect();
             let empty = Page::new(region.id(), region.stamp(), PageKind::Changes, Vec::new());
             subscriber.next.pages.push(Page { admitted, ..empty });
             self.owed.insert(server);
         }
     }
+}
 
-    fn tell_all(&mut self, page: impl Fn(&Interest) -> Page) {
-        self.subscribers.iter_mut().for_each(|them| them.next.pages.push(page(&them.interest)));
-        self.keep_alive();
-    }
-
-    fn subscriber(&mut self, server: ServerId) -> Option<&mut Subscriber> {
-        let at = self.subscribers.binary_search_by_key(&server, |them| them.server).ok()?;
-        Some(&mut self.subscribers[at])
-    }
+fn find(subscribers: &mut [Subscriber], server: ServerId) -> Option<&mut Subscriber> {
+    let at = subscribers.binary_search_by_key(&server, |them| them.server).ok()?;
+    Some(&mut subscribers[at])
 }
 
 /// The events of one entry, being sorted out to subscribers.
@@ -217,37 +245,4 @@ impl Edition<'_> {
     pub fn finish(self) -> usize {
         self.reached
     }
-}
-
-/// Includes the outbox, so that an object in mid-handoff doesn't flicker.
-fn snapshot(region: &Region, ruler: Ruler, interest: &Interest) -> Page {
-    let events = events_between(region.owned().chain(region.departed()), ruler, None, interest);
-    Page::new(region.id(), region.stamp(), PageKind::Snapshot, events)
-}
-
-fn difference(region: &Region, ruler: Ruler, old: &Interest, new: &Interest) -> Page {
-    // What has departed may be new to the mirror. That it is gone is not this region's to say.
-    let is_reached =
-        |it: &Transition| new.is_reached_by(it.after.map(|(pose, _)| ruler.reach(pose)));
-    let objects = region.owned().chain(region.departed().filter(is_reached));
-    let events = events_between(objects, ruler, Some(old), new);
-    Page::new(region.id(), region.stamp(), PageKind::Changes, events)
-}
-
-/// What turns a mirror of `old` into a mirror of `new`.
-fn events_between<'a>(
-    objects: impl Iterator<Item = Transition<'a>>,
-    ruler: Ruler,
-    old: Option<&Interest>,
-    new: &Interest,
-) -> Vec<u8> {
-    let mut events = Vec::new();
-    for object in objects {
-        let reach = object.after.map(|(pose, _)| ruler.reach(pose));
-        let reached = old.is_some_and(|old| old.is_reached_by(reach));
-        if reached != new.is_reached_by(reach) {
-            Event::of(&object, reached, !reached).append_to(&mut events);
-        }
-    }
-    events
 }

@@ -142,8 +142,12 @@ impl Run {
             }
             _ => Edit::Update(Patch { place: Some(place), ..Patch::default() }),
         };
-        let change =
-            Change { id: ObjectId(self.random.random_range(1..=IDS)), edit, expected: None };
+        let id = ObjectId(self.random.random_range(1..=IDS));
+        let at = self.random.random_range(0..3);
+        self.submit(at, Change { id, edit, expected: None });
+    }
+
+    fn submit(&mut self, at: usize, change: Change) {
         let sequence = self.clock.0 + 1;
         let errand = Errand::Change {
             change,
@@ -155,7 +159,6 @@ impl Run {
         };
         let requests = vec![Request { writer: WriterId(1), errand }];
         let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };
-        let at = self.random.random_range(0..3);
         self.commit(at, &Command::Serve(batch).encode());
     }
 
@@ -298,4 +301,28 @@ fn new_ground_brings_what_is_in_mid_handoff_too() {
     reach(&mut run, &[0, 1, 2], 100);
     let mut departed = run.owners.iter().flat_map(|owner| owner.region.departed());
     assert!(run.mirror.is_complete() && departed.all(|it| run.shown.objects.contains_key(&it.id)));
+}
+
+#[test]
+fn a_new_owner_of_a_crowded_region_sends_its_snapshots_a_few_at_a_time() {
+    let mut run = Run::new(0);
+    for id in (1..=6000).map(ObjectId) {
+        let edit = Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::from(&[7; 1000][..]));
+        run.submit(0, Change { id, edit, expected: None });
+    }
+    let Owner { region, publisher, .. } = &mut run.owners[0];
+    for server in (0..20).map(ServerId) {
+        let interest = Interest::new([run.interest]);
+        publisher.subscribe(server, (1, 1, interest), std::iter::empty());
+    }
+    while publisher.poll_delivery().is_some() {}
+
+    publisher.open(region);
+    let sent_by_tick = (0..100).map(|_| {
+        publisher.handle_tick(|_| Some(region));
+        std::iter::from_fn(|| publisher.poll_delivery()).count()
+    });
+    let sent_by_tick: Vec<_> = sent_by_tick.collect();
+    assert_eq!(sent_by_tick.iter().sum::<usize>(), 20);
+    assert!(sent_by_tick.iter().all(|&count| count <= 6), "{sent_by_tick:?}");
 }

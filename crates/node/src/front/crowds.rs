@@ -20,6 +20,9 @@ const CALM: Duration = Duration::from_secs(3);
 /// A writer is a large piece of load, and takes this long to show in its new server's.
 const WRITER_MOVE: Duration = Duration::from_millis(700);
 
+/// The region's owner sends its whole feed to each member.
+const MAX_TEAM: usize = 16;
+
 /// Shares of a load, in percent. The gaps between them are what prevents oscillation.
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
 const RETIRE_BELOW: Mark = Mark { comfort: [60, 170], mean: [105, 95] };
@@ -195,7 +198,7 @@ impl Crowds {
                 None => continue,
             };
             for &(outsider, load) in &lightest_first {
-                if !team.has(outsider) && team.mean() > bearable {
+                if !team.has(outsider) && team.mean() > bearable && team.0.len() < MAX_TEAM {
                     team.0.push((outsider, load));
                     self.invitations.push((region, outsider));
                 }
@@ -236,6 +239,10 @@ impl Crowds {
     /// The regions that must be mirrored for the sake of helping.
     pub fn helped_regions(&self) -> impl Iterator<Item = RegionId> {
         self.helping.keys().copied()
+    }
+
+    pub fn has_team(&self, region: RegionId) -> bool {
+        self.teams.contains_key(&region)
     }
 
     pub fn is_helping(&self, region: RegionId) -> bool {

@@ -22,6 +22,8 @@ const MAX_HELD: usize = 250_000;
 const NEWCOMER_WORK: u64 = 16 << 10;
 /// After this many detours a client is kept, and not sent on again for [`PEACE`].
 const MAX_DETOURS: u32 = 3;
+/// Keeping one of a crowd takes the crowd's whole feed, which its owner can't send to every server.
+const MAX_DETOURS_IN_A_CROWD: u32 = 30;
 const PEACE: Duration = Duration::from_secs(5);
 /// A client that was sent on twice may be back where it started, because its Hello names its newest
 /// place and its backlog older ones. Sent on again at once, it would never read an answer.
@@ -42,7 +44,9 @@ impl<O: Outlet> Front<O> {
         let ticket = self.ticket_for(hello, &badge)?;
         let near = hello.near.map(Place::from).filter(|_| ticket.avatar.is_some());
         let near = near.filter(|&place| self.map.world.land.contains(place));
-        let insists = hello.detours >= MAX_DETOURS;
+        let is_in_a_crowd = near.is_some_and(|place| self.seating.is_crowded(place));
+        let insists =
+            hello.detours >= if is_in_a_crowd { MAX_DETOURS_IN_A_CROWD } else { MAX_DETOURS };
         let lot = ticket.lot(hello.detours.into());
         // Someone else may have moved the avatar. Going by `near` would send such a client back
         // to the server that has just sent it here.

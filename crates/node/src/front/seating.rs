@@ -186,6 +186,13 @@ impl Seating {
         }
     }
 
+    /// Whether the viewers at `place` are too many for one server.
+    pub fn is_crowded(&self, place: Place) -> bool {
+        let region = self.land().region_at(place);
+        let mut invitations = self.peers.values().flat_map(|(_, said)| &said.invitations);
+        self.crowds.has_team(region) || invitations.any(|(crowded, _)| *crowded == region)
+    }
+
     /// What to tell the other servers.
     pub fn presence(&self) -> Presence {
         self.crowds.presence(self.is_open)

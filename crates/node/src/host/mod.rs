@@ -291,6 +291,8 @@ impl Host {
     fn tick(&mut self) {
         self.replicas.handle_timeout(self.now);
         self.catch_up();
+        let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
+        self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
         let mut with_parcels = Vec::new();
         for (id, ownership) in &mut self.owned {
             let region = &self.regions[id];
