@@ -50,6 +50,8 @@ A viewer that is not crowded gets every update, whatever that takes. So where ob
 data many times a second, freshness wins and the default budget is broken. Enters are never rationed
 either, so a viewer that keeps teleporting into crowds can break it too.
 
+For a moment [after a server fails](three-seconds.md) the hand goes faster, since changes are then late already.
+
 ## Wrong guesses
 
 We found the first two by reading the promise again, and each now has a test.
