@@ -253,6 +253,11 @@ impl Look {
         self.left.iter().copied()
     }
 
+    /// Whether the objects that stayed in view have other slots than before.
+    pub fn has_new_slots(&self) -> bool {
+        self.moves.is_some()
+    }
+
     /// Makes a part of the eye's old set into the same part of its new one, less what has left.
     pub fn carry(&self, eye: &Eye, mask: &mut Mask) {
         let Some(moves) = &self.moves else { return mask.intersect(&eye.seen) };

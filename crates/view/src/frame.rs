@@ -97,7 +97,10 @@ impl View {
 
     fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
         scratch.look.carry(&viewer.eye, &mut viewer.owed);
-        scratch.look.carry(&viewer.eye, &mut viewer.largest);
+        // It may name what has left, since only what is owed is sent. So it is seldom touched.
+        if scratch.look.has_new_slots() {
+            scratch.look.carry(&viewer.eye, &mut viewer.largest);
+        }
         scratch.aged.copy(&viewer.owed);
         self.index.changed(&viewer.eye, &scratch.look, &mut scratch.fresh);
         let changed = scratch.fresh.len();

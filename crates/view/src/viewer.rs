@@ -51,7 +51,7 @@ impl Viewer {
     /// A hint that its frame is about to be written.
     #[inline]
     pub fn prefetch(&self) {
-        [self.eye.seen(), &self.owed, &self.largest].into_iter().for_each(Mask::prefetch);
+        [self.eye.seen(), &self.owed].into_iter().for_each(Mask::prefetch);
         self.ration.prefetch();
     }
 
