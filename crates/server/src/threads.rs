@@ -240,7 +240,7 @@ impl FrontThread {
         for message in self.from_host.try_iter().flatten() {
             self.front.handle_host(now, message);
         }
-        // First, so that changes are being committed while the frames are written.
+        // First, so that changes are being committed while the feeds are read and frames written.
         self.front.forward(now);
         self.tell_host(shared)?;
         self.front.step(now, pool);

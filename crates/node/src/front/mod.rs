@@ -22,7 +22,7 @@ mod writers;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use meridian_feed::Mirror;
+use meridian_feed::{Delivery, Mirror};
 use meridian_placement::Map;
 use meridian_protocol::wire;
 use meridian_view::{Key, View};
@@ -98,6 +98,8 @@ pub struct Front<O> {
     spare_redirects: usize,
     /// How many more changes heavy writers may bring before the next step.
     spare_intake: usize,
+    /// What the feeds have brought since the last step.
+    deliveries: Vec<(ServerId, Delivery)>,
     mirror: Mirror<Key>,
     view: View,
     desks: Vec<Desk>,
@@ -131,6 +133,7 @@ impl<O: Outlet> Front<O> {
             strain: Strain::new(step, settings.view.steps_per_tick),
             spare_redirects: 0,
             spare_intake: CHANGES_PER_STEP,
+            deliveries: Vec::new(),
             mirror,
             view: View::new(&map.world, settings.view),
             desks: Vec::new(),
@@ -161,7 +164,7 @@ impl<O: Outlet> Front<O> {
             News::Message(from, sent, ForFront::Feed(delivery)) => {
                 let lag_us = self.clock.max(self.warden.wall_clock).0.saturating_sub(sent.0);
                 self.counters.feed_lag.record(Duration::from_micros(lag_us));
-                self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
+                self.deliveries.push((from, delivery));
             }
             News::Message(_, _, ForFront::Answers { batch, answers }) => {
                 let (connections, world) = (&mut self.connections, &self.map.world);
@@ -262,8 +265,11 @@ impl<O: Outlet> Front<O> {
         self.next_step
     }
 
-    /// Sends clients' changes to their regions, and the frames that are due to their viewers.
+    /// Takes in the feeds, and sends the frames that are due to their viewers.
     pub fn step(&mut self, now: Moment, workers: &impl Workers) {
+        for (from, delivery) in self.deliveries.drain(..) {
+            self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
+        }
         self.notice_stall(now);
         self.forward(now);
         self.steps += 1;
@@ -292,8 +298,9 @@ impl<O: Outlet> Front<O> {
         1 + missed as usize
     }
 
-    /// Sends clients' changes to their regions. [`Front::step`] does so too, but a shell that calls
-    /// this and [`Front::poll_host`] first lets them be committed while the frames are written.
+    /// Sends clients' changes to their regions. [`Front::step`] does so too, for regions that it
+    /// finds to have new owners. A shell that calls this and [`Front::poll_host`] first lets the
+    /// changes be committed during the step.
     pub fn forward(&mut self, now: Moment) {
         let owners: Vec<_> = self.mirror.drain_new_owners().collect();
         if !owners.is_empty() {
