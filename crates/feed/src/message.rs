@@ -53,6 +53,13 @@ pub struct Delivery {
     pub(crate) pages: Vec<Page>,
 }
 
+impl Delivery {
+    /// The size of its events.
+    pub fn bytes(&self) -> usize {
+        self.pages.iter().map(|page| page.events.len()).sum()
+    }
+}
+
 /// What one region has to tell one mirror, up to and including `stamp`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Page {

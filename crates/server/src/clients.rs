@@ -21,6 +21,7 @@ use slab::Slab;
 use crate::{
     clock::wait,
     listener::{Listener, give_up_after},
+    pool::Pool,
 };
 
 /// Sockets take the tokens from 0 up.
@@ -142,7 +143,12 @@ impl Clients {
     }
 
     /// Reads what everyone else has sent since the last step.
-    pub fn serve_batch(&mut self, now: Moment, front: &mut Front<Client>) -> io::Result<()> {
+    pub fn serve_batch(
+        &mut self,
+        now: Moment,
+        front: &mut Front<Client>,
+        pool: &Pool,
+    ) -> io::Result<()> {
         wait(&mut self.batched, &mut self.batched_events, Duration::ZERO)?;
         let mut keys = mem::take(&mut self.unread);
         for event in &self.batched_events {
@@ -154,12 +160,9 @@ impl Clients {
         }
         keys.sort_unstable();
         keys.dedup();
+        front.read_beside_feeds(now, pool, &self.ids(&keys), |client| client.socket.read_ahead());
         for keys in keys.chunks(LOOKAHEAD) {
-            let ids = keys.iter().filter_map(|&key| match self.slots.get(key)? {
-                Slot::Served { id, .. } => Some(*id),
-                Slot::Doorway { .. } => None,
-            });
-            front.expect(&Vec::from_iter(ids));
+            front.expect(&self.ids(keys));
             keys.iter().for_each(|&key| self.read(now, front, key));
         }
         self.clear_doorway(now);
@@ -171,6 +174,15 @@ impl Clients {
         while let Some(client) = front.poll_closed() {
             self.linger(now, client);
         }
+    }
+
+    /// The connections of those of `keys` that the front has.
+    fn ids(&self, keys: &[usize]) -> Vec<ConnectionId> {
+        let id = |&key: &usize| match self.slots.get(key)? {
+            Slot::Served { id, .. } => Some(*id),
+            Slot::Doorway { .. } => None,
+        };
+        keys.iter().filter_map(id).collect()
     }
 
     /// How many more connections may be accepted now.

@@ -235,11 +235,11 @@ impl FrontThread {
     }
 
     fn step(&mut self, shared: &Shared, pool: &Pool) -> Result<()> {
-        self.clients.serve_batch(shared.clock.now(), &mut self.front)?;
+        let began = shared.clock.now();
+        self.hear_host(began);
+        self.clients.serve_batch(began, &mut self.front, pool)?;
         let now = shared.clock.now();
-        for message in self.from_host.try_iter().flatten() {
-            self.front.handle_host(now, message);
-        }
+        self.hear_host(now);
         // First, so that changes are being committed while the feeds are read and frames written.
         self.front.forward(now);
         self.tell_host(shared)?;
@@ -247,6 +247,10 @@ impl FrontThread {
         self.clients.see_off(now, &mut self.front);
         shared.is_ready.store(self.front.is_ready(), Relaxed);
         self.tell_host(shared)
+    }
+
+    fn hear_host(&mut self, now: Moment) {
+        self.from_host.try_iter().flatten().for_each(|news| self.front.handle_host(now, news));
     }
 
     fn tell_host(&mut self, shared: &Shared) -> Result<()> {

@@ -11,6 +11,9 @@ use socket2::SockRef;
 
 use crate::Ended;
 
+/// Enough for a player, and little to keep for one who is being pushed back.
+const MAX_AHEAD_BYTES: usize = 1 << 10;
+
 /// Room for one read. A thread needs only one, however many streams it has.
 pub struct Buffer {
     received: Box<[u8]>,
@@ -35,6 +38,9 @@ impl Buffer {
 pub struct Stream {
     wire: Wire,
     tls: Option<Box<rustls::Connection>>,
+    /// What was read ahead.
+    ahead: Vec<u8>,
+    /// Whether the kernel has more.
     is_readable: bool,
     /// The end of the stream is waiting behind whatever is unread.
     is_ending: bool,
@@ -45,8 +51,13 @@ impl Stream {
     pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         let wire = Wire { tcp, unsent: BytesMut::new(), is_writable: false, failure: None };
-        let mut stream =
-            Self { wire, tls: tls.map(Box::new), is_readable: false, is_ending: false };
+        let mut stream = Self {
+            wire,
+            tls: tls.map(Box::new),
+            ahead: Vec::new(),
+            is_readable: false,
+            is_ending: false,
+        };
         if let Some(tls) = &mut stream.tls {
             // The caller bounds the backlog, and knows what to do when it is full.
             tls.set_buffer_limit(None);
@@ -77,12 +88,41 @@ impl Stream {
 
     /// Whether [`Self::read`] has something to say. No further event comes until it has said it.
     pub fn is_readable(&self) -> bool {
-        self.is_readable || self.wire.failure.is_some()
+        self.is_readable || !self.ahead.is_empty() || self.wire.failure.is_some()
+    }
+
+    /// Makes the next read's system call now, so that it may be made on another thread.
+    pub(crate) fn read_ahead(&mut self) {
+        let mut room = [0; MAX_AHEAD_BYTES];
+        // After a failure the stream is still readable, and the next read finds it ended.
+        if self.is_readable
+            && self.ahead.is_empty()
+            && let Ok(count) = self.read_wire(&mut room)
+        {
+            self.ahead.extend_from_slice(&room[..count]);
+        }
     }
 
     /// Reads once. The bytes may be none.
     pub fn read<'b>(&mut self, buffer: &'b mut Buffer) -> Result<&'b mut [u8], Ended> {
-        let count = match self.wire.tcp.read(&mut buffer.received) {
+        let count = match self.ahead.len() {
+            0 => self.read_wire(&mut buffer.received)?,
+            count => {
+                buffer.received[..count].copy_from_slice(&self.ahead);
+                self.ahead.clear();
+                count
+            }
+        };
+        buffer.is_decrypted = self.tls.is_some();
+        let Some(tls) = &mut self.tls else { return Ok(&mut buffer.received[..count]) };
+        let decrypted = decrypt(tls, &buffer.received[..count], &mut buffer.decrypted);
+        // Even after a failure, since an alert tells the other end why.
+        self.wire.take_records(tls);
+        decrypted.map(|()| &mut buffer.decrypted[..])
+    }
+
+    fn read_wire(&mut self, room: &mut [u8]) -> Result<usize, Ended> {
+        let count = match self.wire.tcp.read(room) {
             Ok(0) => {
                 return Err(self.wire.failure.map_or(Ended::Closed, |kind| Ended::Io(kind.into())));
             }
@@ -95,13 +135,8 @@ impl Stream {
             Err(error) => return Err(error.into()),
         };
         // A short read has emptied the socket, so there is no need to ask again and be refused.
-        self.is_readable = count == buffer.received.len() || (self.is_ending && count > 0);
-        buffer.is_decrypted = self.tls.is_some();
-        let Some(tls) = &mut self.tls else { return Ok(&mut buffer.received[..count]) };
-        let decrypted = decrypt(tls, &buffer.received[..count], &mut buffer.decrypted);
-        // Even after a failure, since an alert tells the other end why.
-        self.wire.take_records(tls);
-        decrypted.map(|()| &mut buffer.decrypted[..])
+        self.is_readable = count == room.len() || (self.is_ending && count > 0);
+        Ok(count)
     }
 
     /// Sends `parts` with one system call, and keeps whatever the kernel has no room for.

@@ -27,6 +27,9 @@ const MAX_TEAM: usize = 16;
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
 const RETIRE_BELOW: Mark = Mark { comfort: [60, 170], mean: [105, 95] };
 const SHED_ABOVE_TEAM: Work = 115;
+const HURRY_ABOVE_TEAM: Work = 140;
+/// What a whole team sheds between two reviews.
+const TRICKLE_OF_COMFORT: Work = 1;
 
 /// A load that follows the cluster's mean, and follows it more closely when that is high: a busy
 /// cluster can't afford to leave a server out.
@@ -262,7 +265,11 @@ impl Crowds {
         let (load, mean) = (self.load(), team.mean());
         let is_heavy = load > percent(SHED_ABOVE_TEAM, mean).max(self.comfort / 2);
         // A part at a time, since the others' loads are known only a heartbeat late.
-        if !is_heavy || self.shed + work > (load - mean) / 8 {
+        let part = load.saturating_sub(mean) / 8;
+        // Each arrival costs as much as a hundred frames. Unless it is urgent, they go in a trickle.
+        let trickle = percent(TRICKLE_OF_COMFORT, self.comfort) / team.0.len() as Work;
+        let is_urgent = load > percent(HURRY_ABOVE_TEAM, mean);
+        if !is_heavy || self.shed + work > part || (self.shed > trickle && !is_urgent) {
             return None;
         }
         let lighter = team.draw(mean.min(load.saturating_sub(2 * work)), lot)?;

@@ -3,6 +3,7 @@
 mod connection;
 mod counters;
 mod crowds;
+mod feeds;
 mod frames;
 mod gateway;
 mod greeting;
@@ -45,7 +46,7 @@ use self::{
     warden::Warden,
 };
 use crate::{
-    Settings, ToFront, ToHost, mesh,
+    Settings, ToFront, ToHost,
     message::{ForFront, ForHost, Instruction, News},
 };
 
@@ -69,8 +70,6 @@ const CHANGES_PER_STEP: usize = 16_384;
 const MAX_STEPS_OF_INTAKE: usize = 3;
 /// A writer with fewer than this waiting is never pushed back.
 const LIGHT_WRITER_ERRANDS: usize = 64;
-/// A little less than it takes other servers to give this one up.
-const STALL: Duration = Duration::from_millis(600);
 
 /// One server's clients: their sessions, their changes and their viewers.
 pub struct Front<O> {
@@ -267,9 +266,7 @@ impl<O: Outlet> Front<O> {
 
     /// Takes in the feeds, and sends the frames that are due to their viewers.
     pub fn step(&mut self, now: Moment, workers: &impl Workers) {
-        for (from, delivery) in self.deliveries.drain(..) {
-            self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
-        }
+        self.take_feeds(now);
         self.notice_stall(now);
         self.forward(now);
         self.steps += 1;
@@ -373,16 +370,6 @@ impl<O: Outlet> Front<O> {
         }
     }
 
-    /// After a long stall the mirror is old, and publishers may have given up on it. Newcomers
-    /// must not be shown any of it until its feeds have passed about the present time.
-    fn notice_stall(&mut self, now: Moment) {
-        let (then, clock_then) = std::mem::replace(&mut self.last_awake, (now, self.clock));
-        if now - then > STALL {
-            self.least_floor = Stamp(clock_then.0 + (now - then).as_micros() as u64);
-            self.mirror.request_again();
-        }
-    }
-
     fn make_rounds(&mut self, now: Moment) {
         if self.steps % STEPS_PER_REVIEW == 1 {
             self.seating.review(now, self.mirror.is_complete(), self.mirror.delivered_revision());
@@ -408,14 +395,6 @@ impl<O: Outlet> Front<O> {
             }
         }
         self.mind_the_adrift(now);
-    }
-
-    fn tend_feeds(&mut self, now: Moment) {
-        self.seating.update_interest(|interest| self.mirror.set_interest(interest));
-        let silence = 3 * mesh::beat_interval(self.map.members.len());
-        for (server, request) in self.mirror.poll_requests(now, silence) {
-            self.tell_host(Instruction::Send(server, ForHost::Feed(request)));
-        }
     }
 
     fn end(&mut self, now: Moment, id: ConnectionId, farewell: Option<Farewell>) {
