@@ -66,6 +66,8 @@ pub(crate) struct Page {
     pub region: RegionId,
     pub stamp: Stamp,
     pub kind: PageKind,
+    /// The revision of the interest by which it was made.
+    pub revision: u64,
     /// Encoded one by one, so that a change bound for many servers is encoded once.
     pub events: Bytes,
     /// For each source asked about, how many of its parcels have been admitted.
@@ -80,6 +82,9 @@ pub(crate) enum PageKind {
     Changes,
     /// The sender no longer owns the region.
     Resigned,
+    /// Changes, from a new owner that took over at this stamp. A mirror that has come just so far
+    /// needs no snapshot.
+    Continued(Stamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,7 +133,7 @@ impl<'a> Event<'a> {
 
 impl Page {
     pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: Vec<u8>) -> Self {
-        Self { region, stamp, kind, events: events.into(), admitted: Vec::new() }
+        Self { region, stamp, kind, revision: 0, events: events.into(), admitted: Vec::new() }
     }
 
     /// The events in order. One that is garbled, or can't happen on `land`, is `None`, and the last.

@@ -110,12 +110,11 @@ impl<K: Copy> Mirror<K> {
         scene: &mut impl Scene<Key = K>,
     ) {
         let Some(stream) = self.streams.get_mut(&from) else { return };
+        let sender = (from, delivery.subscription);
         let is_whole = match stream.accept(now, delivery) {
             Arrival::Stale => return,
             Arrival::Gap => false,
-            Arrival::Next => {
-                delivery.pages.iter().all(|page| self.read(now, (from, delivery), page, scene))
-            }
+            Arrival::Next => delivery.pages.iter().all(|page| self.read(now, sender, page, scene)),
         };
         if !is_whole {
             self.gaps += 1;
@@ -139,28 +138,33 @@ impl<K: Copy> Mirror<K> {
     fn read(
         &mut self,
         now: Moment,
-        (from, delivery): (ServerId, &Delivery),
+        sender: (ServerId, u64),
         page: &Page,
         scene: &mut impl Scene<Key = K>,
     ) -> bool {
-        let sender = (from, delivery.subscription);
         let Some(feed) = self.feeds.get_mut(page.region.index()) else { return false };
+        let passed = self.merge.passed(page.region);
+        let revision = self.told.get(&page.region).copied().or(feed.revision);
         match page.kind {
             // Each owner commits a stamp before its first snapshot, so a deposed one is behind.
-            PageKind::Snapshot if page.stamp >= self.merge.passed(page.region) => {
+            PageKind::Snapshot | PageKind::Continued(_) if page.stamp < passed => return true,
+            PageKind::Continued(from) if (from, Some(page.revision)) != (passed, revision) => {
+                return false;
+            }
+            PageKind::Snapshot | PageKind::Continued(_) => {
                 feed.owner = Some(sender);
-                self.new_owners.push((page.region, from));
+                self.new_owners.push((page.region, sender.0));
             }
             PageKind::Changes if feed.owner == Some(sender) => {}
-            PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == from) => {
+            PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
                 feed.owner = None;
                 return true;
             }
             _ => return true,
         }
         (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
-        if feed.revision != Some(delivery.revision) {
-            self.told.insert(page.region, delivery.revision);
+        if revision != Some(page.revision) {
+            self.told.insert(page.region, page.revision);
         }
         self.merge.apply(now, page, scene)
     }
@@ -210,7 +214,7 @@ impl<K: Copy> Mirror<K> {
         requests
     }
 
-    /// Regions that have sent a snapshot since the last call, each with its owner.
+    /// Regions whose feeds have begun afresh since the last call, each with its owner.
     pub fn drain_new_owners(&mut self) -> impl Iterator<Item = (RegionId, ServerId)> {
         self.new_owners.drain(..)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meridian_region::{Region, Transition};
-use meridian_world::{HashMap, Land, RegionId, ServerId, World};
+use meridian_world::{HashMap, Land, RegionId, ServerId, Stamp, World};
 
 use crate::{
     Ask, Delivery, Interest,
@@ -39,6 +39,18 @@ struct Subscriber {
     next: Delivery,
 }
 
+impl Subscriber {
+    fn send(&mut self, page: Page) {
+        self.next.pages.push(Page { revision: self.next.revision, ..page });
+    }
+
+    /// Sends the events that have gathered, if only to say that there are none.
+    fn send_events(&mut self, region: &Region, kind: PageKind) {
+        self.send(Page::new(region.id(), region.stamp(), kind, self.events.to_vec()));
+        self.events.clear();
+    }
+}
+
 impl Publisher {
     /// `seed` is random for each process.
     pub fn new(world: &World, seed: u64) -> Self {
@@ -70,20 +82,20 @@ impl Publisher {
             _ if !self.snapshots.can_afford_more() => return,
             Some(same) => {
                 // Even an empty page, since the mirror must hear from every region.
-                let pages =
-                    owned.map(|it| self.snapshots.difference(it, &same.interest, &interest));
-                same.next.pages.extend(pages);
-                (same.next.revision, same.interest) = (revision, interest);
+                let old = std::mem::replace(&mut same.interest, interest);
+                same.next.revision = revision;
+                owned.for_each(|it| same.send(self.snapshots.difference(it, &old, &same.interest)));
                 self.audiences.clear();
             }
             None => {
                 self.unsubscribe(server);
                 self.next_stream = self.next_stream.wrapping_add(1);
-                let pages = owned.map(|region| self.snapshots.whole(region, &interest)).collect();
                 let stream = self.next_stream;
-                let next = Delivery { subscription, stream, number: 0, revision, pages };
+                let next = Delivery { subscription, stream, number: 0, revision, pages: vec![] };
+                let mut new = Subscriber { server, interest, events: vec![], next };
+                owned.for_each(|region| new.send(self.snapshots.whole(region, &new.interest)));
                 let at = self.subscribers.partition_point(|other| other.server < server);
-                self.subscribers.insert(at, Subscriber { server, interest, events: vec![], next });
+                self.subscribers.insert(at, new);
             }
         }
         self.owed.insert(server);
@@ -100,7 +112,7 @@ impl Publisher {
     pub fn open(&mut self, region: &Region) {
         for subscriber in &mut self.subscribers {
             if self.snapshots.can_afford_more() {
-                subscriber.next.pages.push(self.snapshots.whole(region, &subscriber.interest));
+                subscriber.send(self.snapshots.whole(region, &subscriber.interest));
                 self.owed.insert(subscriber.server);
             } else {
                 self.unopened.push_back((region.id(), subscriber.server));
@@ -115,19 +127,28 @@ impl Publisher {
             && let Some((region, server)) = self.unopened.pop_front()
         {
             if let Some((region, them)) = open(region).zip(find(&mut self.subscribers, server)) {
-                them.next.pages.push(self.snapshots.whole(region, &them.interest));
+                them.send(self.snapshots.whole(region, &them.interest));
                 self.owed.insert(server);
             }
         }
+    }
+
+    /// Like [`Publisher::open`] and [`Publisher::publish`] together, for an owner that was handed
+    /// the region at stamp `from`. A crowd's snapshots would hold up all its viewers.
+    pub fn carry_on(&mut self, region: &Region, from: Stamp) {
+        self.tell_all(region, PageKind::Continued(from));
+    }
+
+    /// Tells every mirror how far it has come, so that the next owner can carry on from there.
+    pub fn sign_off(&mut self, region: &Region) {
+        self.tell_all(region, PageKind::Changes);
     }
 
     /// This server is no longer `region`'s owner.
     pub fn close(&mut self, region: &Region) {
         self.asks.remove(&region.id());
         self.unopened.retain(|(unopened, _)| *unopened != region.id());
-        let page = || Page::new(region.id(), region.stamp(), PageKind::Resigned, Vec::new());
-        self.subscribers.iter_mut().for_each(|them| them.next.pages.push(page()));
-        self.keep_alive();
+        self.tell_all(region, PageKind::Resigned);
     }
 
     /// Starts on the events of one committed entry of an open region.
@@ -148,10 +169,7 @@ impl Publisher {
         for &(_, at) in &self.audiences[&region.id()][..reached] {
             let subscriber = &mut self.subscribers[at];
             if !subscriber.events.is_empty() {
-                let events = subscriber.events.to_vec();
-                subscriber.events.clear();
-                let page = Page::new(region.id(), region.stamp(), PageKind::Changes, events);
-                subscriber.next.pages.push(page);
+                subscriber.send_events(region, PageKind::Changes);
                 self.owed.insert(subscriber.server);
             }
         }
@@ -185,6 +203,11 @@ impl Publisher {
         }
     }
 
+    fn tell_all(&mut self, region: &Region, kind: PageKind) {
+        self.subscribers.iter_mut().for_each(|them| them.send_events(region, kind));
+        self.keep_alive();
+    }
+
     fn answer_asks(&mut self, region: &Region) {
         let Some(asks) = self.asks.get_mut(&region.id()) else { return };
         let answerable: Vec<_> = asks.extract_if(.., |_, ask| ask.past <= region.stamp()).collect();
@@ -192,7 +215,7 @@ impl Publisher {
             let Some(subscriber) = find(&mut self.subscribers, server) else { continue };
             let admitted = ask.sources.iter().map(|&from| (from, region.admitted(from))).collect();
             let empty = Page::new(region.id(), region.stamp(), PageKind::Changes, Vec::new());
-            subscriber.next.pages.push(Page { admitted, ..empty });
+            subscriber.send(Page { admitted, ..empty });
             self.owed.insert(server);
         }
     }

@@ -97,7 +97,7 @@ fn settle(servers: &mut [Server], now: Moment, state: &Bytes) -> Result<Duration
         for (me, Server { replicas, leading, disk, .. }) in (0..).map(ServerId).zip(&mut *servers) {
             while let Some(event) = replicas.poll_event() {
                 match event {
-                    Event::Leading { region } => drop(leading.insert(region)),
+                    Event::Leading { region, .. } => drop(leading.insert(region)),
                     Event::WantSnapshot { region } => {
                         replicas.handle_snapshot(region, state.clone())
                     }

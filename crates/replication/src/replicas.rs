@@ -41,6 +41,8 @@ pub enum Event {
     Leading {
         /// Which region.
         region: RegionId,
+        /// The last leader passed its office on, and didn't fail.
+        was_handed_over: bool,
     },
     /// It no longer does. What it proposed may yet be committed, or never be.
     Deposed {

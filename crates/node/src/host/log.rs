@@ -1,5 +1,7 @@
 //! A region's log, from both ends: proposing each slot's entry, and acting on what is committed.
 
+use std::mem;
+
 use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
 use meridian_world::RegionId;
@@ -57,10 +59,11 @@ impl Host {
                 let snapshot = (self.take_snapshot)(&self.regions[&region]);
                 self.replicas.handle_snapshot(region, snapshot.into());
             }
-            Event::Leading { region } => {
+            Event::Leading { region, was_handed_over } => {
                 tracing::debug!(%region, "now the owner");
                 self.clear_arrears(region);
-                self.owned.insert(region, Ownership::new(self.now, &self.map.world));
+                let ownership = Ownership::new(self.now, &self.map.world, was_handed_over);
+                self.owned.insert(region, ownership);
                 self.succeed(region);
                 self.has_waiting = true;
                 self.hurry();
@@ -82,8 +85,9 @@ impl Host {
         if let Some(then) = ownership.proposed_at.pop_front() {
             self.counters.commit_time.record(self.now - then);
         }
+        let (before, was_open) = (region.stamp(), mem::replace(&mut ownership.is_open, true));
         let mut consequences = Consequences {
-            edition: ownership.is_open.then(|| self.publisher.edition(id)),
+            edition: (was_open || ownership.was_handed_over).then(|| self.publisher.edition(id)),
             answers: Vec::new(),
             sources: Vec::new(),
             pursuits: Vec::new(),
@@ -95,10 +99,10 @@ impl Host {
 
         let Consequences { edition, answers, sources, pursuits, .. } = consequences;
         match edition.map(|edition| edition.finish()) {
-            Some(reached) => self.publisher.publish(region, reached),
+            Some(reached) if was_open => self.publisher.publish(region, reached),
+            Some(_) => self.publisher.carry_on(region, before),
             None => self.publisher.open(region),
         }
-        ownership.is_open = true;
         answers.iter().for_each(|(_, _, answers)| ownership.count_work(answers));
         self.counters.entries += 1;
         self.dispatch_parcels(id);

@@ -18,6 +18,8 @@ const WORK_OF_A_TOUCH: u64 = 100;
 pub(super) struct Ownership {
     /// Whether this owner has committed an entry of its own, and so may publish.
     pub is_open: bool,
+    /// The last owner gave the region up on purpose, so mirrors have all that it committed.
+    pub was_handed_over: bool,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
     /// For each entry that is not yet committed. Replication bounds those.
@@ -31,11 +33,12 @@ pub(super) struct Ownership {
 }
 
 impl Ownership {
-    pub fn new(now: Moment, world: &World) -> Self {
+    pub fn new(now: Moment, world: &World, was_handed_over: bool) -> Self {
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
         let sweep_interval = grace / u32::from(SWEEPS_PER_GRACE);
         Self {
             is_open: false,
+            was_handed_over,
             slot: Some(Vec::new()),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),

@@ -47,6 +47,7 @@ impl Host {
         let Some(ownership) = self.owned.remove(&region) else { return };
         if ownership.is_open {
             tracing::debug!(%region, "no longer the owner");
+            self.publisher.sign_off(&self.regions[&region]);
             self.resignations.insert(region, self.now + INTERREGNUM);
         }
         if let Some(unproposed) = ownership.slot {

@@ -57,6 +57,8 @@ pub(crate) struct Replica {
     vigil: Vigil,
     /// By server, the answers that a candidate got before its own term was saved.
     early_votes: BTreeMap<ServerId, eraftpb::Message>,
+    /// The last term for which a leader told it to stand.
+    summoned_for: u64,
     search: Search,
     /// Present while the library takes this replica for the leader.
     office: Option<Office>,
@@ -78,6 +80,7 @@ impl Replica {
             saved_commit: 0,
             compaction: Compaction::default(),
             vigil: Vigil::new(cx),
+            summoned_for: 0,
             early_votes: BTreeMap::new(),
             search: Search::default(),
             office: None,
@@ -183,6 +186,9 @@ impl Replica {
         if kind == MessageType::MsgHeartbeat {
             // The library would panic on being told to commit what it doesn't hold.
             message.commit = message.commit.min(self.log().last().index);
+        }
+        if kind == MessageType::MsgTimeoutNow {
+            self.summoned_for = term.saturating_add(1);
         }
         if kind == MessageType::MsgSnapshot {
             let committed = Position { term: message.commit_term, index: message.commit };

@@ -147,7 +147,8 @@ impl Replica {
             office.is_established = true;
             cx.counters.leaderships += 1;
             cx.counters.recoveries_completed += u64::from(office.reopening.take().is_some());
-            cx.events.push_back(Event::Leading { region: self.region });
+            let was_handed_over = self.summoned_for == self.raft.term;
+            cx.events.push_back(Event::Leading { region: self.region, was_handed_over });
         }
     }
 

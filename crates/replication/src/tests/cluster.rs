@@ -331,7 +331,7 @@ impl Cluster {
             Event::WantSnapshot { region } => {
                 process.replicas.handle_snapshot(region, process.states[&region].encode());
             }
-            Event::Leading { region } => assert!(process.leading.insert(region)),
+            Event::Leading { region, .. } => assert!(process.leading.insert(region)),
             Event::Deposed { region } => assert!(process.leading.remove(&region)),
             Event::Removed { region } => {
                 assert!(process.states.remove(&region).is_some());

@@ -1,0 +1,91 @@
+//! A region is handed from one server to another, whose feed carries on where the first left off.
+
+use meridian_feed::{Interest, Mirror, Publisher, Scene, Source, ToPublisher};
+use meridian_region::{Entry, Region, Unheard};
+use meridian_world::*;
+
+const OLD: ServerId = ServerId(0);
+const NEW: ServerId = ServerId(1);
+const VIEW_SERVER: ServerId = ServerId(9);
+
+struct Nothing;
+
+impl Scene for Nothing {
+    type Key = ();
+
+    fn insert(&mut self, _: Object, _: Source) {}
+    fn update(&mut self, (): (), _: Version, _: Pose, _: Option<Data>, _: Source) {}
+    fn remove(&mut self, (): ()) {}
+    fn set_passed(&mut self, _: RegionId, _: Stamp) {}
+}
+
+struct Stage {
+    region: Region,
+    publishers: [Publisher; 2],
+    mirror: Mirror<()>,
+}
+
+impl Stage {
+    fn new() -> Self {
+        let config = "name = 'one'\nregions = [1, 1]\nregion_side_m = 1\nthreshold = 0.5";
+        let world = World::from_toml(config).unwrap();
+        let mut stage = Self {
+            region: Region::new(RegionId(0), world.land),
+            publishers: [1, 2].map(|seed| Publisher::new(&world, seed)),
+            mirror: Mirror::new(&world.land, 0),
+        };
+        stage.mirror.set_publishers(Moment(0), &[OLD, NEW]);
+        stage.subscribe(&[OLD, NEW]);
+        stage
+    }
+
+    /// Only these servers hear of the mirror's interest.
+    fn subscribe(&mut self, servers: &[ServerId]) {
+        for (server, request) in self.mirror.poll_requests(Moment(0), Default::default()) {
+            if let ToPublisher::Subscribe { subscription, revision, interest } = request
+                && servers.contains(&server)
+            {
+                let owned = (server == OLD).then_some(&self.region).into_iter();
+                let publisher = &mut self.publishers[server.0 as usize];
+                publisher.subscribe(VIEW_SERVER, (subscription, revision, interest), owned);
+                self.deliver(server);
+            }
+        }
+    }
+
+    fn deliver(&mut self, from: ServerId) {
+        let (_, delivery) = self.publishers[from.0 as usize].poll_delivery().unwrap();
+        self.mirror.handle_delivery(Moment(0), from, &delivery, &mut Nothing);
+    }
+
+    /// Returns the owner as the mirror then has it, and how often it has had to start again.
+    fn hand_over(mut self, hears_the_sign_off: bool) -> (Option<ServerId>, u64) {
+        self.region.apply(&Entry::encode(Stamp(5), &[]), &mut Unheard);
+        self.publishers[0].sign_off(&self.region);
+        if hears_the_sign_off {
+            self.deliver(OLD);
+        }
+        self.region.apply(&Entry::encode(Stamp(6), &[]), &mut Unheard);
+        self.publishers[1].carry_on(&self.region, Stamp(5));
+        self.deliver(NEW);
+        (self.mirror.owner(RegionId(0)), self.mirror.gaps())
+    }
+}
+
+#[test]
+fn a_mirror_that_has_all_from_the_old_owner_needs_no_snapshot() {
+    assert_eq!(Stage::new().hand_over(true), (Some(NEW), 0));
+}
+
+#[test]
+fn one_that_may_have_missed_an_entry_starts_again() {
+    assert_eq!(Stage::new().hand_over(false), (Some(OLD), 1));
+}
+
+#[test]
+fn so_does_one_whose_newest_interest_never_reached_the_old_owner() {
+    let mut stage = Stage::new();
+    stage.mirror.set_interest(Interest::new([Area::under(Place::new(0, 0, 0))]));
+    stage.subscribe(&[NEW]);
+    assert_eq!(stage.hand_over(true), (Some(OLD), 1));
+}
