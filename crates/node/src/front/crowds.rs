@@ -27,9 +27,9 @@ const MAX_TEAM: usize = 16;
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
 const RETIRE_BELOW: Mark = Mark { comfort: [60, 170], mean: [105, 95] };
 const SHED_ABOVE_TEAM: Work = 115;
-const HURRY_ABOVE_TEAM: Work = 140;
+const HURRY_ABOVE_TEAM: Work = 130;
 /// What a whole team sheds between two reviews.
-const TRICKLE_OF_COMFORT: Work = 1;
+const TRICKLE_OF_COMFORT: Work = 2;
 
 /// A load that follows the cluster's mean, and follows it more closely when that is high: a busy
 /// cluster can't afford to leave a server out.
@@ -280,12 +280,17 @@ impl Crowds {
 
     /// Another server for a client that only writes, if writers alone are too much for this one.
     pub fn shed_writer(&mut self, now: Moment, work: Work, lot: u64) -> Option<ServerId> {
-        let is_worth_it = self.writing() > self.comfort && work > self.writing() / 32;
+        let is_worth_it = self.writing() > self.comfort / 2 && work > self.writing() / 32;
         let ceiling = self.load().saturating_sub(work + work / 2);
         let may_go = is_worth_it && now >= self.sheds_writers_from;
         let lighter = self.everyone.draw(ceiling, lot).filter(|_| may_go)?;
         self.sheds_writers_from = now + WRITER_MOVE;
         Some(lighter)
+    }
+
+    /// Whether this server has so much to do that it should take on nothing optional.
+    pub fn is_hard_pressed(&self) -> bool {
+        self.load() > self.comfort * 3 / 2
     }
 
     fn writing(&self) -> Work {

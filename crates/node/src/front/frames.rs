@@ -72,7 +72,7 @@ impl<O: Outlet> Front<O> {
         let pile = Mutex::new(due.as_mut_slice());
         workers.run(&mut self.desks[..job_count], |desk| {
             desk.floor.clone_from(&floor);
-            while let Some(viewers) = draw(&pile) {
+            while let Some(viewers) = draw(&pile, job_count) {
                 desk.write_frames(now, &self.view, viewers);
             }
         });
@@ -88,16 +88,19 @@ impl<O: Outlet> Front<O> {
 }
 
 /// Takes the next few viewers from the `pile`, without parting neighbours if that can be helped.
+/// The last draws are the smallest, so that all the `jobs` end together.
 fn draw<'a, 'c, O>(
     pile: &Mutex<&'a mut [&'c mut Connection<O>]>,
+    jobs: usize,
 ) -> Option<&'a mut [&'c mut Connection<O>]> {
     let mut pile = pile.lock().ok().filter(|pile| !pile.is_empty())?;
     let is_cut = |&at: &usize| {
         let [last, next] = [at - 1, at].map(|at| pile.get(at).and_then(|it| it.viewer.as_ref()));
         !last.zip(next).is_some_and(|(last, next)| last.is_with(next))
     };
-    let count = VIEWERS_AT_A_TIME.into_iter().find(is_cut).unwrap_or(*VIEWERS_AT_A_TIME.end());
-    let count = count.min(pile.len());
+    let (least, most) = VIEWERS_AT_A_TIME.into_inner();
+    let most = (pile.len() / jobs).clamp(least, most);
+    let count = (least..most).find(is_cut).unwrap_or(most).min(pile.len());
     pile.split_off_mut(..count)
 }
 

@@ -180,7 +180,8 @@ impl<O: Outlet> Front<O> {
             News::Peers(peers) => {
                 let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
                 self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
-                if self.seating.peers().any(|old| peers.iter().all(|(new, _)| *new != old)) {
+                let is_lost = |old| peers.iter().all(|(new, _)| *new != old);
+                if self.seating.peers().any(is_lost) && !self.seating.is_hard_pressed() {
                     self.view.expect_late_changes();
                 }
                 let was_cut_off = self.seating.is_cut_off();

@@ -198,6 +198,10 @@ impl Seating {
         self.crowds.presence(self.is_open)
     }
 
+    pub fn is_hard_pressed(&self) -> bool {
+        self.crowds.is_hard_pressed()
+    }
+
     pub fn crowd_counters(&self) -> CrowdCounters {
         self.crowds.counters
     }
