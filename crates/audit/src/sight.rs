@@ -18,6 +18,8 @@ pub enum Event {
     Enter,
     Update,
     Leave,
+    /// A leave of something that the viewer brought from another connection.
+    Drop,
 }
 
 #[derive(Default)]
@@ -45,7 +47,7 @@ impl Sight {
         reader.varint()?;
         for _ in 0..reader.varint()? {
             let id = self.take_position(reader.varint()?)?;
-            tell(Event::Leave, id, &self.set.remove(&id).context("a drop out of the set")?);
+            tell(Event::Drop, id, &self.set.remove(&id).context("a drop out of the set")?);
         }
         for _ in 0..reader.varint()? {
             let id = self.handles.remove(&reader.varint()?).context("a leave out of the set")?;

@@ -31,7 +31,7 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
         fault_s: 2,
         calm_s: 1,
     };
-    let load = Load { viewers: 30, objects: 600, crowd: 0, seed: 1 };
+    let load = Load { viewers: 30, objects: 600, crowd: 0, fans: 0, seed: 1 };
 
     let (record, _logs) = cluster::run(plan, load).await.unwrap();
     let report = check(&record, Scope { safety_only: true, witnesses: 0 });

@@ -7,7 +7,7 @@ use super::report::Promise::{self, *};
 use super::{Scope, check};
 use crate::record::{Ending, Entry, Fault, Log, MS, Record};
 use crate::wire::{
-    self, Change, Close, Notice, Object, Place, Read, Reading, Scan, Scanned, Submit,
+    self, Change, Close, Notice, Object, Place, Read, Reading, Scan, Scanned, Submit, Watch,
 };
 use crate::wire::{change::Verb, close::Reason, request::Kind};
 use crate::world::World;
@@ -24,6 +24,10 @@ enum Told {
     Enter(At),
     Update(At),
     Leave,
+    /// The viewer changes server, holding the lamp and then its avatar.
+    Move,
+    Stopped(u32),
+    Drop,
 }
 
 /// An avatar stands at 0. A lamp is put down at 10 m, and moved to 20 m, 50 m and 30 m, a second apart.
@@ -118,6 +122,14 @@ fn answer(sequence: u64, outcome: i64) -> Entry {
 /// The id is its own handle.
 fn frame(id: u64, told: Told) -> Entry {
     let varints = match told {
+        Told::Move => {
+            let watch = Watch { held_ids: vec![LAMP, AVATAR], ..Watch::default() };
+            return Entry::Sent(wire::encode(Kind::Watch(watch)));
+        }
+        Told::Stopped(region) => {
+            return received(Notice { stopped_regions: vec![region], ..Notice::default() }, &[]);
+        }
+        Told::Drop => vec![1, 1, 0, 0, 0, 0, 0],
         Told::Leave => vec![1, 0, 1, id, 0, 0, 0],
         Told::Update((version, x)) => vec![1, 0, 0, 0, 0, 1, 3, id, version, x.into(), 0],
         Told::Enter((version, x)) => {
@@ -250,9 +262,29 @@ fn a_millisecond_over_the_deadline_is_late() {
 
 #[test]
 fn a_flicker_is_late() {
-    expect(&[Late], |it| {
+    expect(&[Late, Flicker], |it| {
         it.told.splice(2..2, [(2600, Told::Leave), (2601, Told::Enter((2, 20_000)))]);
     });
+}
+
+#[test]
+fn a_new_server_drops_what_is_in_sight_only_once_it_has_waited_and_named_its_region() {
+    let dropped = |broken, fault_ms, before: [Told; 2]| {
+        expect(broken, |it| {
+            let told = before.into_iter().chain([Told::Drop, Told::Enter((2, 20_000))]);
+            it.told.splice(2..2, (2600..).zip(told));
+            it.faults.push(fault_at(fault_ms));
+        });
+    };
+    dropped(&[], -2000, [Told::Move, Told::Stopped(0)]);
+    dropped(&[Dropped], -1000, [Told::Move, Told::Stopped(0)]);
+    dropped(&[Dropped], -2000, [Told::Move, Told::Stopped(1)]);
+    dropped(&[Dropped], -2000, [Told::Stopped(0), Told::Move]);
+}
+
+#[test]
+fn no_region_is_called_stopped_without_a_fault() {
+    expect(&[Refused], |it| it.told.push((5000, Told::Stopped(0))));
 }
 
 #[test]

@@ -76,6 +76,9 @@ fn trace_view(log: &Log, id: u64, tell: &mut impl FnMut(u64, String)) {
                 if notice.redirect.is_some() || notice.close.is_some() {
                     tell(at_us, format!("hears {:?} {:?}", notice.redirect, notice.close));
                 }
+                if !notice.stopped_regions.is_empty() {
+                    tell(at_us, format!("hears that {:?} have stopped", notice.stopped_regions));
+                }
                 let Ok(eye) = eye_version(&frame) else { continue };
                 let _malformed = sight.apply(&frame, |event, other, state| {
                     if other == id {

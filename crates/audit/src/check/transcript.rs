@@ -132,6 +132,12 @@ impl<'a> Transcript<'a> {
         for scanned in notice.scans {
             self.scans.entry(scanned.request).and_modify(|scan| scan.hear(scanned, at_us));
         }
+        if !notice.stopped_regions.is_empty() {
+            report.tally("notices of stopped regions", 1);
+            let evidence =
+                || format!("session {session} heard {:?} called stopped", notice.stopped_regions);
+            report.broken(Promise::Refused, at_us, evidence);
+        }
         if notice.throttled == Some(true) {
             report.tally("throttlings", 1);
         }

@@ -4,11 +4,11 @@ use foldhash::HashMap;
 use prost::Message;
 
 use super::deadlines::Deadlines;
-use super::history::Content;
+use super::history::{Content, History};
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use super::truth::Truth;
-use crate::record::{Ending, Entry, MS};
+use crate::record::{Ending, Entry, MS, SECOND};
 use crate::sight::{Event, Sight, eye_version};
 use crate::wire::{self, Place, Request, request::Kind};
 use crate::world::State;
@@ -32,11 +32,14 @@ pub(super) struct Viewing<'a> {
     traces: HashMap<u64, Trace>,
     events: usize,
     url: &'a str,
+    /// The regions that this connection has called stopped.
+    stopped: Vec<u32>,
 }
 
 impl<'a> Viewing<'a> {
     pub fn new(transcript: &'a Transcript<'a>, truth: &'a Truth, report: &'a Report) -> Self {
-        Self { transcript, truth, report, traces: HashMap::default(), events: 0, url: "" }
+        let traces = HashMap::default();
+        Self { transcript, truth, report, traces, events: 0, url: "", stopped: Vec::new() }
     }
 
     /// Only a witness has `deadlines`.
@@ -55,6 +58,7 @@ impl<'a> Viewing<'a> {
                     {
                         sight.watch(&watch.held_ids);
                         (heard_us, self.url) = (Some(at_us), greeter);
+                        self.stopped.clear();
                         self.report.tally("connections", 1);
                     }
                 }
@@ -67,7 +71,8 @@ impl<'a> Viewing<'a> {
                             format!("heard nothing for {} ms", silence_us / MS),
                         );
                     }
-                    let frame = wire::split(message.clone()).unwrap_or_default().1;
+                    let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
+                    self.stopped.extend(notice.stopped_regions);
                     if frame.is_empty() {
                         continue;
                     }
@@ -115,8 +120,8 @@ impl<'a> Viewing<'a> {
         at_us: u64,
     ) {
         self.events += 1;
-        let is_leave = event == Event::Leave;
-        let deletion = if is_leave { self.deletion_shown(id, state, eye, at_us) } else { None };
+        let is_leave = matches!(event, Event::Leave | Event::Drop);
+        let deletion = if is_leave { self.check_leave(event, id, state, eye, at_us) } else { None };
         let trace = self.traces.entry(id).or_default();
         let floor = trace.floor;
         trace.floor = floor.max(deletion.unwrap_or(state.version));
@@ -138,22 +143,53 @@ impl<'a> Viewing<'a> {
         }
     }
 
+    /// Returns the deletion that it shows, if any.
+    ///
     /// A leave has no version. But if the object stayed visible until it was deleted, the leave
     /// tells of that deletion, unless it is a flicker that a fault excuses. Once the deletion has been
     /// acknowledged, not even that is an excuse.
-    fn deletion_shown(&self, id: u64, held: &State, eye: Option<Place>, at_us: u64) -> Option<u64> {
+    fn check_leave(
+        &self,
+        event: Event,
+        id: u64,
+        held: &State,
+        eye: Option<Place>,
+        at_us: u64,
+    ) -> Option<u64> {
         let (history, eye) = (self.truth.histories.get(&id)?, eye?);
         let since = history.span(held.version..=history.true_at(at_us));
         let seen = since.iter().map_while(|it| it.state());
         let seen = seen.take_while(|it| self.truth.world.is_visible(it, eye)).count();
         let is_normal = self.report.is_undisturbed(at_us, at_us);
         let Some(cause) = since.get(seen) else {
-            self.report.tally("leaves with no cause", 1);
+            self.check_flicker(event, history, held, at_us);
             return None;
         };
         let is_shown =
             cause.content == Content::Absent && (is_normal || cause.acknowledged_us < at_us);
         is_shown.then_some(held.version + seen as u64)
+    }
+
+    /// An object left, though no version since the one held was deleted or out of sight.
+    fn check_flicker(&self, event: Event, history: &History, held: &State, at_us: u64) {
+        let (id, stopped) = (history.id, &self.stopped);
+        let evidence = format!("got {event:?} of {id} for no cause, with {stopped:?} stopped");
+        self.report.tally("leaves with no cause", 1);
+        self.broken(Promise::Flicker, at_us, evidence.clone());
+        if event != Event::Drop {
+            return;
+        }
+        // A region that it has just left may still be handing it off.
+        let held_us = history.versions[held.version as usize].since_us;
+        let lately = history.span(history.true_at(held_us - 5 * SECOND)..=history.true_at(at_us));
+        let mut places = lately.iter().filter_map(|it| Some(it.state()?.place));
+        if self.report.may_have_stopped(at_us)
+            && places.any(|place| stopped.contains(&self.truth.world.region_under(place)))
+        {
+            self.report.tally("of those explained by a stopped region", 1);
+        } else {
+            self.broken(Promise::Dropped, at_us, evidence);
+        }
     }
 
     fn check_convergence(&self, set: &HashMap<u64, State>) {

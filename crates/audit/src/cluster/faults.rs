@@ -3,14 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::{Cluster, disk};
+use super::{ADMIN_PORTS, Cluster, disk, name};
 use crate::record::{Fault, now_us};
 
 /// A kind of fault.
@@ -50,6 +50,8 @@ pub enum Mishap {
     Amnesia,
     /// All are killed at once, and the directory too
     Blackout,
+    /// An operator's token drains one, and takes that back. It is no fault, and excuses nothing
+    Drain,
 }
 
 impl Cluster {
@@ -81,7 +83,7 @@ impl Cluster {
         let outcome = self.inflict(mishap, victim, others).await;
         let is_lasting = [Mishap::Flap, Mishap::TwoDown, Mishap::Amnesia, Mishap::Blackout];
         let end_us = if is_lasting.contains(&mishap) { now_us() } else { start_us };
-        if mishap != Mishap::None {
+        if ![Mishap::None, Mishap::Drain].contains(&mishap) {
             self.faults.push(Fault { start_us, end_us, what });
         }
         outcome?;
@@ -124,6 +126,7 @@ impl Cluster {
             }
             Mishap::TwoDown => self.stop(&[victim, others[0]], Signal::KILL).await?,
             Mishap::Amnesia => self.leave_only_the_ignorant(victim, others).await?,
+            Mishap::Drain => self.drain_and_undo(victim, others[0]).await?,
             Mishap::Blackout => {
                 self.directory = None;
                 self.stop(&[&[victim], others].concat(), Signal::KILL).await?;
@@ -161,6 +164,16 @@ impl Cluster {
         self.start_server(victim)?;
         self.network.cut(rest.iter().map(|&server| (server, laggard)).collect());
         Ok(())
+    }
+
+    async fn drain_and_undo(&self, victim: usize, through: usize) -> Result<()> {
+        let admin = self.address(ADMIN_PORTS + through);
+        let order = format!("drain {} --timeout-s 90 --admin {admin} --token", name(victim));
+        let trespass = self.call(&format!("{order} {}", self.token("service").await?)).await;
+        ensure!(trespass.is_err(), "a service's token drained a server");
+        let order = format!("{order} {}", self.token("operator").await?);
+        self.call(&order).await?;
+        self.call(&format!("{order} --undo")).await.map(drop)
     }
 
     fn heal(&mut self) -> Result<()> {

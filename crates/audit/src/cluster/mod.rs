@@ -96,12 +96,7 @@ impl Cluster {
             rng: StdRng::seed_from_u64(seed),
             folder: TempDir::with_prefix("meridian-audit-")?,
         };
-        if cluster.plan.tls {
-            cluster.call("keys .").await?;
-        } else {
-            let secret = format!("{:032x}", rand::random::<u128>()).repeat(2);
-            fs::write(cluster.folder.path().join("secret"), secret)?;
-        }
+        cluster.call("keys .").await?;
         cluster.start_directory()?;
         for from in 0..count {
             for to in (0..count).filter(|&to| to != from) {
@@ -126,8 +121,12 @@ impl Cluster {
         if !self.plan.tls {
             return Access::new(urls, String::new(), None);
         }
-        let token = self.call("token --token-key token.key --world audit service audit").await?;
-        Access::new(urls, token, Some(&self.folder.path().join("authority.pem")))
+        let authority = self.folder.path().join("authority.pem");
+        Access::new(urls, self.token("service").await?, Some(&authority))
+    }
+
+    async fn token(&self, role: &str) -> Result<String> {
+        self.call(&format!("token --token-key token.key --world audit {role} audit")).await
     }
 
     fn address(&self, port: usize) -> String {
@@ -171,7 +170,8 @@ impl Cluster {
             [PEER_PORTS, CLIENT_PORTS, ADMIN_PORTS].map(|first| self.address(first + server));
         let mut command = self.command(&format!(
             "serve --name {name} --domain {name} --data {name} --host {host} --peers {peers} \
-             --clients {clients} --admin {admin} --secret-file secret --threads 2 --exit-with-stdin"
+             --clients {clients} --admin {admin} --secret-file secret --operator-key token.key \
+             --threads 2 --exit-with-stdin"
         ));
         command.args(&self.routes[server]);
         if self.plan.tls {

@@ -43,6 +43,9 @@ pub struct Load {
     /// How many more stand in one crowd and move twenty times a second. 1,500 throttle a viewer
     #[arg(long, default_value_t = 0)]
     pub crowd: u64,
+    /// How many more viewers never leave that crowd. Each adds up to 200 kB a second to the record
+    #[arg(long, default_value_t = 0)]
+    pub fans: u64,
     /// Chooses the routes, the changes and the faults' victims
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -74,7 +77,8 @@ pub async fn play(
     let world = World::parse(clerk.world.as_ref().with_context(turned_away)?)?;
 
     let herds = Herd::all(load);
-    let barrier = Barrier::new(herds.len() + (load.viewers + RIVALS + VANISHERS) as usize + 1);
+    let walkers = load.viewers + load.fans;
+    let barrier = Barrier::new(herds.len() + (walkers + RIVALS + VANISHERS) as usize + 1);
     let stage = Arc::new(Stage { access, world, load, is_stopping: false.into(), barrier });
     let mut players = JoinSet::new();
     for herd in herds {
@@ -83,7 +87,7 @@ pub async fn play(
     for _ in 0..RIVALS {
         players.spawn(rival::play(stage.clone(), fork(&mut rng)));
     }
-    for avatar in FIRST_AVATAR..FIRST_AVATAR + load.viewers {
+    for avatar in FIRST_AVATAR..FIRST_AVATAR + walkers {
         players.spawn(walker::play(stage.clone(), avatar, fork(&mut rng)));
     }
     for avatar in FIRST_AVATAR - VANISHERS..FIRST_AVATAR {

@@ -7,7 +7,7 @@ use rand::{RngExt, rngs::StdRng};
 use tokio::task::JoinSet;
 
 use super::route::Route;
-use super::{PATIENCE_US, Stage, fork, step, wait_until, whole};
+use super::{FIRST_AVATAR, PATIENCE_US, Stage, fork, step, wait_until, whole};
 use crate::client::Session;
 use crate::record::{Ending, Log, MS, SECOND};
 use crate::wire::{Change, Read, change::Verb, request::Kind};
@@ -27,7 +27,7 @@ struct Life {
 
 impl Life {
     fn new(stage: &Arc<Stage>, avatar: u64, mut rng: StdRng) -> Self {
-        let (session, route) = (stage.session(avatar, &mut rng), route(stage, &mut rng));
+        let (session, route) = (stage.session(avatar, &mut rng), route(stage, avatar, &mut rng));
         Self { stage: stage.clone(), session, avatar, route, rng }
     }
 
@@ -47,7 +47,7 @@ impl Life {
     async fn step(&mut self) -> bool {
         let goes_on = self.stage.tick(&mut self.session, TICK_US, &mut self.rng).await;
         if self.rng.random_ratio(1, TICKS_PER_TELEPORT) {
-            self.route = route(&self.stage, &mut self.rng);
+            self.route = route(&self.stage, self.avatar, &mut self.rng);
         }
         if goes_on {
             self.session.submit(vec![step(self.avatar, self.route.place_now(), &mut self.rng)]);
@@ -63,8 +63,9 @@ impl Life {
     }
 }
 
-fn route(stage: &Stage, rng: &mut StdRng) -> Route {
-    let joins_crowd = stage.load.crowd > 0 && rng.random_bool(0.1);
+fn route(stage: &Stage, avatar: u64, rng: &mut StdRng) -> Route {
+    let is_fan = avatar >= FIRST_AVATAR + stage.load.viewers;
+    let joins_crowd = is_fan || stage.load.crowd > 0 && rng.random_bool(0.1);
     (if joins_crowd { Route::in_crowd } else { Route::random })(stage.world, rng)
 }
 
