@@ -34,12 +34,23 @@ pub(super) struct Viewing<'a> {
     url: &'a str,
     /// The regions that this connection has called stopped.
     stopped: Vec<u32>,
+    /// Whether the last frame was seen from where another session put the avatar.
+    is_superseded: bool,
 }
 
 impl<'a> Viewing<'a> {
     pub fn new(transcript: &'a Transcript<'a>, truth: &'a Truth, report: &'a Report) -> Self {
         let traces = HashMap::default();
-        Self { transcript, truth, report, traces, events: 0, url: "", stopped: Vec::new() }
+        Self {
+            transcript,
+            truth,
+            report,
+            traces,
+            events: 0,
+            url: "",
+            stopped: Vec::new(),
+            is_superseded: false,
+        }
     }
 
     /// Only a witness has `deadlines`.
@@ -101,6 +112,8 @@ impl<'a> Viewing<'a> {
     fn check_frame(&mut self, sight: &mut Sight, frame: &[u8], at_us: u64) -> anyhow::Result<()> {
         let (avatar, version) = (self.transcript.log.avatar, eye_version(frame)?);
         let accepted = self.truth.histories.get(&avatar).and_then(|it| it.get(version));
+        let author = accepted.and_then(|it| it.author);
+        self.is_superseded = author.is_some_and(|it| it != self.transcript.session);
         let eye = accepted.and_then(|it| it.state()).map(|it| it.place);
         sight.apply(frame, |event, id, state| self.check_event(event, id, state, eye, at_us))?;
         let held = sight.set.get(&avatar).map(|it| it.version);
@@ -172,22 +185,24 @@ impl<'a> Viewing<'a> {
 
     /// An object left, though no version since the one held was deleted or out of sight.
     fn check_flicker(&self, event: Event, history: &History, held: &State, at_us: u64) {
+        if self.is_superseded {
+            return self.report.tally("leaves with no cause but a second login", 1);
+        }
         let (id, stopped) = (history.id, &self.stopped);
         let evidence = format!("got {event:?} of {id} for no cause, with {stopped:?} stopped");
-        self.report.tally("leaves with no cause", 1);
         self.broken(Promise::Flicker, at_us, evidence.clone());
-        if event != Event::Drop {
-            return;
-        }
         // A region that it has just left may still be handing it off.
         let held_us = history.versions[held.version as usize].since_us;
         let lately = history.span(history.true_at(held_us - 5 * SECOND)..=history.true_at(at_us));
         let mut places = lately.iter().filter_map(|it| Some(it.state()?.place));
-        if self.report.may_have_stopped(at_us)
+        if event == Event::Drop
+            && self.report.may_have_stopped(at_us)
             && places.any(|place| stopped.contains(&self.truth.world.region_under(place)))
         {
-            self.report.tally("of those explained by a stopped region", 1);
-        } else {
+            return self.report.tally("leaves with no cause but a stopped region", 1);
+        }
+        self.report.tally("leaves with no cause at all", 1);
+        if event == Event::Drop {
             self.broken(Promise::Dropped, at_us, evidence);
         }
     }
