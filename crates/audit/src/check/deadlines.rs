@@ -1,4 +1,4 @@
-//! `late`, `leaked` and `stale`, by holding a witness's set against every object in the world.
+//! `late`, `leaked` and `stale`, by holding a witness's set against every object that it might see.
 
 use std::cell::OnceCell;
 
@@ -13,7 +13,7 @@ use crate::record::{MS, SECOND};
 use crate::wire::Place;
 use crate::world::{State, distance_squared};
 
-const DEADLINE_US: u64 = 250 * MS;
+pub(super) const DEADLINE_US: u64 = 250 * MS;
 /// How long a miss may last that only the literal pairing of places shows.
 const GRAZE_US: u64 = 500 * MS;
 const STRIDE_US: u64 = 125 * MS;
@@ -66,7 +66,9 @@ impl<'a> Deadlines<'a> {
         let eyes: Option<Vec<_>> = window(self.avatar, at_us).iter().map(own_place).collect();
         let Some(eyes) = eyes else { return };
         let inner_circle = OnceCell::new();
-        for (&id, history) in &self.truth.histories {
+        let missing = self.truth.sieve.near(&eyes, at_us).filter(|id| !set.contains_key(id));
+        for id in missing.chain(set.keys().copied()) {
+            let Some(history) = self.truth.histories.get(&id) else { continue };
             let held = set.get(&id);
             let broken = |promise, what: &dyn Fn() -> String| {
                 let who =
@@ -98,6 +100,10 @@ impl<'a> Deadlines<'a> {
                 });
             }
         }
+    }
+
+    fn near(&self, eyes: &[Place], at_us: u64) -> impl Iterator<Item = &History> {
+        self.truth.sieve.near(eyes, at_us).map(|id| &self.truth.histories[&id])
     }
 
     fn sees(&self, version: &Version, eye: Place) -> Option<bool> {
@@ -135,9 +141,9 @@ impl<'a> Deadlines<'a> {
 
     /// How many objects in view changed in the second around `at_us`, if they made a crowd.
     fn crowd_at(&self, at_us: u64) -> Option<u64> {
-        let eye = version_at(self.avatar, at_us).state()?.place;
-        let all = self.truth.histories.values();
-        let in_view = all.filter(|it| self.sees(version_at(it, at_us), eye) == Some(true));
+        let eyes = [version_at(self.avatar, at_us).state()?.place];
+        let near = self.near(&eyes, at_us);
+        let in_view = near.filter(|it| self.sees(version_at(it, at_us), eyes[0]) == Some(true));
         let changes =
             in_view.map(|it| it.true_at(at_us + SECOND / 2) - it.true_at(at_us - SECOND / 2));
         let (changes, objects) = changes.fold((0, 0), |sum, n| (sum.0 + n, sum.1 + n.min(1)));
@@ -154,8 +160,7 @@ impl<'a> Deadlines<'a> {
     /// The least that the squared distance to the 201st nearest can have been of late.
     fn inner_circle(&self, eyes: &[Place], at_us: u64) -> u128 {
         let was_seen = |it: &Version| eyes.iter().any(|&eye| self.sees(it, eye) == Some(true));
-        let in_view =
-            self.truth.histories.values().filter(|it| window(it, at_us).iter().any(was_seen));
+        let in_view = self.near(eyes, at_us).filter(|it| window(it, at_us).iter().any(was_seen));
         let mut nearest: Vec<_> =
             in_view.filter_map(|it| distances(it, eyes, at_us).min()).collect();
         nearest.sort_unstable();

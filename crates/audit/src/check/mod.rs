@@ -7,6 +7,7 @@ mod answers;
 mod deadlines;
 mod history;
 mod report;
+mod sieve;
 #[cfg(test)]
 mod tests;
 mod trace;

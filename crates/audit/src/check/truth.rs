@@ -5,6 +5,7 @@ use rayon::prelude::*;
 
 use super::history::{Claims, Content, History};
 use super::report::{Promise, Report};
+use super::sieve::Sieve;
 use super::transcript::Transcript;
 use crate::record::{Ending, Record};
 use crate::wire::{Change, change::Verb};
@@ -13,6 +14,7 @@ use crate::world::{State, World};
 pub(super) struct Truth {
     pub world: World,
     pub histories: HashMap<u64, History>,
+    pub sieve: Sieve,
     /// What the regions held once all had settled.
     pub stored: HashMap<u64, State>,
     pub settled_us: u64,
@@ -25,7 +27,9 @@ impl Truth {
             (id, History::new(id, claims, stored.get(&id).map(|it| it.version), report))
         };
         let histories = gather(record.world, transcripts).into_par_iter().map(history).collect();
-        let truth = Self { world: record.world, histories, stored, settled_us: record.settled_us };
+        let Record { world, settled_us, .. } = *record;
+        let truth =
+            Self { world, sieve: Sieve::new(record, &histories), histories, stored, settled_us };
         truth.check_stored(report);
         truth
     }
