@@ -27,7 +27,11 @@ struct Connection {
     link: Link,
     heard_us: u64,
     is_silent: bool,
+    window: u64,
+    changes_sent: u64,
     answers_read: u64,
+    /// The lowest sequence number that has yet to be put on it.
+    next_sequence: u64,
     /// From this moment it looks for another connection. Until it has one, it mislays answers.
     forget_until_us: Option<u64>,
 }
@@ -89,7 +93,7 @@ impl Session {
             answers_read: 0,
             changes,
         }))));
-        self.send_changes_from(self.next_unsent);
+        self.send_changes();
     }
 
     /// Asks a Read or a Scan, which `question` makes from its number.
@@ -101,7 +105,7 @@ impl Session {
         self.send(message);
     }
 
-    /// Whether it is well inside the protocol's limits on what may be unanswered.
+    /// Whether it may be asked for more. Changes beyond the window wait here.
     pub fn has_room(&self) -> bool {
         self.questions.len() < MAX_QUESTIONS && self.changes.len() < 100_000
     }
@@ -187,7 +191,7 @@ impl Session {
         let notice = wire::split(message).unwrap_or_default().0;
         if let Some(welcome) = &notice.welcome {
             (self.ticket, self.world) = (welcome.ticket.clone(), welcome.world.clone());
-            self.move_to(url, link);
+            self.move_to(url, link, welcome.window);
             return self.handle_notice(notice);
         }
         match (notice.redirect, notice.close) {
@@ -205,7 +209,7 @@ impl Session {
     }
 
     /// Steps 2 to 4 of "Changing server".
-    fn move_to(&mut self, url: String, link: Link) {
+    fn move_to(&mut self, url: String, link: Link, window: u32) {
         self.search.finish();
         self.quiet_messages = 0;
         self.connection = Some(Connection {
@@ -213,7 +217,10 @@ impl Session {
             link,
             heard_us: now_us(),
             is_silent: false,
+            window: window.into(),
+            changes_sent: 0,
             answers_read: 0,
+            next_sequence: 0,
             forget_until_us: None,
         });
         let (held_ids, held_versions): (Vec<_>, _) =
@@ -226,7 +233,7 @@ impl Session {
             budget_bytes_per_s: 0,
             next_sequence: self.next_unsent,
         })));
-        self.send_changes_from(0);
+        self.send_changes();
         for question in self.questions.clone().into_values() {
             self.send(question);
         }
@@ -250,6 +257,7 @@ impl Session {
 
     fn handle_notice(&mut self, notice: Notice) {
         self.take_answers(&notice);
+        self.send_changes();
         if !notice.floor.is_empty() {
             self.floor = notice.floor;
         }
@@ -262,9 +270,7 @@ impl Session {
         match (notice.redirect, notice.close) {
             (_, Some(close)) if close.is_final() => self.close = Some(close),
             (_, Some(close)) => self.hang_up(close.retry_after_ms),
-            (Some(redirect), _) if !self.search.is_shunned(&redirect.url) => {
-                self.search.attempt(redirect.url, self.hello(), false);
-            }
+            (Some(redirect), _) => self.search.attempt(redirect.url, self.hello(), false),
             _ => {}
         }
     }
@@ -299,13 +305,20 @@ impl Session {
         }
     }
 
-    fn send_changes_from(&mut self, sequence: u64) {
-        let Some(Connection { answers_read, .. }) = self.connection else { return };
-        let changes: Vec<_> = self.changes.range(sequence..).map(|(_, it)| it.clone()).collect();
+    /// Sends as many as the window has room for.
+    fn send_changes(&mut self) {
+        let Some(connection) = &mut self.connection else { return };
+        let answers_read = connection.answers_read;
+        let room = (connection.window + answers_read).saturating_sub(connection.changes_sent);
+        let unsent = self.changes.range(connection.next_sequence..).map(|(_, it)| it.clone());
+        let changes: Vec<_> = unsent.take(room as usize).collect();
+        let Some(last) = changes.last() else { return };
+        connection.changes_sent += changes.len() as u64;
+        connection.next_sequence = last.sequence + 1;
+        self.next_unsent = self.next_unsent.max(connection.next_sequence);
         for changes in changes.chunks(CHANGES_PER_SUBMIT).map(<[_]>::to_vec) {
             self.send(wire::encode(Kind::Submit(Submit { answers_read, changes })));
         }
-        self.next_unsent = self.next_sequence;
     }
 
     fn send(&mut self, message: Bytes) {

@@ -23,7 +23,6 @@ pub(super) struct Search {
     pub detours: u32,
     /// When another attempt may race those that are under way.
     next_us: u64,
-    latest: String,
     /// The end of the latest attempt's head start, once its socket is open.
     head_start_us: Arc<AtomicU64>,
     shunned_until_us: HashMap<String, u64>,
@@ -38,7 +37,6 @@ impl Search {
             trying: HashSet::default(),
             detours: 0,
             next_us: 0,
-            latest: String::new(),
             head_start_us: Arc::default(),
             shunned_until_us: HashMap::default(),
             rng,
@@ -49,7 +47,6 @@ impl Search {
     pub fn choose(&mut self) -> Option<String> {
         if !self.attempts.is_empty() {
             self.detours += 1;
-            self.shun(self.latest.clone(), 0);
         }
         let all: Vec<_> = self.access.urls.iter().filter(|it| !self.trying.contains(*it)).collect();
         let sound: Vec<_> = all.iter().copied().filter(|url| !self.is_shunned(url)).collect();
@@ -65,7 +62,6 @@ impl Search {
         }
         let until_us = now_us() + self.rng.random_range(300..350) * MS;
         self.next_us = if is_guess { now_us() + 50 * MS } else { until_us };
-        self.latest.clone_from(&url);
         self.head_start_us = Arc::default();
         let (access, head_start_us) = (self.access.clone(), self.head_start_us.clone());
         self.attempts.spawn(async move {
