@@ -40,6 +40,7 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | cc5bbbe | The audit waits for `/status` as well as `/ready` | `/ready` no longer drops in a rebalance | Stands. It waits for the same condition as before |
 | ad4c84a | Of several unanswered changes that give one state, the earliest may be the one shown | A false `wrong_state` (seeds 2005556, 2011589) | Stands. The state must still be exact, and written before it is shown |
 | e60fad1 | The audit's client makes one attempt at a server at a time | It ran out of files while no server answered (an inferred cause) | Stands. The SDKs do the same, no check changed, and the same seed was run again |
+| 6fdfaf7 | `full_disk.rs` became `failing_disk.rs` | To fail an fsync too | Stricter. Both old stories are there step for step, and demand the same last words |
 | none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reader didn't see the logs. No excuse is longer, both counts are published, and both fail |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
