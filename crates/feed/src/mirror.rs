@@ -230,6 +230,12 @@ impl<K: Copy> Mirror<K> {
         self.feeds.iter().zip(0..).filter(|(feed, _)| feed.is_stopped).map(|(_, at)| RegionId(at))
     }
 
+    /// Whether some region has no owner, or one that hasn't been heard from for `silence`.
+    pub fn is_missing_a_feed(&self, now: Moment, silence: Duration) -> bool {
+        self.streams.values().any(|stream| now - stream.heard_at > silence)
+            || (0..self.feeds.len() as u32).any(|at| self.owner(RegionId(at)).is_none())
+    }
+
     /// The newest revision of the interest that every region has delivered in full, unless it has
     /// stopped. Any may hold a giant, so until then an object that is missing may yet be in sight.
     pub fn delivered_revision(&self) -> Option<u64> {

@@ -7,6 +7,7 @@ use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
 use super::{ConnectionId, Front, Outlet, Relief, connection::Farewell, track::Subject};
+use crate::mesh;
 
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
@@ -193,6 +194,8 @@ impl<O: Outlet> Front<O> {
         }
         let delivered = self.mirror.delivered_revision();
         let stopped: Vec<_> = self.mirror.stopped_regions().collect();
+        let silence = 2 * mesh::beat_interval(self.map.members.len());
+        let is_missing_a_feed = self.mirror.is_missing_a_feed(now, silence);
         self.arrivals.retain(|&id| {
             let Some(connection) = self.connections.get_mut(id) else { return false };
             let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)
@@ -208,12 +211,12 @@ impl<O: Outlet> Front<O> {
             let has_arrived = session.watching_since.is_some_and(|then| now - then >= ARRIVAL)
                 && self.mirror.passed(region) >= floor
                 && self.seating.revision_covering(place).is_some_and(|r| Some(r) <= delivered);
-            if has_arrived && !stopped.is_empty() && viewer.is_unsettled() {
-                // What is dropped for want of a feed looks deleted, and perhaps is. The client is
-                // told why, and nothing may come back to it from before this moment.
+            if has_arrived && is_missing_a_feed && viewer.is_unsettled() {
+                // What is dropped for want of a feed looks deleted, and perhaps is. Nothing may come
+                // back to the client from before this moment.
                 viewer.raise_floor(self.clock);
                 self.floor = self.floor.max(self.clock);
-                self.counters.blind_arrivals += 1;
+                self.counters.blind_arrivals += u64::from(!stopped.is_empty());
                 stopped.iter().for_each(|&region| session.warn(region, &mut connection.notice));
             }
             if has_arrived {
