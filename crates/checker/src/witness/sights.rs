@@ -218,8 +218,10 @@ impl Frame<'_> {
 
     /// The version that deleted an object, if nothing else can be why it left the set. Otherwise 0.
     fn deletion(&self, track: &Track, held: u64) -> u64 {
+        // From an avatar that couldn't be traced, nothing is known to be in sight.
         let is_in_sight = |state: &State| {
             state.is_present()
+                && !self.eyes.is_empty()
                 && self.eyes.iter().all(|eye| state.is_visible_from(eye, &self.terms.rule))
         };
         // While flicker is excused, a deletion that is only scheduled may still be queued.
