@@ -29,6 +29,6 @@ impl Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { step_ms: 25, steps_per_tick: 5, budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S }
+        Self { step_ms: 20, steps_per_tick: 5, budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S }
     }
 }
