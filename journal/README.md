@@ -25,6 +25,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
 | [One beat](one-beat.md) | Servers step together, so that fewer packets wake anyone. | measured |
+| [Cold memory](cold-memory.md) | Fetch ahead, and keep each cell on one thread. The tick stays at 100 ms. | measured |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
@@ -33,6 +34,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
 | [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
+| [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |

@@ -51,8 +51,15 @@ oscillation. The test in `crowds.rs` holds five shapes to "no move at all in a s
 ## Wrong guesses
 
 - **That the first trial settled it.** It showed no gain from sharing, and we believed that until the
-  view benchmark showed a tenth. A preference for neighbours among the members with room is the next
-  thing to try.
+  view benchmark showed a tenth. That is [less than the moves would cost](cold-memory.md#wrong-guesses).
+- **That a server has one surplus.** It was reckoned against the lightest of the server's teams, and spent in any. Two servers
+  with a quiet team each passed 700 of the crowd's viewers back and forth every second, for as long as the crowd lasted. No
+  promise showed it. The count of changes of server did.
+- **That a server could be left out.** A team stopped growing at 120% of the mean, with four servers at their limit and a fifth
+  half idle. Above twice its comfort, a server now invites until 105%. With both mended, `crowd-sudden --fans 14000 --servers 5`
+  went from 8.3 cores and half a million misses to 6.9 and none, one run each. Savings in the host came in between too.
+- **That evening out is urgent.** Seven servers sent 600 viewers a second to one that had just come back, and its steps took 50 ms.
+  Unless a server is 30% above its team, the team now sheds about 300 a second between them.
 - **That viewers are all of the load.** The first balanced concert still failed, on one server only.
   Timing each part of its step showed why: the connections that drive the concert's objects were all
   there, and carrying 280,000 changes a second took 35% of its front thread. Changes now count as load,

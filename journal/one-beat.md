@@ -57,5 +57,4 @@ cores, and `storm` and `border` gained nothing. [docs/benchmarks.md](../docs/ben
   several threads (1f8166a). In one pair of runs of `concert --fans 1500 --servers 3` that moved the
   slowest acknowledgement from 234 to 211 ms, and the worst sight lag from 264 to 348: no gain that we can
   claim.
-- **A longer tick was not built.** A tick of 125 ms would save a fifth of the writes and spend 25 ms, by
-  arithmetic. In a crowd there are no 25 ms to spend.
+- **That a flat profile meant the end.** [The next entry](cold-memory.md) goes on from here, and weighs a longer tick.

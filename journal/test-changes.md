@@ -41,9 +41,9 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | ad4c84a | Of several unanswered changes that give one state, the earliest may be the one shown | A false `wrong_state` (seeds 2005556, 2011589) | Stands. The state must still be exact, and written before it is shown |
 | e60fad1 | The audit's client makes one attempt at a server at a time | It ran out of files while no server answered (an inferred cause) | Stands. The SDKs do the same, no check changed, and the same seed was run again |
 | 6fdfaf7 | `full_disk.rs` became `failing_disk.rs` | To fail an fsync too | Stricter. Both old stories are there step for step, and demand the same last words |
-| fab3091 | The audit's two new checks of flicker spare frames seen from another session's login | They had failed on sessions that were about to be closed as `SUPERSEDED` | Not yet read |
-| 071fc15 | The audit rules out far objects before it checks a witness | A check took over five minutes | Not yet read. A record with 248 misses gave the same ones, second by second |
-| 43366c5 | The audit's client keeps to the Welcome's window, always follows its own server's Redirect, and doesn't shun a server that only lost a race | It was rightly closed after a blackout, once the window had shrunk. The protocol's page now says the rest | Not yet read. Changes that wait are still timed from when they were scheduled |
+| fab3091 | The audit's two new checks of flicker spare frames seen from another session's login | They had failed on sessions that were about to be closed as `SUPERSEDED` | Stands. Both checks were new, and the old ones are untouched. It would also spare an avatar that a service moved, which the audit never does |
+| 071fc15 | The audit rules out far objects before it checks a witness | A check took over five minutes | Stands. Whatever is held is still checked, and the rectangles cover every version in the window. A record with 248 misses gave the same ones, second by second |
+| 43366c5 | The audit's client keeps to the Welcome's window, always follows its own server's Redirect, and doesn't shun a server that only lost a race | It was rightly closed after a blackout, once the window had shrunk. The protocol's page now says the rest | Stands. It changes the client to follow the protocol, and no check. Changes that wait are still timed from when they were scheduled |
 | none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reader didn't see the logs. No excuse is longer, both counts are published, and both fail |
 | the commit that adds this row | A leave shows no deletion to a viewer whose avatar the checker could not trace | Seed 9307253: `order`, where the viewer had walked 22 mm out of sight and back, on a stale mirror. With no known place, every object had counted as in sight | Awaits a second reader |
 

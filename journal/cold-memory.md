@@ -1,0 +1,50 @@
+# Following the bottleneck further: cold memory, and one thread's turn
+
+## Problem
+
+After [one beat](one-beat.md) the profile was flat, `city` took 8 cores, and the concert was late: 16.7 cores, and a sight
+lag of 376 ms at p99.9. Yet one concert server's view cost 0.74 of a core in `meridian-benchmarks view concert --servers 1 --one-in 8`,
+and 1.2 in the real run. The same code can't be that much slower by doing more.
+
+A loop that chases pointers showed why. On this virtual machine a read from anywhere in 16 MB takes 186 ns. Each step's work
+is cold, since a server sleeps between steps and wakes on any core. So the cost was not instructions but misses, and above all
+misses that wait for one another, or for a line that another thread has just written.
+
+## Options
+
+Times on a shared machine wander by a third. So old and new ran *at the same moment*, on the same 20 cores and seed,
+one run each. That shows differences of a few percent, but the figures compare only within a row.
+
+| attack | run | cores before | after |
+| --- | --- | --- | --- |
+| Tracks in a slab, named by key and fetched ahead. Connections and viewers fetched ahead. Other threads woken only for a step of over 8 ms. `sendmsg` for `writev` (98d1763) | `city --side 4` | 1.80 | 1.61 |
+| Parties sifted by the thread that looks, and the nearest found in the same pass. Rations' hands in step (5c2896c) | the view alone, as above | 0.74 | 0.67, one after the other |
+| Each cell refreshed by the thread that looks from it | `concert --fans 4000 --side 2` | 2.90 | 2.91 |
+| and a cell's viewers kept on one thread (9688824) | the same | 2.90 | 2.84 |
+| All of those, and [the host's share](write-path.md) | `city --side 4` | 1.99 | 1.61 |
+| Changes sent on before the feeds are taken in (5a048f8) | `concert --fans 5000 --side 2` | 3.22 | 3.22; p99.9 from 177 to 163 ms |
+| Sockets read on a second thread while the feeds are taken in (fc8ab52) | the same | 2.98 | 2.97; p99.9 from 181 to 174 ms |
+| Huge pages | `city --side 4`, `storm`, `border` | 1.61, 3.72, 2.90 | 1.53, 3.49, 2.73, but 75 MB more a server |
+
+The bots mattered too, since they share the machine. A fifth of their time went on looking up each enter and leave in a cold table.
+They now jot them down, and match them up later (22007cf).
+
+The tick's length is the other large lever. TICKS
+
+## Choice
+
+All but huge pages and the longer tick. Huge pages would put `city` 700 MB over its goal for memory, to save 5%. The tick stays
+at 100 ms because the 30 ms are the slack on which failovers, planned moves and crowds draw.
+
+With the first two rows and the bots' change, the concert's 20,000 fans held for the first time, on 15.2 cores.
+[docs/benchmarks.md](../docs/benchmarks.md) has the runs against the baseline, and where the CPU goes now.
+
+## Wrong guesses
+
+- **That neighbours must share a server.** We had put that at 2 cores, and planned to cluster each team by place. Measured
+  again, a compact eighth of the crowd cost 0.62 of a core against 0.74 for a scattered one, and moving 12,000 viewers to get there would
+  take longer than most crowds last. It wasn't built.
+- **That more threads are harmless.** `city` woke a second thread for 4 ms of work. And a step waited for every job to *begin*, even
+  with nothing left to do. The front is now one of its own pool, and takes such jobs back.
+- **That the later rows would bring the concert's CPU down.** They shorten the step, but it still takes about 15 cores. With the bots
+  the machine is three quarters busy, and each thread that we add slows the others.
