@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_world::{Moment, RegionId, ServerId};
 
-use super::CrowdCounters;
+use super::{CrowdCounters, team::Team};
 use crate::message::{Presence, Work};
 
 /// A helper retires only after this long without being needed, and one at a time.
@@ -70,36 +70,6 @@ struct Help {
     is_ready: bool,
     needed_at: Moment,
     team_size: usize,
-}
-
-/// Each member with its load: the usual server first, and then the helpers by id.
-#[derive(Default)]
-struct Team(Vec<(ServerId, Work)>);
-
-impl Team {
-    fn total(&self) -> Work {
-        self.0.iter().map(|(_, load)| load).sum()
-    }
-
-    fn mean(&self) -> Work {
-        self.total() / self.0.len().max(1) as Work
-    }
-
-    fn has(&self, server: ServerId) -> bool {
-        self.0.iter().any(|(member, _)| *member == server)
-    }
-
-    /// Draws a member, with odds in proportion to how far it is below `ceiling`.
-    fn draw(&self, ceiling: Work, lot: u64) -> Option<ServerId> {
-        let room = |load: &Work| ceiling.saturating_sub(*load);
-        let mut ticket = lot.checked_rem(self.0.iter().map(|(_, load)| room(load)).sum())?;
-        let holds_ticket = |(_, load): &&(_, Work)| {
-            let is_it = ticket < room(load);
-            ticket = ticket.saturating_sub(room(load));
-            is_it
-        };
-        self.0.iter().find(holds_ticket).map(|(server, _)| *server)
-    }
 }
 
 fn percent(share: Work, of: Work) -> Work {

@@ -7,14 +7,18 @@ mod feeds;
 mod frames;
 mod gateway;
 mod greeting;
+mod ground;
 mod inspection;
 mod load;
+mod pace;
+mod parting;
 mod recipients;
 mod requests;
 mod review;
 mod seal;
 mod seating;
 mod strain;
+mod team;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -25,18 +29,11 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use meridian_feed::{Delivery, Mirror};
 use meridian_placement::Map;
-use meridian_protocol::wire;
 use meridian_view::{Key, View};
 use meridian_world::{Moment, RegionId, ServerId, Stamp};
 
-pub use self::{
-    connection::{ConnectionId, Outlet},
-    counters::{CrowdCounters, FrontCounters},
-    frames::Workers,
-    strain::Relief,
-};
 use self::{
-    connection::{Connections, Farewell},
+    connection::Connections,
     frames::Desk,
     gateway::{Gateway, Order},
     recipients::Recipients,
@@ -45,31 +42,16 @@ use self::{
     strain::Strain,
     warden::Warden,
 };
+pub use self::{
+    connection::{ConnectionId, Outlet},
+    counters::{CrowdCounters, FrontCounters},
+    frames::Workers,
+    strain::Relief,
+};
 use crate::{
     Settings, ToFront, ToHost,
     message::{ForFront, ForHost, Instruction, News},
 };
-
-/// Each connection, and the seating, is reviewed once in this many steps.
-const STEPS_PER_REVIEW: usize = 5;
-/// So many connections are fetched at a time.
-const LOOKAHEAD: usize = 16;
-const STEPS_PER_TIDY: usize = 100;
-const MAX_MISSED_STEPS: u32 = 100;
-/// About as long as a server takes to get over an overload that has ended.
-const RETRY_AFTER_MS: u32 = 2000;
-/// Each arrival costs its new server a whole set, so viewers move slowly unless this one is leaving.
-const REDIRECTS_PER_STEP: usize = 2;
-const REDIRECTS_PER_STEP_WHEN_LEAVING: usize = 10;
-/// So many errands waiting for regions are a strain, and so many more are the limit.
-const BACKLOG_ERRANDS: usize = 1 << 17;
-const MAX_WAITING_ERRANDS: usize = 1 << 18;
-/// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
-/// waiting for the other. In pieces, they all work at the same time.
-const CHANGES_PER_STEP: usize = 16_384;
-const MAX_STEPS_OF_INTAKE: usize = 3;
-/// A writer with fewer than this waiting is never pushed back.
-const LIGHT_WRITER_ERRANDS: usize = 64;
 
 /// One server's clients: their sessions, their changes and their viewers.
 pub struct Front<O> {
@@ -131,7 +113,7 @@ impl<O: Outlet> Front<O> {
             seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
             strain: Strain::new(step, settings.view.steps_per_tick),
             spare_redirects: 0,
-            spare_intake: CHANGES_PER_STEP,
+            spare_intake: pace::CHANGES_PER_STEP,
             deliveries: Vec::new(),
             mirror,
             view: View::new(&map.world, settings.view),
@@ -224,20 +206,6 @@ impl<O: Outlet> Front<O> {
         }
     }
 
-    /// A client has gone. Its avatar stays for the grace period.
-    pub fn handle_disconnect(&mut self, id: ConnectionId) -> Option<O> {
-        self.touch_on_parting(id);
-        let mut connection = self.connections.remove(id)?;
-        self.counters.collect_refusals(&mut connection);
-        let was_throttled = connection.session.as_ref().is_some_and(|it| it.is_throttled);
-        self.counters.throttled_viewers -= usize::from(was_throttled);
-        self.gateway.writers.close(self.next_step, id);
-        connection.session.iter().for_each(|session| self.warden.leave(&session.badge));
-        self.counters.viewers -= usize::from(connection.viewer.is_some());
-        connection.viewer.into_iter().for_each(|viewer| self.view.remove_viewer(viewer));
-        Some(connection.outlet)
-    }
-
     /// The way to a client, while its connection is open.
     pub fn outlet_mut(&mut self, id: ConnectionId) -> Option<&mut O> {
         self.connections.get_mut(id).map(|connection| &mut connection.outlet)
@@ -247,17 +215,6 @@ impl<O: Outlet> Front<O> {
     pub fn is_arriving(&self, id: ConnectionId) -> bool {
         let session = self.connections.get(id).map(|connection| &connection.session);
         session.is_some_and(|s| s.as_ref().is_none_or(|s| s.watching_since.is_none()))
-    }
-
-    /// Whether to read from this client. Not reading is how writers are pushed back.
-    pub fn wants_input(&self, id: ConnectionId) -> bool {
-        let session = self.connections.get(id).and_then(|open| open.session.as_ref());
-        let is_coping = self.strain.relief() < Relief::PushingBack;
-        let room = if is_coping { MAX_WAITING_ERRANDS } else { BACKLOG_ERRANDS };
-        let has_room = (self.gateway.waiting < room && self.spare_intake > 0)
-            || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS;
-        has_room
-            && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
     }
 
     /// When to call [`Front::step`] next.
@@ -271,29 +228,11 @@ impl<O: Outlet> Front<O> {
         self.notice_stall(now);
         self.forward(now);
         self.steps += 1;
-        let stride = self.keep_time(now);
+        self.keep_time(now);
         self.make_rounds(now);
         self.settle_arrivals(now);
         self.write_frames(now, workers);
         self.tend_feeds(now);
-        // Slow steps must not slow the writers too.
-        self.spare_intake = CHANGES_PER_STEP * stride.clamp(1, MAX_STEPS_OF_INTAKE);
-    }
-
-    /// Plans the next step, and returns how many steps' time has passed since the last.
-    ///
-    /// Steps are the view's clock. After a hiccup the missed ones are counted, and all the viewers
-    /// who were due in them are served at once. Under strain that would make every step a long one,
-    /// with nothing read meanwhile. So then the view's clock runs slow instead.
-    fn keep_time(&mut self, now: Moment) -> usize {
-        let step = Duration::from_millis(self.settings.view.step_ms.into());
-        let is_strained = self.strain.relief() >= Relief::Rationing;
-        self.strain.note_step(now, self.gateway.waiting > BACKLOG_ERRANDS);
-        let missed = ((now - self.next_step).as_micros() / step.as_micros()) as u32;
-        self.next_step = self.next_step + step * (1 + missed);
-        let counted = if is_strained { 0 } else { missed.min(MAX_MISSED_STEPS) };
-        (0..counted).for_each(|_| self.view.step(&mut []));
-        1 + missed as usize
     }
 
     /// Sends clients' changes to their regions. [`Front::step`] does so too, for regions that it
@@ -331,11 +270,6 @@ impl<O: Outlet> Front<O> {
         self.to_host.pop_front()
     }
 
-    /// The next connection to close, once its last message has been given a moment to leave.
-    pub fn poll_closed(&mut self) -> Option<O> {
-        self.closed.pop()
-    }
-
     /// Whether this server takes viewers.
     pub fn is_open(&self) -> bool {
         self.seating.is_open()
@@ -369,48 +303,6 @@ impl<O: Outlet> Front<O> {
             mirrored_objects: self.mirror.object_count(),
             ..self.counters
         }
-    }
-
-    fn make_rounds(&mut self, now: Moment) {
-        if self.steps % STEPS_PER_REVIEW == 1 {
-            self.seating.review(now, self.mirror.is_complete(), self.mirror.delivered_revision());
-            self.tell_host(Instruction::Announce(self.seating.presence()));
-        }
-        if self.steps.is_multiple_of(STEPS_PER_TIDY) {
-            self.gateway.writers.tidy(now);
-            self.warden.tidy(now);
-            self.tell_host(Instruction::Owners { owners: self.owners().collect(), are_new: false });
-        }
-        self.spare_redirects = match self.seating.is_leaving() {
-            true => REDIRECTS_PER_STEP_WHEN_LEAVING,
-            false => REDIRECTS_PER_STEP,
-        };
-        for ids in self.connections.share(self.steps, STEPS_PER_REVIEW).chunks(LOOKAHEAD) {
-            self.expect(ids);
-            let viewers = ids.iter().filter_map(|&id| self.connections[id].viewer.as_ref());
-            viewers.for_each(|viewer| self.view.expect_place_of(viewer));
-            for &id in ids {
-                if let Err(farewell) = self.review(now, id) {
-                    self.end(now, id, Some(farewell));
-                }
-            }
-        }
-        self.mind_the_adrift(now);
-    }
-
-    fn end(&mut self, now: Moment, id: ConnectionId, farewell: Option<Farewell>) {
-        if let Some(Farewell(reason, message)) = farewell {
-            tracing::debug!(?reason, message, "closed a connection");
-            self.counters.closes[reason as usize] += 1;
-            let connection = &mut self.connections[id];
-            let retry_after_ms =
-                if reason == wire::close::Reason::Busy { RETRY_AFTER_MS } else { 0 };
-            let close = wire::Close { reason: reason.into(), message, retry_after_ms };
-            connection.notice.close = Some(close);
-            connection.speak(now, &mut Vec::new());
-        }
-        let outlet = self.handle_disconnect(id);
-        self.closed.extend(outlet);
     }
 
     fn tell_host(&mut self, instruction: Instruction) {

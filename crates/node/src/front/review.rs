@@ -7,8 +7,16 @@ use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
 use super::{ConnectionId, Front, Outlet, Relief, connection::Farewell, track::Subject};
-use crate::mesh;
+use crate::message::Instruction;
 
+/// Each connection, and the seating, is reviewed once in this many steps.
+const STEPS_PER_REVIEW: usize = 5;
+/// So many connections are fetched at a time.
+const LOOKAHEAD: usize = 16;
+const STEPS_PER_TIDY: usize = 100;
+/// Each arrival costs its new server a whole set, so viewers move slowly unless this one is leaving.
+const REDIRECTS_PER_STEP: usize = 2;
+const REDIRECTS_PER_STEP_WHEN_LEAVING: usize = 10;
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
 /// Under strain every move is slow, and to mirror more for each would add to the strain.
@@ -16,12 +24,8 @@ const STRAINED_REDIRECT_GRACE: Duration = Duration::from_millis(900);
 const REDIRECT_AGAIN: Duration = Duration::from_secs(1);
 /// A place that the client gave counts for this long, and then the mirror knows better.
 const PLACE_LIFE: Duration = Duration::from_millis(500);
-/// Lets every feed come as far as the viewer's old server had, not just the nearest.
-const ARRIVAL: Duration = Duration::from_millis(40);
 /// How often a region is asked where an avatar is that the mirror lacks.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
-/// A touch this recent needn't be repeated, so a moving viewer's change of server costs none.
-const FRESH_TOUCH: Duration = Duration::from_millis(200);
 /// A session is promised to hear of a newer login within 2 s.
 const MAX_TOUCH_INTERVAL: Duration = Duration::from_millis(1700);
 /// How long a client has to follow its Hello with a Watch, and its Watch with a login.
@@ -31,7 +35,34 @@ const LAST_ANSWERS: Duration = Duration::from_secs(1);
 const MAX_BACKED_UP: Duration = Duration::from_secs(15);
 
 impl<O: Outlet> Front<O> {
-    pub(super) fn review(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
+    pub(super) fn make_rounds(&mut self, now: Moment) {
+        if self.steps % STEPS_PER_REVIEW == 1 {
+            self.seating.review(now, self.mirror.is_complete(), self.mirror.delivered_revision());
+            self.tell_host(Instruction::Announce(self.seating.presence()));
+        }
+        if self.steps.is_multiple_of(STEPS_PER_TIDY) {
+            self.gateway.writers.tidy(now);
+            self.warden.tidy(now);
+            self.tell_host(Instruction::Owners { owners: self.owners().collect(), are_new: false });
+        }
+        self.spare_redirects = match self.seating.is_leaving() {
+            true => REDIRECTS_PER_STEP_WHEN_LEAVING,
+            false => REDIRECTS_PER_STEP,
+        };
+        for ids in self.connections.share(self.steps, STEPS_PER_REVIEW).chunks(LOOKAHEAD) {
+            self.expect(ids);
+            let viewers = ids.iter().filter_map(|&id| self.connections[id].viewer.as_ref());
+            viewers.for_each(|viewer| self.view.expect_place_of(viewer));
+            for &id in ids {
+                if let Err(farewell) = self.review(now, id) {
+                    self.end(now, id, Some(farewell));
+                }
+            }
+        }
+        self.mind_the_adrift(now);
+    }
+
+    fn review(&mut self, now: Moment, id: ConnectionId) -> Result<(), Farewell> {
         let is_pushed_back = !self.wants_input(id);
         let connection = &mut self.connections[id];
         self.counters.collect_refusals(connection);
@@ -66,7 +97,7 @@ impl<O: Outlet> Front<O> {
 
     /// Minds the viewers whose avatars are lost or out of the mirror's sight. Their sets are growing
     /// old, so they can't wait for their turn to be reviewed.
-    pub(super) fn mind_the_adrift(&mut self, now: Moment) {
+    fn mind_the_adrift(&mut self, now: Moment) {
         if self.view.take_has_lost_an_avatar() {
             self.adrift.extend(self.connections.iter_mut().map(|connection| connection.id));
         }
@@ -128,18 +159,6 @@ impl<O: Outlet> Front<O> {
         Ok(())
     }
 
-    /// An avatar's grace runs from when its client went, which may be long after the last touch.
-    pub(super) fn touch_on_parting(&mut self, id: ConnectionId) {
-        let session = self.connections.get(id).and_then(|open| open.session.as_ref());
-        let avatar = session.and_then(|session| session.avatar.as_ref());
-        let now = self.next_step;
-        if let Some(avatar) =
-            avatar.filter(|it| it.lost.is_none() && now - it.touched_at > FRESH_TOUCH)
-        {
-            self.ask(now, (id, Subject::Object(avatar.id)), 0, Errand::Touch(avatar.id));
-        }
-    }
-
     /// Sends a client to the server where it belongs, and makes room for it here meanwhile.
     pub(super) fn usher(&mut self, now: Moment, id: ConnectionId) {
         let connection = &mut self.connections[id];
@@ -185,44 +204,5 @@ impl<O: Outlet> Front<O> {
         self.connections[id].notice.redirect =
             Some(wire::Redirect { url: member.client_url.clone() });
         self.counters.redirects += 1;
-    }
-
-    /// Lets the view drop what a newcomer holds, once the mirror can be trusted not to have it.
-    pub(super) fn settle_arrivals(&mut self, now: Moment) {
-        if self.arrivals.is_empty() {
-            return;
-        }
-        let delivered = self.mirror.delivered_revision();
-        let stopped: Vec<_> = self.mirror.stopped_regions().collect();
-        let silence = 2 * mesh::beat_interval(self.map.members.len());
-        let is_missing_a_feed = self.mirror.is_missing_a_feed(now, silence);
-        self.arrivals.retain(|&id| {
-            let Some(connection) = self.connections.get_mut(id) else { return false };
-            let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)
-            else {
-                return false;
-            };
-            let Some(floor) = session.avatar.as_ref().and_then(|avatar| avatar.arriving) else {
-                return false;
-            };
-            let Some(place) = self.view.place_of(viewer) else { return true };
-            let region = self.map.world.land.region_at(place);
-            self.mirror.await_stamp(region, floor);
-            let has_arrived = session.watching_since.is_some_and(|then| now - then >= ARRIVAL)
-                && self.mirror.passed(region) >= floor
-                && self.seating.revision_covering(place).is_some_and(|r| Some(r) <= delivered);
-            if has_arrived && is_missing_a_feed && viewer.is_unsettled() {
-                // What is dropped for want of a feed looks deleted, and perhaps is. Nothing may come
-                // back to the client from before this moment.
-                viewer.raise_floor(self.clock);
-                self.floor = self.floor.max(self.clock);
-                self.counters.blind_arrivals += u64::from(!stopped.is_empty());
-                stopped.iter().for_each(|&region| session.warn(region, &mut connection.notice));
-            }
-            if has_arrived {
-                viewer.settle();
-            }
-            !has_arrived
-        });
     }
 }

@@ -13,7 +13,7 @@ use meridian_feed::Interest;
 use meridian_placement::{Map, Standing};
 use meridian_world::{Area, Land, Moment, Place, RegionId, ServerId};
 
-use super::{CrowdCounters, crowds::Crowds};
+use super::{CrowdCounters, crowds::Crowds, ground::Ground};
 use crate::message::{Presence, Work};
 
 /// A viewer stays with its server this far past the border, so that pacing along one costs nothing.
@@ -31,8 +31,6 @@ const LONGEST_REST: Duration = Duration::from_secs(3);
 const NOTICE: Duration = Duration::from_secs(2);
 /// Well within the notice.
 const REVIEWS_TO_COVER: usize = 8;
-/// A region stays mirrored this long after the last need of it.
-const COVER_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Seating {
     me: ServerId,
@@ -51,15 +49,7 @@ pub(super) struct Seating {
     /// For each region, the server for its viewers.
     seats: Vec<ServerId>,
     crowds: Crowds,
-    covered: BTreeMap<RegionId, Cover>,
-    /// Whether `covered` has changed since the interest was last drawn.
-    is_cover_new: bool,
-}
-
-struct Cover {
-    needed_at: Moment,
-    /// The first revision of the interest to have the region.
-    revision: Option<u64>,
+    ground: Ground,
 }
 
 impl Seating {
@@ -77,8 +67,7 @@ impl Seating {
             rests_until: Moment(0),
             seats,
             crowds: Crowds::new(me, comfort),
-            covered: BTreeMap::new(),
-            is_cover_new: false,
+            ground: Ground::default(),
         };
         seating.count_domains();
         seating
@@ -118,16 +107,14 @@ impl Seating {
             let seat = seat.or_else(|| self.any_trusted(region.0.into()).filter(|_| !self.is_open));
             self.seats[region.index()] = seat.unwrap_or(self.me);
             if claimant == Some(self.me) {
-                self.cover(now, region);
+                self.ground.cover(now, region);
             }
         }
         if is_willing {
             self.cover_coming_regions(now);
         }
         self.review_crowds(now, delivered);
-        let before = self.covered.len();
-        self.covered.retain(|_, cover| now - cover.needed_at < COVER_LIFE);
-        self.is_cover_new |= self.covered.len() < before;
+        self.ground.give_up_the_unneeded(now);
     }
 
     fn rest_after_absence(&mut self, now: Moment) {
@@ -149,21 +136,23 @@ impl Seating {
     fn cover_coming_regions(&mut self, now: Moment) {
         let is_next = |region: &RegionId| self.map.servers_of(*region).first() == Some(&self.me);
         let (old, new): (Vec<_>, Vec<_>) =
-            self.land().regions().filter(is_next).partition(|it| self.covered.contains_key(it));
+            self.land().regions().filter(is_next).partition(|&it| self.ground.has(it));
         let share = (old.len() + new.len()).div_ceil(REVIEWS_TO_COVER);
-        old.into_iter().chain(new.into_iter().take(share)).for_each(|it| self.cover(now, it));
+        old.into_iter()
+            .chain(new.into_iter().take(share))
+            .for_each(|it| self.ground.cover(now, it));
     }
 
     fn review_crowds(&mut self, now: Moment, delivered: Option<u64>) {
         let peers: Vec<_> = self.trusted.iter().map(|id| (*id, &self.peers[id].1)).collect();
-        let revision = |region| self.covered.get(&region).and_then(|cover| cover.revision);
-        let is_mirrored = |region| revision(region).is_some_and(|first| Some(first) <= delivered);
+        let is_mirrored =
+            |region| self.ground.revision(region).is_some_and(|first| Some(first) <= delivered);
         self.crowds.review(now, &peers, &self.seats, is_mirrored);
         if !self.is_open {
             self.crowds.withdraw();
         }
         for region in self.crowds.helped_regions().collect::<Vec<_>>() {
-            self.cover(now, region);
+            self.ground.cover(now, region);
         }
     }
 
@@ -248,25 +237,23 @@ impl Seating {
     /// Returns whether it is wide enough.
     pub fn accommodate(&mut self, now: Moment, place: Place, insist: bool) -> bool {
         let region = self.region_for(place);
-        let is_accommodated = insist || self.covered.contains_key(&region);
+        let is_accommodated = insist || self.ground.has(region);
         if is_accommodated {
-            self.cover(now, region);
+            self.ground.cover(now, region);
         }
         is_accommodated
     }
 
     /// The first revision of the interest that was wide enough for a viewer at `place`.
     pub fn revision_covering(&self, place: Place) -> Option<u64> {
-        self.regions_near(place).filter_map(|region| self.covered.get(&region)?.revision).min()
+        self.regions_near(place).filter_map(|region| self.ground.revision(region)).min()
     }
 
     /// Hands a changed interest to `apply`, which returns its revision.
     pub fn update_interest(&mut self, apply: impl FnOnce(Interest) -> u64) {
-        if std::mem::take(&mut self.is_cover_new) {
-            let widened = |&region| self.land().area_of(region).widened(self.keep_mm() + SLACK_MM);
-            let revision = apply(Interest::new(self.covered.keys().map(widened)));
-            self.covered.values_mut().for_each(|cover| _ = cover.revision.get_or_insert(revision));
-        }
+        let (land, margin_mm) = (self.land(), self.keep_mm() + SLACK_MM);
+        let widened = |region| land.area_of(region).widened(margin_mm);
+        self.ground.redraw(|regions| apply(Interest::new(regions.into_iter().map(widened))));
     }
 
     /// Other servers for a client to try if it loses this one, the likeliest first.
@@ -318,12 +305,6 @@ impl Seating {
 
     fn any_trusted(&self, lot: u64) -> Option<ServerId> {
         pick(&self.trusted, lot)
-    }
-
-    fn cover(&mut self, now: Moment, region: RegionId) {
-        let cover = self.covered.entry(region).or_insert(Cover { needed_at: now, revision: None });
-        cover.needed_at = now;
-        self.is_cover_new |= cover.revision.is_none();
     }
 
     /// The region on whose account a viewer at `place` is here.
