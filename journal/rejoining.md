@@ -84,6 +84,7 @@ That rule needs two more. The model finds a fork without any one of the three, a
   the other two rules, that story still forked the real code. So a leader commits an entry before it sends an
   empty disk a snapshot, which can delay the snapshot by a heartbeat.
 
+With all three, random faults passed 30,000 fresh seeds (`SEEDS=500000..530000`, at 513c00d).
 The model moves a voter in one step, and has no forced recovery and no servers that are forgotten.
 
 ## Wrong guesses

@@ -51,6 +51,9 @@ longest after one machine's failure.
 | ed09983 | 3,000,000 | 100,000 | **none** | 0.77 s, 2.0 s, 3.8 s |
 | 3fd7c69 | 4,000,000 | 100,000 | 4042602, `late` by 11 ms, fixed in 9f2e9c6. It fails at ed09983 too | 0.77 s, 2.0 s, 2.8 s |
 | 9f2e9c6 | 6,000,000 | stopped at about 80,000 | none | |
+| a210108 | 7,000,000 | 4,000 | none | 0.77 s, 1.7 s, 2.1 s |
+| 513c00d | 7,100,000 | 30,000 | none | 0.77 s, 1.7 s, 2.6 s |
+| fc8ab52 | 7,200,000 and 7,210,000 | 4,000 and 12,000 | none | 0.77 s, 1.8 s, 2.3 s |
 
 The sweeps that were stopped are sized by their CPU time. A clean sweep shows that failures are rare, and not
 that there are none. The one at ed09983 made 132 million changes, in 99 core-minutes of a release build,

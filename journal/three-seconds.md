@@ -47,6 +47,13 @@ In the run with 3.6 s, all was well from 2.3 s on, but for one check of one view
 Redirect. We infer that this was because that server had been slow to open a socket 1.8 s earlier: the audit's client
 counts that as a failure, and the SDKs don't. [The advice](../docs/protocol.md#losing-a-server) now says which is meant.
 
+**What the haste costs a large crowd is not known.** We tried `bench concert --fans 3000 --servers 6 --faults pause
+--seconds 24 --seed 771` without it (0a3d24a) and with it (6fdfaf7), but builds took most of the cores. Both runs were
+invalid, and neither had caught up 90 s after its last change was due. The bench then read back a world that was still
+being written, and we take its thousands of `lost` and few `two_owners` to come from that. At acbb239, with
+[more room under overload](overload.md) and quieter cores, the run was valid and nothing was wrong. It had 4,874 misses
+of time, and its longest pause was 4.0 s, which ended with one state that was under 1 ms overdue.
+
 A server that its peers reach but its clients don't is lost to nobody, so a crowd gets no haste then.
 
 ## Wrong guesses
