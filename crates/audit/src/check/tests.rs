@@ -283,6 +283,20 @@ fn a_new_server_drops_what_is_in_sight_only_once_it_has_waited_and_named_its_reg
 }
 
 #[test]
+fn in_a_fault_it_may_also_drop_what_has_just_come_into_sight() {
+    let dropped = |broken, at_ms, faults| {
+        expect(broken, |it| {
+            it.told.splice(1..1, (at_ms..).zip([Told::Move, Told::Drop, Told::Enter((1, 10_000))]));
+            it.told[4].0 = it.told[4].0.max(at_ms + 3);
+            it.faults = faults;
+        });
+    };
+    dropped(&[], 1300, vec![fault_at(1000)]);
+    dropped(&[Dropped], 2250, vec![fault_at(1000)]);
+    dropped(&[Dropped, Late, Flicker], 1300, vec![]);
+}
+
+#[test]
 fn no_region_is_called_stopped_without_a_fault() {
     expect(&[Refused], |it| it.told.push((5000, Told::Stopped(0))));
 }
