@@ -45,7 +45,7 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | 071fc15 | The audit rules out far objects before it checks a witness | A check took over five minutes | Stands. Whatever is held is still checked, and the rectangles cover every version in the window. A record with 248 misses gave the same ones, second by second |
 | 43366c5 | The audit's client keeps to the Welcome's window, always follows its own server's Redirect, and doesn't shun a server that only lost a race | It was rightly closed after a blackout, once the window had shrunk. The protocol's page now says the rest | Stands. It changes the client to follow the protocol, and no check. Changes that wait are still timed from when they were scheduled |
 | none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reader didn't see the logs. No excuse is longer, both counts are published, and both fail |
-| the commit that adds this row | A leave shows no deletion to a viewer whose avatar the checker could not trace | Seed 9307253: `order`, where the viewer had walked 22 mm out of sight and back, on a stale mirror. With no known place, every object had counted as in sight | Awaits a second reader |
+| b3066f5 | A leave shows no deletion to a viewer whose avatar the checker could not trace | Seed 9307253: `order`, where the viewer had walked 22 mm out of sight and back, on a stale mirror. With no known place, every object had counted as in sight | Stands. The old check was true of an empty list of places. It is the blind spot of bca7d1e, no wider: versions that were sent still set the floor, and a traced avatar with no place is still a violation |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.
