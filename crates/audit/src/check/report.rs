@@ -64,8 +64,8 @@ struct Violations {
 #[derive(Default)]
 struct Findings {
     violations: BTreeMap<Promise, Violations>,
-    /// For each fault, the last moment at which it excused something.
-    last_excused_us: BTreeMap<usize, u64>,
+    /// For each fault, the last moment at which it excused something, and what.
+    last_excused: BTreeMap<usize, (u64, String)>,
     tallies: BTreeMap<&'static str, u64>,
 }
 
@@ -100,8 +100,10 @@ impl Report {
             }
             let excuses = |it: &Fault| (it.start_us..it.end_us + EXCUSED_US).contains(&at_us);
             if let Some(fault) = self.faults.iter().rposition(excuses) {
-                let last_us = findings.last_excused_us.entry(fault).or_default();
-                *last_us = at_us.max(*last_us);
+                let last = findings.last_excused.entry(fault).or_default();
+                if at_us > last.0 {
+                    *last = (at_us, format!("{promise:?}, {}", evidence()));
+                }
                 return;
             }
         }
@@ -187,8 +189,9 @@ impl fmt::Display for Report {
                 self.seconds(*start_us),
                 self.seconds(*end_us)
             )?;
-            if let Some(last_us) = self.findings().last_excused_us.get(&index) {
-                write!(out, ": last excuse {} ms after", last_us.saturating_sub(*end_us) / MS)?;
+            if let Some((last_us, evidence)) = self.findings().last_excused.get(&index) {
+                let after_ms = last_us.saturating_sub(*end_us) / MS;
+                write!(out, ": last excuse {after_ms} ms after ({evidence:.160})")?;
             }
             writeln!(out)?;
         }
