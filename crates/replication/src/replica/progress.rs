@@ -19,7 +19,7 @@ use crate::{
 
 /// A log grows to this many times its snapshot before the next is taken. The spread keeps
 /// replicas from all taking theirs at once.
-const LOG_GROWTH: std::ops::Range<f64> = 3.0..5.0;
+const LOG_GROWTH: std::ops::Range<f64> = 5.0..8.0;
 /// More messages than this waiting for one write are dropped, like any lost message.
 const MAX_HELD_MESSAGES: usize = 1024;
 
