@@ -17,7 +17,8 @@ use crate::message::{Presence, Work};
 
 /// A helper retires only after this long without being needed, and one at a time.
 const CALM: Duration = Duration::from_secs(3);
-/// A writer is a large piece of load, and takes this long to show in its new server's.
+/// A writer takes this long to show in its new server's load. A quarter of the writing may go in
+/// that time, or one writer.
 const WRITER_MOVE: Duration = Duration::from_millis(700);
 
 /// The region's owner sends its whole feed to each member.
@@ -250,11 +251,12 @@ impl Crowds {
 
     /// Another server for a client that only writes, if writers alone are too much for this one.
     pub fn shed_writer(&mut self, now: Moment, work: Work, lot: u64) -> Option<ServerId> {
-        let is_worth_it = self.writing() > self.comfort / 2 && work > self.writing() / 32;
+        let is_worth_it = self.writing() > self.comfort / 2 && work > self.writing() / 512;
         let ceiling = self.load().saturating_sub(work + work / 2);
         let may_go = is_worth_it && now >= self.sheds_writers_from;
         let lighter = self.everyone.draw(ceiling, lot).filter(|_| may_go)?;
-        self.sheds_writers_from = now + WRITER_MOVE;
+        let quarters = (4 * work) as f64 / self.writing() as f64;
+        self.sheds_writers_from = now + WRITER_MOVE.mul_f64(quarters.min(1.0));
         Some(lighter)
     }
 
@@ -369,6 +371,16 @@ mod tests {
         );
         assert!(crowds.shed_writer(now, COMFORT / 2, 5).is_some_and(|to| to != ServerId(0)));
         assert_eq!(crowds.shed_writer(now, COMFORT / 2, 5), None);
+    }
+
+    #[test]
+    fn many_small_writers_go_a_quarter_at_a_time() {
+        let mut cluster = Cluster::new();
+        cluster.servers[0].count(None, 100 * COMFORT);
+        cluster.run(1);
+        let (now, crowds) = (cluster.now, &mut cluster.servers[0]);
+        let moments = (0..700).map(|ms| now + Duration::from_millis(ms));
+        assert_eq!(moments.filter_map(|now| crowds.shed_writer(now, COMFORT, 5)).count(), 25);
     }
 
     #[test]
