@@ -244,8 +244,14 @@ impl Host {
 
     /// The next thing to write and fsync.
     pub fn poll_write(&mut self) -> Option<Write> {
-        self.catch_up();
-        if self.next_write.is_some() { None } else { self.replicas.poll_write() }
+        if self.next_write.is_some() {
+            return None;
+        }
+        // The disk can be at work while entries are applied.
+        self.replicas.poll_write().or_else(|| {
+            self.catch_up();
+            self.replicas.poll_write()
+        })
     }
 
     /// The next thing to tell this server's front.
