@@ -17,8 +17,8 @@ use crate::message::{Presence, Work};
 
 /// A helper retires only after this long without being needed, and one at a time.
 const CALM: Duration = Duration::from_secs(3);
-/// A writer takes this long to show in its new server's load. A quarter of the writing may go in
-/// that time, or one writer.
+/// A writer takes this long to show in its new server's load. Half of what a server has above the
+/// mean may go in that time, or one writer.
 const WRITER_MOVE: Duration = Duration::from_millis(700);
 
 /// The region's owner sends its whole feed to each member.
@@ -255,8 +255,9 @@ impl Crowds {
         let ceiling = self.load().saturating_sub(work + work / 2);
         let may_go = is_worth_it && now >= self.sheds_writers_from;
         let lighter = self.everyone.draw(ceiling, lot).filter(|_| may_go)?;
-        let quarters = (4 * work) as f64 / self.writing() as f64;
-        self.sheds_writers_from = now + WRITER_MOVE.mul_f64(quarters.min(1.0));
+        let allowance = self.load().saturating_sub(self.everyone.mean()) / 2;
+        let share = work as f64 / allowance.max(work) as f64;
+        self.sheds_writers_from = now + WRITER_MOVE.mul_f64(share);
         Some(lighter)
     }
 
@@ -374,13 +375,17 @@ mod tests {
     }
 
     #[test]
-    fn many_small_writers_go_a_quarter_at_a_time() {
-        let mut cluster = Cluster::new();
-        cluster.servers[0].count(None, 100 * COMFORT);
-        cluster.run(1);
-        let (now, crowds) = (cluster.now, &mut cluster.servers[0]);
-        let moments = (0..700).map(|ms| now + Duration::from_millis(ms));
-        assert_eq!(moments.filter_map(|now| crowds.shed_writer(now, COMFORT, 5)).count(), 25);
+    fn small_writers_go_quickly_only_from_a_server_far_above_the_mean() {
+        let shed_in_700_ms = |others_load| {
+            let (mut crowds, other) = (
+                Crowds::new(ServerId(0), COMFORT),
+                Presence { load: others_load, ..Presence::default() },
+            );
+            crowds.count(None, 100 * COMFORT);
+            crowds.review(Moment(0), &[(ServerId(1), &other)], &[], |_| true);
+            (0..700).filter_map(|ms| crowds.shed_writer(Moment(ms * 1000), COMFORT, 5)).count()
+        };
+        assert_eq!((shed_in_700_ms(0), shed_in_700_ms(96 * COMFORT)), (25, 1));
     }
 
     #[test]
