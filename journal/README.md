@@ -14,6 +14,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
+| [The write path](write-path.md) | Followers apply in batches, a slot has one fsync, and small writers spread out. | measured together; two rivals argued |
 | [Partial partitions](partial-partitions.md) | Relay through a third server. | argued |
 | [Lost letters](lost-letters.md) | Retries back off for silence, but not for a known loss. | simulated |
 | **Serving viewers** | | |
@@ -24,6 +25,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
+| [Backlogs](backlogs.md) | Logins are refused only when rationing fails, and a backlog leaves few receipts. | measured together; two rivals argued |
 | [One beat](one-beat.md) | Servers step together, so that fewer packets wake anyone. | measured |
 | [Cold memory](cold-memory.md) | Fetch ahead, and keep each cell on one thread. The tick stays at 100 ms. | measured |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |

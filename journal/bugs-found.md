@@ -49,3 +49,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A session could hear of a newer login 39 ms later than the 2 s promised. | the same run | Avatars are touched every 1.7 s |
 | Two servers of a crowd passed 700 viewers a second back and forth for ever. Each was heavy for one of its teams, and shed within another. | watching the metrics of `crowd-sudden` | Each team's surplus is its own |
 | A server that heard nobody kept its regions for 2 s, and a crowd added 1.6 s to any failover. | the audit, 3.1 to 3.6 s against a goal of 3 | [three-seconds.md](three-seconds.md) |
+| A backlog of changes to one object cost its square, in the gateway and again in each replica's receipts. | reading the code, after `surge` recovered slowly | [backlogs.md](backlogs.md) |
+| A server with more than 32 equal writers shed none of them, however much they wrote. | watching the metrics of `stampede` | Small writers are shed too (64a1f12) |

@@ -41,7 +41,7 @@ writes stopped. The second (9635042) was then tried harder, one run each:
 | `--scale 0.7`, 40 s | 1, shared by mistake with a busy program | well beyond that | **It collapsed**: 239 losses of touch, 2.7 GB, and not read back 50 s after the end |
 
 So there is still a load at which heartbeats are late, feeds start again from snapshots, and that work
-keeps them late. Giving heartbeats a thread and a link of their own is the next thing to try.
+keeps them late. [Backlogs](backlogs.md) takes the story on from here.
 
 ## Choice
 

@@ -24,7 +24,7 @@ much of each to use. These were decided by reading their source; only the choice
 
 The right-hand column. Only acknowledgements, votes and promises wait for the disk. A log grows
 to between three and five times its snapshot, at random, so replicas don't take theirs together.
-Memory keeps it back to the snapshot before last.
+Memory keeps it back to the snapshot before last. ([Since changed](write-path.md).)
 
 The engine can't tell a torn write from damage earlier in its last file, and drops both silently.
 It also drops all files before a missing one. So a 16-byte file beside the log counts the records
