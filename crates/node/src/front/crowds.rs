@@ -23,6 +23,10 @@ const WRITER_MOVE: Duration = Duration::from_millis(700);
 
 /// The region's owner sends its whole feed to each member.
 const MAX_TEAM: usize = 16;
+/// Each member past this many counts as load on the owner, so that it is left to feed the others.
+/// A smaller team can't spare it.
+const SMALL_TEAM: usize = 8;
+const FEEDING_OF_COMFORT: Work = 33;
 
 /// Shares of a load, in percent. The gaps between them are what prevents oscillation.
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
@@ -55,6 +59,8 @@ pub(super) struct Crowds {
     /// write: as last counted, and being counted.
     carried: BTreeMap<Option<RegionId>, Work>,
     tally: BTreeMap<Option<RegionId>, Work>,
+    /// The work of feeding the large teams of this server's own regions.
+    feeding: Work,
     /// Every server that takes clients.
     everyone: Team,
     sheds_writers_from: Moment,
@@ -84,6 +90,7 @@ impl Crowds {
             comfort,
             carried: BTreeMap::new(),
             tally: BTreeMap::new(),
+            feeding: 0,
             everyone: Team::default(),
             sheds_writers_from: Moment(0),
             helping: BTreeMap::new(),
@@ -108,6 +115,10 @@ impl Crowds {
         is_mirrored: impl Fn(RegionId) -> bool,
     ) {
         self.carried = std::mem::take(&mut self.tally);
+        let own =
+            self.teams.iter().filter(|(region, _)| seats.get(region.index()) == Some(&self.me));
+        let fed: usize = own.map(|(_, team)| team.0.len().saturating_sub(SMALL_TEAM)).sum();
+        self.feeding = fed as Work * percent(FEEDING_OF_COMFORT, self.comfort);
         let invitations = peers.iter().flat_map(|(_, said)| &said.invitations);
         for &(region, _) in invitations.filter(|(_, guest)| *guest == self.me) {
             let help = Help { is_ready: false, needed_at: now, team_size: 0 };
@@ -159,7 +170,7 @@ impl Crowds {
             self.carried.iter().filter_map(|(r, work)| Some((*work, (*r)?))).collect();
         heaviest_first.sort_unstable_by(|a, b| b.cmp(a));
 
-        let all = self.load() - self.writing();
+        let all = self.load() - self.writing() - self.feeding;
         let mut unhelped = all;
         for (work, region) in heaviest_first {
             if unhelped <= all / 2 {
@@ -271,7 +282,7 @@ impl Crowds {
     }
 
     fn load(&self) -> Work {
-        self.carried.values().sum()
+        self.carried.values().sum::<Work>() + self.feeding
     }
 }
 
@@ -281,7 +292,7 @@ mod tests {
 
     const COMFORT: Work = 1000;
 
-    /// Eight servers, each the usual one for its own region, with viewers of one unit of work each.
+    /// Servers, each the usual one for its own region, with viewers of one unit of work each.
     struct Cluster {
         servers: Vec<Crowds>,
         said: Vec<Presence>,
@@ -293,10 +304,14 @@ mod tests {
 
     impl Cluster {
         fn new() -> Self {
-            let servers = (0..8).map(|id| Crowds::new(ServerId(id), COMFORT)).collect();
-            let (said, viewers) = (vec![Presence::default(); 8], Vec::new());
+            Self::of(8)
+        }
+
+        fn of(size: u32) -> Self {
+            let servers = (0..size).map(|id| Crowds::new(ServerId(id), COMFORT)).collect();
+            let (said, viewers) = (vec![Presence::default(); size as usize], Vec::new());
             let mut cluster = Self { servers, said, viewers, now: Moment(0), moves: 0 };
-            (0..8).for_each(|region| cluster.arrive(region, 300));
+            (0..size).for_each(|region| cluster.arrive(region, 300));
             cluster
         }
 
@@ -308,7 +323,7 @@ mod tests {
         }
 
         fn run(&mut self, reviews: usize) {
-            let seats: Vec<_> = (0..8).map(ServerId).collect();
+            let seats: Vec<_> = (0..self.servers.len() as u32).map(ServerId).collect();
             for _ in 0..reviews {
                 self.now = self.now + Duration::from_millis(100);
                 for (n, (region, server)) in self.viewers.iter_mut().enumerate() {
@@ -409,5 +424,17 @@ mod tests {
         check(&[(3, 20_000)]);
         check(&[(0, 5000), (1, 5000), (2, 5000), (3, 5000)]);
         check(&[(0, 12_000), (5, 3000), (7, 800)]);
+    }
+
+    #[test]
+    fn the_owner_of_a_crowd_with_a_large_team_is_spared_its_viewers() {
+        let mut cluster = Cluster::of(32);
+        cluster.arrive(0, 16_000);
+        cluster.run(300);
+        cluster.moves = 0;
+        cluster.run(600);
+        let on_the_owner = cluster.viewers.iter().filter(|(_, server)| server.0 == 0).count();
+        assert!(on_the_owner < 100, "it has {on_the_owner}");
+        assert_eq!(cluster.moves, 0);
     }
 }
