@@ -49,6 +49,11 @@ impl Message {
         kinds.iter().any(|&kind| kind as u8 == raft.kind)
     }
 
+    #[cfg(test)]
+    pub(crate) fn is_snapshot(&self) -> bool {
+        matches!(&self.body, Body::Raft(raft) if raft.snapshot.is_some())
+    }
+
     /// About how many bytes of entries or snapshot it carries.
     pub fn payload_bytes(&self) -> usize {
         let Body::Raft(raft) = &self.body else { return 0 };

@@ -40,6 +40,8 @@ pub(super) struct Peer {
     pub heard_at: Moment,
     pub beats_kept_up: u32,
     has_answered_beat: bool,
+    /// Whether it has been sent a snapshot since the last heartbeat.
+    has_had_snapshot: bool,
     /// For a learner, where the log ended when it was enrolled. Once it holds that much, it holds
     /// all that an earlier replica on its server can have acknowledged.
     pub goal: Option<u64>,
@@ -47,7 +49,14 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn new(id: ReplicaId, now: Moment, goal: Option<u64>) -> Self {
-        Self { id, heard_at: now, beats_kept_up: 0, has_answered_beat: false, goal }
+        Self {
+            id,
+            heard_at: now,
+            beats_kept_up: 0,
+            has_answered_beat: false,
+            has_had_snapshot: false,
+            goal,
+        }
     }
 
     fn is_gone(&self, cx: &Context) -> bool {
@@ -58,6 +67,13 @@ impl Peer {
 impl Office {
     pub fn note_committed(&mut self, size_bytes: usize) {
         self.uncommitted_bytes = self.uncommitted_bytes.saturating_sub(size_bytes);
+    }
+
+    /// A follower that wakes acknowledges a long queue of old entries, and the library answers
+    /// each acknowledgement with the whole snapshot.
+    pub fn take_turn_for_snapshot(&mut self, to: ReplicaId) -> bool {
+        let peer = self.peers.iter_mut().find(|peer| peer.id == to);
+        peer.is_none_or(|peer| !mem::replace(&mut peer.has_had_snapshot, true))
     }
 
     pub fn learners(&self) -> impl Iterator<Item = &Peer> {
@@ -239,7 +255,7 @@ impl Replica {
         for peer in &mut office.peers {
             let matched = self.raft.prs().get(peer.id.0).map_or(0, |progress| progress.matched);
             let keeps_up = matched >= mark && cx.now - peer.heard_at < cx.config.heartbeat * 2;
-            peer.has_answered_beat = false;
+            (peer.has_answered_beat, peer.has_had_snapshot) = (false, false);
             peer.beats_kept_up = if keeps_up { peer.beats_kept_up.saturating_add(1) } else { 0 };
         }
         self.drop_learners(|replica, learner| {

@@ -208,7 +208,9 @@ impl Replica {
                 | MessageType::MsgRequestVote
                 | MessageType::MsgRequestVoteResponse => self.send_when_saved(cx, to, body),
                 MessageType::MsgSnapshot => {
-                    if self.may_send_snapshot(to) {
+                    if self.may_send_snapshot(to)
+                        && self.office.as_mut().is_none_or(|it| it.take_turn_for_snapshot(to))
+                    {
                         self.send(cx, to, body);
                     }
                     // Assume that it arrives. If not, the next probe is rejected and it goes again.

@@ -67,6 +67,7 @@ pub struct Network {
     pub mishaps: f64,
     pub sent: u64,
     pub sent_payload_bytes: usize,
+    pub sent_snapshots: usize,
     /// By time of arrival.
     in_flight: BTreeMap<(u64, u64), (usize, usize, Message)>,
 }
@@ -362,6 +363,7 @@ impl Cluster {
                 delay_ms += if rng.random_bool(chance) { rng.random_range(0..limit_ms) } else { 0 };
             }
             network.sent += 1;
+            network.sent_snapshots += usize::from(message.is_snapshot());
             network.sent_payload_bytes += message.payload_bytes();
             let message = postcard::from_bytes(&wire).unwrap();
             network.in_flight.insert((self.now_ms + delay_ms, network.sent), (from, to, message));

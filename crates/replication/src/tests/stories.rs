@@ -58,6 +58,15 @@ fn a_server_that_wakes_to_fifty_heartbeats_is_not_sent_what_it_missed_fifty_time
 }
 
 #[test]
+fn a_follower_that_wakes_and_acknowledges_old_entries_is_sent_one_snapshot() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.servers[2].paused_until_ms = cluster.now_ms + 7_000;
+    cluster.run(7_050);
+    assert_eq!(cluster.network.sent_snapshots, 1);
+    cluster.converge(2_000);
+}
+
+#[test]
 fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(0);
