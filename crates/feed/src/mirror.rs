@@ -163,7 +163,10 @@ impl<K: Copy> Mirror<K> {
             _ => return true,
         }
         (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
-        if revision != Some(page.revision) {
+        if page.kind == PageKind::Snapshot {
+            feed.revision = None;
+        }
+        if feed.revision.is_none() || revision != Some(page.revision) {
             self.told.insert(page.region, page.revision);
         }
         self.merge.apply(now, page, scene)
