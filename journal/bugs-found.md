@@ -51,3 +51,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A server that heard nobody kept its regions for 2 s, and a crowd added 1.6 s to any failover. | the audit, 3.1 to 3.6 s against a goal of 3 | [three-seconds.md](three-seconds.md) |
 | A backlog of changes to one object cost its square, in the gateway and again in each replica's receipts. | reading the code, after `surge` recovered slowly | [backlogs.md](backlogs.md) |
 | A server with more than 32 equal writers shed none of them, however much they wrote. | watching the metrics of `stampede` | Small writers are shed too (64a1f12) |
+| As a stopped region came back, an arriving viewer lost 90 of its objects for 22 ms, and wasn't told why. | the audit, `Dropped`, seed 430323941 | A snapshot is incomplete while any of it is withheld, even for an interest that was complete before. That this was the cause is inferred |
+| On starved cores the bench reported `lost` and `diverged`. It had given up waiting, and read the world back while that was still being written. | `concert --fans 3000 --servers 6 --faults pause --seconds 24 --seed 771` at 0a3d24a. When we repeated it, every `lost` came over 30 s after the reading had begun | The run still fails, and now says how many changes were under way |

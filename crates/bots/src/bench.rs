@@ -100,7 +100,7 @@ impl Bench {
             saboteur.schedule(&local.faults, &timed);
         }
         conductor.play(start, timed_ms)?;
-        let end = conductor.settle()?;
+        let (end, unsettled_changes) = conductor.settle()?;
 
         let Conductor { crew, saboteur, meter, .. } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
@@ -113,7 +113,10 @@ impl Bench {
         let usage =
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
         let (servers, timed) = (urls.len(), timed.end - timed.start);
-        Ok((run, Observed { seed: self.seed, servers, viewers, timed, totals, usage }))
+        Ok((
+            run,
+            Observed { seed: self.seed, servers, viewers, timed, totals, usage, unsettled_changes },
+        ))
     }
 
     fn injected(

@@ -151,18 +151,19 @@ impl Conductor<'_> {
         Ok(())
     }
 
-    /// Waits for the last answers and frames, reads the stored world, and says when the run ended.
-    pub fn settle(&mut self) -> Result<Moment> {
+    /// Waits for the last answers and frames, reads the stored world, and says when the run ended,
+    /// and how many changes were still unanswered when it gave up waiting.
+    pub fn settle(&mut self) -> Result<(Moment, u64)> {
         let began = self.clock.now();
         let last_fault = self.saboteur.as_ref().and_then(|it| it.faults().last().map(|it| it.at));
         let earliest = last_fault.map_or(began, |at| at + RECOVERY);
-        let (mut updates, mut busy_at) = (0, began);
+        let (mut updates, mut busy_at, mut unanswered) = (0, began, 0);
         while (self.clock.now() - busy_at < QUIET || self.clock.now() < earliest)
             && self.clock.now() - began < SETTLING_LIMIT
         {
             let pulse = self.turn(Stage::Settling, 0.0)?;
-            if pulse.phase < Phase::Played || pulse.unanswered > 0 || pulse.tally.updates > updates
-            {
+            unanswered = pulse.unanswered;
+            if pulse.phase < Phase::Played || unanswered > 0 || pulse.tally.updates > updates {
                 (updates, busy_at) = (pulse.tally.updates, self.clock.now());
             }
         }
@@ -173,7 +174,7 @@ impl Conductor<'_> {
         }
         let scanned = self.clock.now();
         self.wait(Stage::Scanning, scanned..scanned + LAST_LOOK)?;
-        Ok(self.clock.now())
+        Ok((self.clock.now(), unanswered))
     }
 
     fn wait(&mut self, stage: Stage, span: Range<Moment>) -> Result<()> {

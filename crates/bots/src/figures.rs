@@ -19,6 +19,7 @@ pub(crate) struct Observed {
     pub timed: Duration,
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
+    pub unsettled_changes: u64,
 }
 
 /// A run's figures. docs/benchmarking.md defines each; rates are means over the timed part.
@@ -46,6 +47,7 @@ pub struct Figures {
     pub bot_lateness_ms: Percentiles,
     pub clock_error_ms: f64,
     pub broken_sessions: BTreeMap<String, u64>,
+    pub unsettled_changes: u64,
     #[serde(flatten)]
     pub report: Report,
     #[serde(skip)]
@@ -54,7 +56,7 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(run: &Run, observed: Observed, report: Report) -> Self {
-        let Observed { seed, servers, viewers, timed, totals, usage } = observed;
+        let Observed { seed, servers, viewers, timed, totals, usage, unsettled_changes } = observed;
         let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
         for worker in &totals {
             tally += worker.tally;
@@ -91,6 +93,7 @@ impl Figures {
             bot_lateness_ms,
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
+            unsettled_changes,
             report,
             run: run.clone(),
         }
@@ -101,6 +104,13 @@ impl Figures {
         let broken: Vec<&str> = self.report.broken().map(Into::into).collect();
         let failures = [
             (!broken.is_empty()).then(|| format!("promises were broken: {}", broken.join(", "))),
+            (!broken.is_empty() && self.unsettled_changes > 0).then(|| {
+                format!(
+                    "the world was read back with {} changes still under way, which by itself can \
+                     look like lost, two_owners or diverged",
+                    self.unsettled_changes
+                )
+            }),
             (!self.broken_sessions.is_empty()).then(|| "sessions ended unasked".to_owned()),
             (!self.valid).then(|| {
                 format!(
