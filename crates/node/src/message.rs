@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use meridian_feed::{Delivery, ToPublisher};
 use meridian_region::{Answer, Command};
-use meridian_world::{Land, RegionId, ServerId, Stamp};
+use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 /// From any server to any other, or to itself. Any one may be lost.
@@ -26,7 +26,7 @@ impl Message {
             Self::Host(ForHost::Replication(message)) => land.has(message.region()),
             Self::Host(
                 ForHost::Propose(region, commands)
-                | ForHost::Rush(region, commands)
+                | ForHost::Rush(region, commands, _)
                 | ForHost::PassOn(region, commands),
             ) => land.has(*region) && Command::is_sound(commands, land),
             Self::Front(ForFront::Answers { answers, .. }) => {
@@ -44,7 +44,8 @@ pub(crate) enum ForHost {
     Propose(RegionId, Bytes),
     Feed(ToPublisher),
     /// Like `Propose`, for a command that is chasing an object and can't wait out a slot at each stop.
-    Rush(RegionId, Bytes),
+    /// The object left for this region at that version.
+    Rush(RegionId, Bytes, (ObjectId, Version)),
     /// Commands that had come to a server that isn't the owner.
     PassOn(RegionId, Bytes),
 }

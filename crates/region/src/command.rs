@@ -119,6 +119,13 @@ pub struct Batch {
     pub requests: Vec<Request>,
 }
 
+impl Batch {
+    /// The object that it is after, if it is a pursuit's.
+    pub fn quarry(&self) -> Option<ObjectId> {
+        self.requests.first()?.errand.object()
+    }
+}
+
 /// One errand of one writer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {

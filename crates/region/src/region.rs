@@ -4,7 +4,7 @@ mod snapshot;
 
 use std::hint::black_box;
 
-use meridian_world::{HashMap, Land, ObjectId, Pose, RegionId, Stamp};
+use meridian_world::{HashMap, Land, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 pub use self::snapshot::SnapshotPart;
@@ -103,8 +103,7 @@ impl Region {
     }
 
     fn pursue(&mut self, batch: Batch, hops_left: u8, effects: &mut impl Effects) {
-        let id = batch.requests.first().and_then(|request| request.errand.object());
-        let missing = id.filter(|id| !self.records.contains_key(id));
+        let missing = batch.quarry().filter(|id| !self.records.contains_key(id));
         let next = missing.map(|id| self.whereabouts.next_stop(id, &self.land));
         match (next.filter(|&next| next != self.id), hops_left.checked_sub(1)) {
             (Some(next), Some(hops_left)) => {
@@ -297,6 +296,11 @@ impl Region {
     /// Every object in the outbox, as it was when it departed.
     pub fn departed(&self) -> impl Iterator<Item = Transition<'_>> {
         self.outbox.records().map(|(id, record, departure)| record.arrival(id, Some(departure)))
+    }
+
+    /// Where a record that isn't here was last known to go, and at which version.
+    pub fn trail(&self, id: ObjectId) -> Option<(RegionId, Version)> {
+        self.whereabouts.hint(id).map(|hint| (hint.region, hint.version))
     }
 
     /// The regions for which parcels are waiting, each with how many it has confirmed so far.

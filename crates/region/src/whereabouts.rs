@@ -29,6 +29,10 @@ impl Whereabouts {
         self.away.get(&id).map_or_else(|| land.home_of(id), |hint| hint.region)
     }
 
+    pub fn hint(&self, id: ObjectId) -> Option<Hint> {
+        self.away.get(&id).copied()
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = ObjectId> {
         self.away.keys().copied()
     }

@@ -1,13 +1,14 @@
 //! A region's log, from both ends: proposing each slot's entry, and acting on what is committed.
 
-use std::mem;
+use std::{mem, time::Duration};
 
+use bytes::Bytes;
 use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
-use meridian_world::RegionId;
+use meridian_world::{ObjectId, RegionId, Version};
 
 use super::{
-    Host,
+    HURRIED_SLOT, Host,
     ownership::{Consequences, Ownership},
 };
 use crate::message::{ForFront, ForHost, Message};
@@ -38,6 +39,22 @@ impl Host {
             None => self.keep(region, command, is_inherited),
         };
         self.counters.dropped_commands += u64::from(!is_taken);
+    }
+
+    /// Takes a pursuit. If the object has already been here and left again, it follows at once,
+    /// with no commit. Otherwise the object may be arriving, and only the log can tell.
+    pub(super) fn rush(
+        &mut self,
+        region: RegionId,
+        command: Bytes,
+        (id, left_at): (ObjectId, Version),
+    ) {
+        let trail = self.regions.get(&region).and_then(|region| region.trail(id));
+        if let Some((next, version)) = trail.filter(|(_, version)| *version > left_at) {
+            return self.tell_owner(next, ForHost::Rush(next, command, (id, version)));
+        }
+        self.enqueue(region, &command, false);
+        self.next_slot = self.next_slot.min(self.now.next_beat(HURRIED_SLOT, Duration::ZERO));
     }
 
     pub(super) fn handle_replication(&mut self, event: Event) {
@@ -108,7 +125,13 @@ impl Host {
         self.dispatch_parcels(id);
         // After the parcels, so that each arrives behind the object that it is after.
         for (region, command) in pursuits {
-            self.tell_owner(region, ForHost::Rush(region, command.encode().into()));
+            let Command::Pursue { batch, .. } = &command else { continue };
+            let quarry = batch.quarry().unwrap_or_default();
+            let (_, version) = self.regions[&id].trail(quarry).unwrap_or_default();
+            self.tell_owner(
+                region,
+                ForHost::Rush(region, command.encode().into(), (quarry, version)),
+            );
         }
         for source in sources {
             let admitted = self.regions[&id].admitted(source);

@@ -375,10 +375,8 @@ impl Host {
                 }
                 self.replicas.handle_message(self.now, from, message);
             }
-            Message::Host(ForHost::Rush(region, command)) => {
-                self.enqueue(region, &command, false);
-                let soon = self.now.next_beat(HURRIED_SLOT, Duration::ZERO);
-                self.next_slot = self.next_slot.min(soon);
+            Message::Host(ForHost::Rush(region, command, quarry)) => {
+                self.rush(region, command, quarry)
             }
             Message::Host(ForHost::Propose(region, command)) => {
                 self.enqueue(region, &command, false)
