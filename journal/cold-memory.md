@@ -29,12 +29,20 @@ one run each. That shows differences of a few percent, but the figures compare o
 The bots mattered too, since they share the machine. A fifth of their time went on looking up each enter and leave in a cold table.
 They now jot them down, and match them up later (22007cf).
 
-The tick's length is the other large lever. TICKS
+The tick's length is the other large lever. `city --servers 16 --seconds 15` ran three times with each, in turn, on an EPYC machine (6aed6ac and ecf31b4).
+The first two runs at 100 ms waited more for their host, so the last pair is the fairest.
+
+| tick | cores | sight lag at p99.9, ms | acknowledgement at p99 |
+| --- | --- | --- | --- |
+| 5 steps of 20 ms | 10.01, 9.86, 9.22 | 152, 149, 149 | 130, 129, 128 |
+| 5 steps of 25 ms | 8.84, 8.82, 8.61 | 170, 177, 178 | 157, 157, 157 |
+
+Fewer, longer steps in a tick of 100 ms saved little: side by side, 1.61 cores with five, 1.57 with four and 1.55 with three, for up to 12 ms of lag.
 
 ## Choice
 
 All but huge pages and the longer tick. Huge pages would put `city` 700 MB over its goal for memory, to save 5%. The tick stays
-at 100 ms because the 30 ms are the slack on which failovers, planned moves and crowds draw.
+at 100 ms. The longer one saves 7% or more, but misses both goals for latency, and its 30 ms are the slack on which failovers, planned moves and crowds draw.
 
 With the first two rows and the bots' change, the concert's 20,000 fans held for the first time, on 15.2 cores.
 [docs/benchmarks.md](../docs/benchmarks.md) has the runs against the baseline, and where the CPU goes now.

@@ -31,3 +31,10 @@ objects are contested, and that has not been measured on real disks.
 Pursuing early was tried before (0a334d6), failed more seeds than it cured, and was taken back. The idea was right.
 A pursuit that passed through a region just as that changed owner was dropped, and its gateway, which
 knew only of the first region, waited out 400 ms. More pursuits made that old gap show.
+
+## Later: hops without commits
+
+The audit, with twelve writers teleporting one id, still saw one write in a few thousand take 170 to 200 ms. By our estimate a hop costs 15 ms on real
+servers: a commit, and a host's nap at each turn. But most hops need no commit. A pursuit now carries the version at which its object left, and a region
+that has a later trail sends it on at once (f000ff8). Versions only rise, so it can't go in circles. In short audits on shared cores, the code before failed one of
+three runs on this, and the code after none of three. That is too few to prove a cure.

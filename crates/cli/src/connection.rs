@@ -14,7 +14,7 @@ pub struct Connection {
     /// A server's address for clients [default: ask the directory]
     #[arg(long, value_name = "URL")]
     server: Vec<String>,
-    /// A token that may read and write every object, where the cluster asks for one.
+    /// Where the cluster asks for one: an operator's token to read, or a service's to write too.
     #[arg(
         long,
         env = "MERIDIAN_TOKEN",

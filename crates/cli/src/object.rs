@@ -1,5 +1,7 @@
 //! `meridian object`: one object's stored state, and where it is kept.
 
+use std::io::{self, Write};
+
 use anyhow::Context;
 use meridian_world::{Object, ObjectId, Place, Rotation};
 
@@ -19,27 +21,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Ok((client.world(), object.with_context(|| format!("object {}", args.id))?))
     })?;
     let (Place { x, y, z }, Rotation { yaw, pitch, roll }) = (pose.place, pose.rotation);
-    println!("object    {id}\nversion   {version}\nplace     {x}, {y}, {z} mm");
     let sight_mm = world.threshold.sight(pose.size_mm).radius_mm();
-    println!("size      {} mm, seen from up to {sight_mm} mm", pose.size_mm);
-    println!("rotation  yaw {yaw}, pitch {pitch}, roll {roll}");
-    println!("data      {} bytes: \"{}\"", data.len(), data.escape_ascii());
+    let mut out = io::stdout();
+    writeln!(out, "object    {id}\nversion   {version}\nplace     {x}, {y}, {z} mm")?;
+    writeln!(out, "size      {} mm, seen from up to {sight_mm} mm", pose.size_mm)?;
+    writeln!(out, "rotation  yaw {yaw}, pitch {pitch}, roll {roll}")?;
+    writeln!(out, "data      {} bytes: \"{}\"", data.len(), data.escape_ascii())?;
 
     // The state is worth showing even while the directory is down.
     let ledger = args.connection.directory.open()?.ledger().ok();
     let ledger = ledger.filter(|ledger| ledger.world == world);
     let regions = [("region", world.land.region_at(pose.place)), ("home", world.land.home_of(id))];
     for (role, region) in regions {
-        print!("{role:<9} {region}");
-        if let Some(ledger) = &ledger {
+        let placed = ledger.as_ref().map(|ledger| {
             let name = |server| ledger.listings[server].profile.name.as_str();
             let map = ledger.map();
-            print!(
-                ", placed on {}",
-                Vec::from_iter(map.servers_of(region).iter().map(name)).join(", ")
-            );
-        }
-        println!();
+            let names = Vec::from_iter(map.servers_of(region).iter().map(name));
+            format!(", placed on {}", names.join(", "))
+        });
+        writeln!(out, "{role:<9} {region}{}", placed.unwrap_or_default())?;
     }
     Ok(())
 }
