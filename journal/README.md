@@ -37,6 +37,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
 | [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
 | [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |
+| [Separate machines](separate-machines.md) | Only busy servers give up regions, snapshots are paced, and a large crowd's owner only feeds. | argued; the choice is measured |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |

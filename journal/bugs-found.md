@@ -53,3 +53,7 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A server with more than 32 equal writers shed none of them, however much they wrote. | watching the metrics of `stampede` | Small writers are shed too (64a1f12) |
 | As a stopped region came back, an arriving viewer lost 90 of its objects for 22 ms, and wasn't told why. | the audit, `Dropped`, seed 430323941 | A snapshot is incomplete while any of it is withheld, even for an interest that was complete before. That this was the cause is inferred |
 | On starved cores the bench reported `lost` and `diverged`. It had given up waiting, and read the world back while that was still being written. | `concert --fans 3000 --servers 6 --faults pause --seconds 24 --seed 771` at 0a3d24a. When we repeated it, every `lost` came over 30 s after the reading had begun | The run still fails, and now says how many changes were under way |
+| The planner moved 30% of a city's regions though no server was busy, and viewers went stale as they followed. | `city` on 16 and 64 machines | Only busy servers give up regions ([separate-machines.md](separate-machines.md)) |
+| A follower that woke was sent each snapshot 17 times, which stalled its leaders: the second pause. | faults on six machines, then a story | One snapshot a heartbeat (34d9df9) |
+| **A crowd's region never kept an owner on 64 servers.** Each new one stalled for a second, and was deposed. | `concert --side 16` on 64 machines | Snapshots are paced, and fewer servers mirror a crowd. Not yet tried at that size |
+| A crowd's owner served as many viewers as its helpers, and held them all up. | `concert` on 18 machines | Feeding a large team counts as load (354fa05) |

@@ -44,8 +44,8 @@ part of it already.
 The planner never lowers the number of copies. With three servers and one lost, two copies of two
 would be no safer than two of three, and would make the third's return a rebuild.
 
-Load moves regions only when it has been a quarter above the mean for 30 s, with nothing else going
-on, and the plan gains a tenth. These figures are guesses, held by one test: ten passing crowds move
+Load moves only the regions of a server that has been [busy](separate-machines.md), and a quarter above the mean, for 30 s, with nothing else going
+on, and only if the plan gains a tenth. These figures are guesses, held by one test: ten passing crowds move
 nothing, and a lasting one causes one edit in an hour. A region's load is its requests, plus 50 a
 second for each viewer. That 50 is an estimate, not a measurement.
 

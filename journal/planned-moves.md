@@ -77,7 +77,7 @@ What is not known:
 - **The slow rebuild** wasn't seen again, and nothing was changed for it.
 - **The rest after an absence** answers the second pause [on separate machines](../docs/benchmarks.md), whose
   bouts began 1.5 to 2 s after a return, when probation ends. That pause doesn't show on one machine, so
-  the cure rests on this reasoning alone.
+  the cure rested on this reasoning alone. [The cause was another](separate-machines.md).
 
 ## Wrong guesses
 
