@@ -37,4 +37,4 @@ knew only of the first region, waited out 400 ms. More pursuits made that old ga
 The audit, with twelve writers teleporting one id, still saw one write in a few thousand take 170 to 200 ms. By our estimate a hop costs 15 ms on real
 servers: a commit, and a host's nap at each turn. But most hops need no commit. A pursuit now carries the version at which its object left, and a region
 that has a later trail sends it on at once (f000ff8). Versions only rise, so it can't go in circles. In short audits on shared cores, the code before failed one of
-three runs on this, and the code after none of three. That is too few to prove a cure.
+three runs (which we did not trace), and the code after none of three. That is too few to prove a cure.

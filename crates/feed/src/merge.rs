@@ -59,6 +59,8 @@ pub(crate) struct Merge<K> {
     land: Land,
     objects: HashMap<ObjectId, Mirrored<K>>,
     regions: Vec<Progress>,
+    /// Snapshots that have been applied, but for dropping what they left out.
+    unswept: Vec<(RegionId, Stamp)>,
     /// When objects that are gone were last heard of.
     graves: HashMap<ObjectId, Stamp>,
     grave_order: VecDeque<(Moment, ObjectId, Stamp)>,
@@ -98,6 +100,7 @@ impl<K: Copy> Merge<K> {
             land,
             objects: HashMap::default(),
             regions,
+            unswept: Vec::new(),
             graves: HashMap::default(),
             grave_order: VecDeque::new(),
             floor: Stamp(0),
@@ -136,9 +139,7 @@ impl<K: Copy> Merge<K> {
             }
             events.drain(..).for_each(|event| self.take_event(now, page, event, scene));
         }
-        if is_snapshot {
-            self.drop_what_was_left_out(page, scene);
-        }
+        self.unswept.extend(is_snapshot.then_some((page.region, page.stamp)));
         self.drop_what_was_admitted_unseen(page, scene);
         self.regions[page.region.index()].passed = page.stamp;
         self.release(page, scene);
@@ -208,11 +209,15 @@ impl<K: Copy> Merge<K> {
         }
     }
 
-    fn drop_what_was_left_out(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
-        let Progress { snapshots, told, .. } = &self.regions[page.region.index()];
-        let is_left_out = |known: &Mirrored<K>| known.snapshot != *snapshots && !known.is_departing;
-        let ids = told.iter().copied().filter(|id| is_left_out(&self.objects[id])).collect();
-        self.forget(ids, page.stamp, scene);
+    /// Call it after the last page of a delivery, and not before: what one region's snapshot leaves
+    /// out may be in the next one's.
+    pub fn drop_what_was_left_out(&mut self, scene: &mut impl Scene<Key = K>) {
+        for (region, stamp) in std::mem::take(&mut self.unswept) {
+            let Progress { snapshots, told, .. } = &self.regions[region.index()];
+            let is_left_out = |it: &Mirrored<K>| it.snapshot != *snapshots && !it.is_departing;
+            let ids = told.iter().copied().filter(|id| is_left_out(&self.objects[id])).collect();
+            self.forget(ids, stamp, scene);
+        }
     }
 
     /// A target that has admitted an object and told nothing of it has nothing to show: the object
@@ -249,8 +254,11 @@ impl<K: Copy> Merge<K> {
     }
 
     fn release(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
+        let snapshots = self.regions[page.region.index()].snapshots;
         let is_current = |known: &Mirrored<K>, floor: Stamp| {
-            known.teller == page.region && !known.is_departing && page.stamp >= floor
+            (known.teller, known.snapshot) == (page.region, snapshots)
+                && !known.is_departing
+                && page.stamp >= floor
         };
         let current = |id: &_, (_, floor): &mut (_, _)| is_current(&self.objects[id], *floor);
         let released: Vec<_> = self.withheld.extract_if(.., current).collect();

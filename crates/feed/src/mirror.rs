@@ -116,6 +116,7 @@ impl<K: Copy> Mirror<K> {
             Arrival::Gap => false,
             Arrival::Next => delivery.pages.iter().all(|page| self.read(now, sender, page, scene)),
         };
+        self.merge.drop_what_was_left_out(scene);
         if !is_whole {
             self.gaps += 1;
             self.resubscribe(now, from);
