@@ -46,8 +46,8 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | 43366c5 | The audit's client keeps to the Welcome's window, always follows its own server's Redirect, and doesn't shun a server that only lost a race | It was rightly closed after a blackout, once the window had shrunk. The protocol's page now says the rest | Stands. It changes the client to follow the protocol, and no check. Changes that wait are still timed from when they were scheduled |
 | cbf2eb6 | In a fault, the audit's `Dropped` spares an object that entered from another region under 1 s before | It failed while a link flapped. The system can't wait for far feeds without stalling bystanders, and the guarantees now say so | Stands. It narrows a new check to the documented limit, in faults only, and `Flicker` still holds in normal time. The first run's 131 drops, a bug since fixed, are still 126 |
 | none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reader didn't see the logs. No excuse is longer, both counts are published, and both fail |
-| none | Later fault runs on separate machines kept the plan, but had 4 cores a server, not 2, and four machines for each cluster's bots, not one. Faults were logged as they were ordered | Tunnels left a server 0.7 of a core | Not yet read |
-| 0ec34fb | The bench reads the stored world back through 16 connections, each a region at a time | One took 18 s for a million objects, and the limit is 60 | Not yet read |
+| none | Later fault runs on separate machines kept the plan, but had 4 cores a server, not 2, and four machines for each cluster's bots, not one. Faults were logged as they were ordered | Tunnels left a server 0.7 of a core | It is an easier test, since the servers have more CPU, so it can't show that the misses on 2 cores are mended. The plan and the limits are the same, every attempt is published, and those on 2 cores stand as failures |
+| 0ec34fb | The bench reads the stored world back through 16 connections, each a region at a time | One took 18 s for a million objects, and the limit is 60 | Stands. Every region is still read, a refused one again, and one that isn't read still counts as `diverged` |
 | b3066f5 | A leave shows no deletion to a viewer whose avatar the checker could not trace | Seed 9307253: `order`, where the viewer had walked 22 mm out of sight and back, on a stale mirror. With no known place, every object had counted as in sight | Stands. The old check was true of an empty list of places. It is the blind spot of bca7d1e, no wider: versions that were sent still set the floor, and a traced avatar with no place is still a violation |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
