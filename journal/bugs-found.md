@@ -58,3 +58,4 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **A crowd's region never kept an owner on 64 servers.** Each new one stalled for a second, and was deposed. | `concert --side 16` on 64 machines | Snapshots are paced, and fewer servers mirror a crowd. Not yet tried at that size |
 | A crowd's owner served as many viewers as its helpers, and held them all up. | `concert` on 18 machines | Feeding a large team counts as load (354fa05) |
 | An object flickered for 100 ms during a drain. It was crossing between two regions of one server, whose snapshots came together. The first had left it out, and it was dropped before the second was read. | simulator, `late` in calm seed 10097284, one of 100,000 | What snapshots leave out is dropped only after the whole delivery |
+| A login into a crowd took 390 ms, as two servers that disagreed about a new seat sent it to each other. Neither would keep it before 30 detours, though both had the crowd's feed. | simulator, `late` in calm seed 11097282, one of the next 100,000 | Only a server that lacks the feed holds out for so long |

@@ -44,9 +44,8 @@ impl<O: Outlet> Front<O> {
         let ticket = self.ticket_for(hello, &badge)?;
         let near = hello.near.map(Place::from).filter(|_| ticket.avatar.is_some());
         let near = near.filter(|&place| self.map.world.land.contains(place));
-        let is_in_a_crowd = near.is_some_and(|place| self.seating.is_crowded(place));
-        let insists =
-            hello.detours >= if is_in_a_crowd { MAX_DETOURS_IN_A_CROWD } else { MAX_DETOURS };
+        let is_costly = near.is_some_and(|place| self.seating.is_in_a_foreign_crowd(place));
+        let insists = hello.detours >= if is_costly { MAX_DETOURS_IN_A_CROWD } else { MAX_DETOURS };
         let lot = ticket.lot(hello.detours.into());
         // Someone else may have moved the avatar. Going by `near` would send such a client back
         // to the server that has just sent it here.

@@ -175,11 +175,13 @@ impl Seating {
         }
     }
 
-    /// Whether the viewers at `place` are too many for one server.
-    pub fn is_crowded(&self, place: Place) -> bool {
+    /// Whether `place` is in a crowd that is too large for one server, and isn't mirrored here.
+    pub fn is_in_a_foreign_crowd(&self, place: Place) -> bool {
         let region = self.land().region_at(place);
         let mut invitations = self.peers.values().flat_map(|(_, said)| &said.invitations);
-        self.crowds.has_team(region) || invitations.any(|(crowded, _)| *crowded == region)
+        let is_crowded =
+            self.crowds.has_team(region) || invitations.any(|(crowded, _)| *crowded == region);
+        is_crowded && !self.ground.has(region)
     }
 
     /// What to tell the other servers.
