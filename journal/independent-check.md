@@ -39,3 +39,21 @@ The first runs also raised three alarms that were not the server's doing.
 - A new session gave its first server 300 ms. If that server was hung, the avatar appeared to others over
   250 ms after its login was scheduled. The protocol's page gives a server only 50 ms to open its socket,
   and now so does the audit's client.
+
+## The second round
+
+A leave with no cause had only been counted. Now it is judged for every viewer, as `Flicker` and `Dropped`. With
+`scripts/audit --servers 6 --tls --crowd 1500 --seed 430323941`, in a release build on a shared machine:
+
+| commit | `Dropped` | `Late`, `Leaked`, `Stale` | what it showed |
+| --- | --- | --- | --- |
+| 98d1763 | 131 | 50, 59, 139, beside builds | Objects in mid-handoff flickered at nearly every failover. A second login's close took 2,039 ms |
+| fc8ab52 | 91 | 3, 9, 14 | A region that had just come back was neither waited for nor named. Writes to a contested id took 200 ms |
+| 8463f6e | 1 | 0, 1, 1 | The same, by chance less. From here `Dropped` [spares newcomers](test-changes.md) |
+| f000ff8 | 21 | none | Objects in mid-handoff, while a link flapped or regions came back. Not fixed |
+| a170588, 4d6f608 | none | none | |
+
+A rehearsal of 11 faults on separate machines (27b07b7) had 32 misses in the crowd, 28 of them in a drain. It also
+failed by the audit's own faults: its client ignored the window, and a superseded session was held to no flicker.
+
+We first blamed all 91 drops of the second run on a far feed that was held up. Tracing one more showed that 90 had the other cause.
