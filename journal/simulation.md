@@ -54,7 +54,13 @@ longest after one machine's failure.
 | a210108 | 7,000,000 | 4,000 | none | 0.77 s, 1.7 s, 2.1 s |
 | 513c00d | 7,100,000 | 30,000 | none | 0.77 s, 1.7 s, 2.6 s |
 | fc8ab52 | 7,200,000 and 7,210,000 | 4,000 and 12,000 | none | 0.77 s, 1.8 s, 2.3 s |
+| about e2573d3 | 9,300,000 | 8,000 | 9307253, `order`: [the checker's mistake](test-changes.md) | 0.78 s, 1.7 s, 2.7 s |
+| cac176d | 9,400,000 | 50,000 | none | 0.77 s, 1.7 s, 3.0 s |
+| f000ff8 | 10,000,000 | 100,000 | 10097284, `late`, fixed in a170588 | 0.77 s, 1.7 s, 3.2 s |
+| a170588 | 11,000,000 | 100,000 | 11097282, `late`, fixed in 4d6f608 | 0.77 s, 1.7 s, 6.1 s |
+| 4d6f608 | 12,000,000 | 100,000 | **none** | 0.77 s, 1.7 s, 5.5 s |
 
+The last two longest pauses are misleading: a change that was under way as a second fault fell is counted from the first.
 The sweeps that were stopped are sized by their CPU time. A clean sweep shows that failures are rare, and not
 that there are none. The one at ed09983 made 132 million changes, in 99 core-minutes of a release build,
 which has no debug assertions. It reached:
