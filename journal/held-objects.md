@@ -38,3 +38,7 @@ We first took this for a matter of start-up, since the audit found it after a bl
 We then took the simulator's count for the whole answer. The audit, which counts what clients see, still found 131 drops with no
 cause in 16 faults. All that it traced were in mid-handoff. A snapshot had always included the outbox, but the difference that is sent
 when an interest widens had not. An object that the mirror withholds, for the sake of order, looked missing too. With both mended, five more failovers gave none.
+
+**It is not wholly gone.** On ground that a server already mirrors, it waits only for the feed of the viewer's own region, so that bystanders never wait for a far one. An object that has just
+come from a region whose feed is held up can still be dropped. [The last audit](../docs/guarantees.md#latest-check) counted 27 to 91 such drops in a split, and 21 on one machine as a link flapped and regions came back.
+Only the client knows that it holds such an object, so the cure is probably the fourth row after all, for objects that entered lately.
