@@ -46,6 +46,8 @@ struct Attempt {
 struct Search {
     began: Moment,
     next_attempt: Moment,
+    /// An overloaded server that is to be asked next, and how long it goes without a rival.
+    busy: Option<(String, Duration)>,
 }
 
 impl Dialer {
@@ -69,7 +71,7 @@ impl Dialer {
     /// Starts to look for any server. A move that is under way keeps its head start.
     pub fn search(&mut self, now: Moment) {
         let next_attempt = self.attempts.last().map_or(now, |last| last.began + HEAD_START);
-        self.search.get_or_insert(Search { began: now, next_attempt });
+        self.search.get_or_insert(Search { began: now, next_attempt, busy: None });
     }
 
     /// Drops every attempt, and stops looking.
@@ -139,6 +141,17 @@ impl Dialer {
         self.attempt_by(now);
     }
 
+    /// A login was refused for overload. Other servers would only send it back here, and racing
+    /// them would add to the load. So it waits, and then asks this one again, alone.
+    pub fn wait_for_turn(&mut self, now: Moment, id: ConnectionId, problem: &str, wait: Duration) {
+        let Some(Attempt { url, .. }) = self.attempts.iter().find(|it| it.id == id) else { return };
+        let (url, began) = (url.clone(), self.search.as_ref().map_or(now, |search| search.began));
+        self.stop();
+        self.blame(now, &url, problem, wait);
+        let next_attempt = now + self.roster.jittered(wait.max(PAUSE));
+        self.search = Some(Search { began, next_attempt, busy: Some((url, wait.max(HEAD_START))) });
+    }
+
     /// Notes that a server failed, so that others are preferred.
     pub fn blame(&mut self, now: Moment, url: &str, problem: &str, retry_after: Duration) {
         self.last_problem = format!("{url}: {problem}");
@@ -163,6 +176,11 @@ impl Dialer {
             let unanswered = self.attempts.first().map(|it| format!("{}: no answer", it.url));
             let last_problem = unanswered.unwrap_or_else(|| self.last_problem.clone());
             return Err(Error::Unreachable { last_problem });
+        }
+        if let Some((url, head_start)) = search.busy.take() {
+            self.open(now, url, 1);
+            self.search.iter_mut().for_each(|search| search.next_attempt = now + head_start);
+            return Ok(());
         }
         search.next_attempt = now + PAUSE;
         if self.attempts.len() < MAX_ATTEMPTS

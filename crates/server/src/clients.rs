@@ -39,7 +39,7 @@ const DOORWAY_TIME: Duration = Duration::from_secs(5);
 /// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
-/// Bounds the handshakes that can come between two steps.
+/// Bounds the handshakes by which a step can be late.
 const PROMPT_BATCH: usize = 128;
 const MIN_SPARE_FILES: usize = 256;
 const READS_A_TURN: usize = 8;
@@ -115,13 +115,15 @@ impl Clients {
 
     /// Sleeps until an arriving client needs something, or for `timeout`.
     pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
-        let may_accept = self.listener.is_ready() && self.room() > 0;
-        let timeout = if may_accept { Duration::ZERO } else { timeout };
+        let timeout = if self.may_accept() { Duration::ZERO } else { timeout };
         wait(&mut self.prompt, &mut self.prompt_events, timeout)
     }
 
-    /// Serves whatever ended the last wait.
-    pub fn serve_arrivals(&mut self, now: Moment, front: &mut Front<Client>) {
+    /// Serves whatever ended the last wait, and says whether more may be waiting.
+    ///
+    /// Those in the doorway come before newcomers. Otherwise a rush would fill it with handshakes
+    /// that all time out half done, and nobody could get in, not even from another server.
+    pub fn serve_arrivals(&mut self, now: Moment, front: &mut Front<Client>) -> bool {
         let mut keys = Vec::new();
         for event in &self.prompt_events {
             if event.token() == LISTENER {
@@ -134,12 +136,14 @@ impl Clients {
             }
         }
         keys.into_iter().for_each(|key| self.read(now, front, key));
-        for _ in 0..PROMPT_BATCH.min(self.room()) {
+        let served = self.prompt_events.iter().count();
+        for _ in 0..(PROMPT_BATCH - served).min(self.room()) {
             let Some(tcp) = self.listener.accept() else { break };
             if let Err(error) = self.accept(now, tcp) {
                 tracing::debug!(%error, "a client's connection could not be taken");
             }
         }
+        served > 0 || self.may_accept()
     }
 
     /// Reads what everyone else has sent since the last step.
@@ -183,6 +187,10 @@ impl Clients {
             Slot::Doorway { .. } => None,
         };
         keys.iter().filter_map(id).collect()
+    }
+
+    fn may_accept(&self) -> bool {
+        self.listener.is_ready() && self.room() > 0
     }
 
     /// How many more connections may be accepted now.

@@ -33,6 +33,10 @@ pub const WAKER: Token = Token(usize::MAX - 1);
 /// Being woken costs a host more than a packet does, so it looks for packets only this often.
 const NAP: Duration = Duration::from_millis(5);
 
+/// Even when steps follow each other with no rest, arrivals get this share of the time. A client
+/// that can't get in loses its avatar in the end, and one that can't move away widens the mirror.
+const STEP_TIME_OVER_DOOR_TIME: u32 = 2;
+
 const CANNOT_SAVE: &str = "the server has stopped, since it can't save changes";
 
 /// Something to do on the thread that has an `L`.
@@ -217,18 +221,21 @@ pub struct FrontThread {
 impl FrontThread {
     pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
         let pool = Pool::around(self.threads)?;
+        let mut door_open_until = Moment(0);
         while !shared.is_stopping.load(Relaxed) {
             self.clients.wait(self.front.next_step() - shared.clock.now())?;
             self.front.handle_wall_clock(wall_clock());
-            self.clients.serve_arrivals(shared.clock.now(), &mut self.front);
+            let has_more = self.clients.serve_arrivals(shared.clock.now(), &mut self.front);
             let now = shared.clock.now();
-            if now >= self.front.next_step() {
+            if now >= self.front.next_step() && !(has_more && now < door_open_until) {
                 if shared.refresh(&mut map) {
                     self.front.handle_map(now, map.clone());
                 }
                 self.step(shared, &pool)?;
                 shared.end_round(now, |rounds| &mut rounds.step);
                 self.calls.try_iter().for_each(|call| call(&mut self.front));
+                let ended = shared.clock.now();
+                door_open_until = ended + (ended - now) / STEP_TIME_OVER_DOOR_TIME;
             }
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! The view's settings.
 
+use std::time::Duration;
+
 use crate::Step;
 
 /// How often viewers are served, and how much.
@@ -16,6 +18,16 @@ pub struct Config {
 impl Config {
     /// The budget for which freshness is promised. A lower one stretches the limits in proportion.
     pub const FULL_BUDGET_BYTES_PER_S: u32 = 200_000;
+
+    /// The time from one step to the next.
+    pub fn step_length(&self) -> Duration {
+        Duration::from_millis(self.step_ms.into())
+    }
+
+    /// The time from one of a viewer's frames to the next.
+    pub fn tick_length(&self) -> Duration {
+        self.step_length() * self.steps_per_tick
+    }
 
     pub(crate) fn tick(&self) -> Step {
         self.steps_per_tick.into()

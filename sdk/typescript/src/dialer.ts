@@ -20,6 +20,13 @@ interface Attempt {
   timeout: Timer;
 }
 
+interface Search {
+  began: number;
+  nextAttempt?: Timer;
+  /** The server that refused the login, while it is asked alone. */
+  busy?: { url: string; headStartMs: number };
+}
+
 interface DialerOptions {
   roster: Roster;
   patienceMs: number;
@@ -32,7 +39,7 @@ export class Dialer {
   #options: DialerOptions;
   #attempts = new Map<Connection, Attempt>();
   /** Without a search, the session has a server, and a failed attempt is just dropped. */
-  #search?: { began: number; nextAttempt?: Timer };
+  #search?: Search;
   #detours = 0;
 
   constructor(options: DialerOptions) {
@@ -73,7 +80,7 @@ export class Dialer {
 
   /** An attempt's socket is open, so its server is alive and gets a whole head start. */
   handleOpened(): void {
-    this.#attemptAfter(HEAD_START_MS);
+    this.#attemptAfter(this.#search?.busy?.headStartMs ?? HEAD_START_MS);
   }
 
   /** Ends the race. The winner stays open. */
@@ -104,6 +111,18 @@ export class Dialer {
     this.#attempt();
   }
 
+  /**
+   * A login was refused for overload. Other servers would only send it back here, and racing them
+   * would add to the load. So it waits, and then asks this one again, alone.
+   */
+  waitForTurn({ url }: Connection, problem: string, waitMs: number): void {
+    const began = this.#search?.began ?? performance.now();
+    this.stop();
+    this.#options.roster.blame(url, problem, waitMs);
+    this.#search = { began, busy: { url, headStartMs: Math.max(waitMs, HEAD_START_MS) } };
+    this.#attemptAfter(jittered(Math.max(waitMs, PAUSE_MS)));
+  }
+
   #attempt(): void {
     if (!this.#search) return;
     const { roster, patienceMs, giveUp } = this.#options;
@@ -113,6 +132,12 @@ export class Dialer {
       const advice = "no server could be reached, so check the address and the cluster";
       return giveUp(new UnreachableError(`${advice} (${problem})`));
     }
+    const { busy } = this.#search;
+    if (busy && this.#detours === 0 && this.#attempts.size === 0) {
+      this.#open(busy.url, 1);
+      return this.#attemptAfter(busy.headStartMs);
+    }
+    this.#search.busy = undefined;
     const url = roster.choose((url) => !this.#isTrying(url));
     if (url === undefined || this.#attempts.size >= MAX_ATTEMPTS) this.#attemptAfter(PAUSE_MS);
     else this.#open(url, 0);

@@ -230,7 +230,9 @@ export class Session {
     if (reason === "AVATAR_GONE" && this.isLoggingOut)
       return this.finish(new StoppedError(message));
     if (isFinal) return this.finish(new ClosedError(reason, message));
-    this.#drop(connection, message, retryAfterMs);
+    if (reason === "BUSY" && !this.welcome)
+      this.#dialer.waitForTurn(connection, message, retryAfterMs);
+    else this.#drop(connection, message, retryAfterMs);
     this.listeners.tell("turnedAway", reason, retryAfterMs);
   }
 

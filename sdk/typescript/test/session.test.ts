@@ -167,6 +167,15 @@ test("a busy server is tried again, but not at once", (t) => {
   assert.deepEqual(open(), ["a"]);
 });
 
+test("a refused login waits its turn, and troubles no other server", (t) => {
+  const { end, open, wait } = stage(t, ["a", "b"]);
+  end("a").say(close(21, 127));
+  wait(120);
+  assert.deepEqual(open(), []);
+  wait(200);
+  assert.deepEqual(open(), ["a"]);
+});
+
 test("numbers that the wire can't carry are refused, and not bent into legal ones", async (t) => {
   const { client } = stage(t);
   for (const [write, refusal] of [

@@ -135,6 +135,9 @@ impl<S: Holder> Session<S> {
         }
         let retry_after = Duration::from_millis(close.retry_after_ms.into());
         self.tell(Status::TurnedAway { reason, retry_after });
+        if reason == CloseReason::Busy && self.ticket.is_empty() {
+            return self.dialer.wait_for_turn(now, id, &close.message, retry_after);
+        }
         self.drop_connection(now, id, &close.message, retry_after);
         self.handle_timeout(now);
     }

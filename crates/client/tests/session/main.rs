@@ -178,6 +178,19 @@ fn a_busy_server_is_left_alone_for_as_long_as_it_asks() {
 }
 
 #[test]
+fn a_refused_login_waits_its_turn_and_troubles_no_other_server() {
+    let mut stage = Stage::new(&["a", "b", "c"]);
+    stage.accept("a");
+    stage.say("a", close(CloseReason::Busy, 2000));
+    stage.wait(1999);
+    assert!(stage.open().is_empty());
+    stage.wait(1100);
+    assert_eq!(stage.open(), ["a"]);
+    stage.wait(2000);
+    assert!(stage.open().len() > 1, "a server that has since died must not be waited for");
+}
+
+#[test]
 fn a_final_close_ends_the_session_after_its_answers() {
     let mut stage = Stage::connected();
     stage.walk(1);

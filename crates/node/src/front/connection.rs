@@ -76,8 +76,8 @@ pub(super) struct Session {
     pub warned_of: Vec<RegionId>,
     /// The budget that the client asked for, or 0.
     pub budget_bytes_per_s: u32,
-    /// How many changes had been taken when it was last weighed.
-    pub changes_weighed: u64,
+    /// When it was last weighed, and how many changes had been taken by then.
+    pub weighed: (Moment, u64),
     /// The work of its recent frames and changes, smoothed.
     pub work: Work,
     pub is_throttled: bool,

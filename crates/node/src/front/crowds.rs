@@ -63,6 +63,8 @@ pub(super) struct Crowds {
     feeding: Work,
     /// Every server that takes clients.
     everyone: Team,
+    /// Those of them that are given nothing more. To pass clients among them would only add work.
+    strained: Vec<ServerId>,
     sheds_writers_from: Moment,
     helping: BTreeMap<RegionId, Help>,
     teams: BTreeMap<RegionId, Team>,
@@ -92,6 +94,7 @@ impl Crowds {
             tally: BTreeMap::new(),
             feeding: 0,
             everyone: Team::default(),
+            strained: Vec::new(),
             sheds_writers_from: Moment(0),
             helping: BTreeMap::new(),
             teams: BTreeMap::new(),
@@ -137,6 +140,7 @@ impl Crowds {
         servers.sort_unstable_by_key(|(server, _)| *server);
         self.form_teams(&servers, seats);
         self.everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
+        self.strained = peers.iter().filter(|(_, it)| it.is_strained).map(|(id, _)| *id).collect();
         self.invite(seats);
         self.retire(now);
         self.shed = 0;
@@ -165,6 +169,7 @@ impl Crowds {
             return;
         }
         let mut lightest_first = self.everyone.0.clone();
+        lightest_first.retain(|(server, _)| !self.strained.contains(server));
         lightest_first.sort_unstable_by_key(|&(server, load)| (load, server));
         let mut heaviest_first: Vec<_> =
             self.carried.iter().filter_map(|(r, work)| Some((*work, (*r)?))).collect();
@@ -218,7 +223,8 @@ impl Crowds {
 
     pub fn presence(&self, is_open: bool) -> Presence {
         let helping = self.helped_regions().filter(|&region| self.is_helping(region)).collect();
-        Presence { is_open, load: self.load(), helping, invitations: self.invitations.clone() }
+        let (load, invitations) = (self.load(), self.invitations.clone());
+        Presence { is_open, load, helping, invitations, ..Presence::default() }
     }
 
     /// The regions that must be mirrored for the sake of helping.
@@ -254,7 +260,7 @@ impl Crowds {
         if !is_heavy || self.shed + work > part || (self.shed > trickle && !is_urgent) {
             return None;
         }
-        let lighter = team.draw(mean.min(load.saturating_sub(2 * work)), lot)?;
+        let lighter = self.lighter(team, mean.min(load.saturating_sub(2 * work)), lot)?;
         self.shed += work;
         self.counters.shed += 1;
         Some(lighter)
@@ -265,7 +271,7 @@ impl Crowds {
         let is_worth_it = self.writing() > self.comfort / 2 && work > self.writing() / 512;
         let ceiling = self.load().saturating_sub(work + work / 2);
         let may_go = is_worth_it && now >= self.sheds_writers_from;
-        let lighter = self.everyone.draw(ceiling, lot).filter(|_| may_go)?;
+        let lighter = may_go.then(|| self.lighter(&self.everyone, ceiling, lot))??;
         let allowance = self.load().saturating_sub(self.everyone.mean()) / 2;
         let share = work as f64 / allowance.max(work) as f64;
         self.sheds_writers_from = now + WRITER_MOVE.mul_f64(share);
@@ -275,6 +281,10 @@ impl Crowds {
     /// Whether this server has so much to do that it should take on nothing optional.
     pub fn is_hard_pressed(&self) -> bool {
         self.load() > self.comfort * 3 / 2
+    }
+
+    fn lighter(&self, among: &Team, ceiling: Work, lot: u64) -> Option<ServerId> {
+        among.draw(ceiling, lot).filter(|server| !self.strained.contains(server))
     }
 
     fn writing(&self) -> Work {
@@ -401,6 +411,20 @@ mod tests {
             (0..700).filter_map(|ms| crowds.shed_writer(Moment(ms * 1000), COMFORT, 5)).count()
         };
         assert_eq!((shed_in_700_ms(0), shed_in_700_ms(96 * COMFORT)), (25, 1));
+    }
+
+    #[test]
+    fn a_strained_server_is_neither_invited_nor_sent_anyone() {
+        let (mut crowds, helping) = (Crowds::new(ServerId(0), COMFORT), vec![RegionId(0)]);
+        let outsider = Presence { is_strained: true, ..Presence::default() };
+        let helper = Presence { helping, ..outsider.clone() };
+        crowds.count(Some(RegionId(0)), 9 * COMFORT);
+        crowds.count(None, 9 * COMFORT);
+        let peers = [(ServerId(1), &helper), (ServerId(2), &outsider)];
+        crowds.review(Moment(0), &peers, &[ServerId(0)], |_| true);
+        assert_eq!(crowds.presence(true).invitations, []);
+        assert_eq!(crowds.shed_viewer(RegionId(0), 1, 5), None);
+        assert_eq!(crowds.shed_writer(Moment(0), COMFORT, 5), None);
     }
 
     #[test]

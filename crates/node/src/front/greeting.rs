@@ -73,7 +73,7 @@ impl<O: Outlet> Front<O> {
             ));
         }
         if let Some(place) = near {
-            self.seating.accommodate(now, place, true);
+            self.seating.accommodate(now, place, better.is_none() || !self.strain.is_strained());
         }
         self.clock = self.clock.max(ticket.started);
         let connection = &mut self.connections[id];
@@ -199,7 +199,7 @@ impl Session {
             stays_until,
             warned_of: Vec::new(),
             budget_bytes_per_s: 0,
-            changes_weighed: 0,
+            weighed: (now, 0),
             work: if ticket.avatar.is_some() { NEWCOMER_WORK } else { 0 },
             is_throttled: false,
             is_pushed_back: false,

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use meridian_world::Moment;
 
-use super::{
-    ConnectionId, Front, Outlet, Relief, connection::Connection, frames::WRITE_WORK_BYTES,
-};
+use super::{ConnectionId, Front, Outlet, connection::Connection, frames::WRITE_WORK_BYTES};
 use crate::message::Work;
 
 /// A client that has just arrived is not shed again.
@@ -26,7 +24,7 @@ impl<O: Outlet> Front<O> {
         else {
             return;
         };
-        let is_strained = self.strain.relief() >= Relief::Rationing;
+        let is_strained = self.strain.is_strained();
         viewer.set_budget(match session.budget_bytes_per_s {
             0 | STRAINED_BUDGET_BYTES_PER_S.. if is_strained => STRAINED_BUDGET_BYTES_PER_S,
             asked => asked,
@@ -46,12 +44,14 @@ impl<O: Outlet> Front<O> {
         else {
             return;
         };
-        let changes = session.changes_taken
-            - std::mem::replace(&mut session.changes_weighed, session.changes_taken);
+        let (then, taken) = std::mem::replace(&mut session.weighed, (now, session.changes_taken));
+        // Slow steps gather more changes between two reviews, which doesn't make the writer heavier.
+        let ticks = (now - then).div_duration_f32(self.settings.view.tick_length()).max(1.0);
+        let changes = ((session.changes_taken - taken) as f32 / ticks).round() as Work;
         let frame =
             viewer.as_ref().map(|_| WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(*frame_bytes));
         let mut work = changes * CHANGE_WORK + frame.unwrap_or(0) as Work;
-        if self.strain.relief() >= Relief::Rationing {
+        if self.strain.is_strained() && frame.is_some() {
             // A cut budget must not make a strained server look like one with room to spare.
             work = work.max(session.work);
         }

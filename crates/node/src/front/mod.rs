@@ -96,7 +96,7 @@ impl<O: Outlet> Front<O> {
     pub fn new(settings: &Settings, map: Arc<Map>, now: Moment) -> Self {
         let mut mirror = Mirror::new(&map.world.land, settings.incarnation);
         mirror.set_publishers(now, &[settings.me]);
-        let step = Duration::from_millis(settings.view.step_ms.into());
+        let step = settings.view.step_length();
         Self {
             settings: settings.clone(),
             clock: Stamp(0),

@@ -1,7 +1,5 @@
 //! How often the front steps, and how much it reads from writers between two steps.
 
-use std::time::Duration;
-
 use meridian_world::Moment;
 
 use super::{ConnectionId, Front, Outlet, Relief};
@@ -35,8 +33,8 @@ impl<O: Outlet> Front<O> {
     /// who were due in them are served at once. Under strain that would make every step a long one,
     /// with nothing read meanwhile. So then the view's clock runs slow instead.
     pub(super) fn keep_time(&mut self, now: Moment) {
-        let step = Duration::from_millis(self.settings.view.step_ms.into());
-        let is_strained = self.strain.relief() >= Relief::Rationing;
+        let step = self.settings.view.step_length();
+        let is_strained = self.strain.is_strained();
         self.strain.note_step(now, self.gateway.waiting > BACKLOG_ERRANDS);
         let missed = ((now - self.next_step).as_micros() / step.as_micros()) as u32;
         self.next_step = self.next_step + step * (1 + missed);

@@ -6,8 +6,8 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_region::Errand;
 use meridian_world::{Moment, Refusal, ServerId};
 
-use super::{ConnectionId, Front, Outlet, Relief, connection::Farewell, track::Subject};
-use crate::message::Instruction;
+use super::{ConnectionId, Front, Outlet, connection::Farewell, track::Subject};
+use crate::message::{Instruction, Presence};
 
 /// Each connection, and the seating, is reviewed once in this many steps.
 const STEPS_PER_REVIEW: usize = 5;
@@ -19,8 +19,6 @@ const REDIRECTS_PER_STEP: usize = 2;
 const REDIRECTS_PER_STEP_WHEN_LEAVING: usize = 10;
 /// A client that hasn't followed a redirect by then is served here, and told again later.
 const REDIRECT_GRACE: Duration = Duration::from_millis(120);
-/// Under strain every move is slow, and to mirror more for each would add to the strain.
-const STRAINED_REDIRECT_GRACE: Duration = Duration::from_millis(900);
 const REDIRECT_AGAIN: Duration = Duration::from_secs(1);
 /// A place that the client gave counts for this long, and then the mirror knows better.
 const PLACE_LIFE: Duration = Duration::from_millis(500);
@@ -36,9 +34,16 @@ const MAX_BACKED_UP: Duration = Duration::from_secs(15);
 
 impl<O: Outlet> Front<O> {
     pub(super) fn make_rounds(&mut self, now: Moment) {
-        if self.steps % STEPS_PER_REVIEW == 1 {
+        self.seating.note_presence(now);
+        let is_review_due = self.steps % STEPS_PER_REVIEW == 1;
+        if is_review_due {
             self.seating.review(now, self.mirror.is_complete(), self.mirror.delivered_revision());
-            self.tell_host(Instruction::Announce(self.seating.presence()));
+        }
+        // The host would take a slow front for a stuck one, and have its viewers seated elsewhere.
+        let is_strained = self.strain.is_strained();
+        if is_review_due || is_strained {
+            let presence = Presence { is_strained, ..self.seating.presence() };
+            self.tell_host(Instruction::Announce(presence));
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
             self.gateway.writers.tidy(now);
@@ -169,10 +174,13 @@ impl<O: Outlet> Front<O> {
         if better.is_none() {
             session.redirected_at = None;
         }
-        let is_strained = self.strain.relief() >= Relief::Rationing;
-        let grace = if is_strained { STRAINED_REDIRECT_GRACE } else { REDIRECT_GRACE };
-        let has_stayed = session.redirected_at.is_some_and(|then| now - then > grace);
-        let insist = better.is_none() || has_stayed;
+        let has_stayed = session.redirected_at.is_some_and(|then| now - then > REDIRECT_GRACE);
+        // Under strain every move is slow, and to mirror more for each would add to the strain.
+        let insist = if self.strain.is_strained() {
+            self.seating.better_server(place, lot).is_none()
+        } else {
+            better.is_none() || has_stayed
+        };
         let is_served = place.is_none_or(|place| self.seating.accommodate(now, place, insist));
 
         let Some(server) = better else { return };

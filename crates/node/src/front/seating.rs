@@ -43,7 +43,7 @@ pub(super) struct Seating {
     trusted: Vec<ServerId>,
     is_open: bool,
     is_cut_off: bool,
-    /// The last review at which it wasn't cut off.
+    /// The last step at which it wasn't cut off.
     present_at: Option<Moment>,
     rests_until: Moment,
     /// For each region, the server for its viewers.
@@ -89,7 +89,6 @@ impl Seating {
     /// and `delivered` is the newest revision of the interest that it has in full.
     pub fn review(&mut self, now: Moment, is_fed: bool, delivered: Option<u64>) {
         self.outgoing.retain(|(until, _)| now < *until);
-        self.rest_after_absence(now);
         let is_willing = self.is_serving(self.me) && !self.is_cut_off() && now >= self.rests_until;
         self.is_open = is_willing && (self.is_open || is_fed);
         let is_proven = |since: &Option<Moment>| since.is_some_and(|then| now - then >= PROBATION);
@@ -117,7 +116,8 @@ impl Seating {
         self.ground.give_up_the_unneeded(now);
     }
 
-    fn rest_after_absence(&mut self, now: Moment) {
+    /// Call it at every step. Reviews are too far apart: under strain they would pass for absences.
+    pub fn note_presence(&mut self, now: Moment) {
         if !self.is_cut_off
             && let Some(absence) = self.present_at.replace(now).map(|then| now - then)
             && absence > ABSENCE
@@ -370,6 +370,7 @@ mod tests {
     fn review(seating: &mut Seating, at_ms: u64) {
         let (now, other) = (Moment(at_ms * 1000), ServerId(1 - seating.me.0));
         seating.set_peers(now, vec![(other, Presence { is_open: true, ..Presence::default() })]);
+        seating.note_presence(now);
         seating.review(now, true, None);
     }
 

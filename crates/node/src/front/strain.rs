@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_world::Moment;
 
-/// One late step counts for no more than this, so that a pause isn't taken for overload.
+/// A late step counts for no more than this, or than the one before: a pause isn't overload.
 const MAX_STRIDE: Duration = Duration::from_millis(200);
 const RATIONING_AFTER: Duration = Duration::from_millis(800);
 const REFUSING_AFTER: Duration = Duration::from_millis(2000);
@@ -35,12 +35,13 @@ pub(super) struct Strain {
     slow_step: Duration,
     arrears: Duration,
     last_step: Option<Moment>,
+    last_stride: Duration,
 }
 
 impl Strain {
     pub fn new(step: Duration, steps_per_tick: u32) -> Self {
         let (tick, slow_step) = (step * steps_per_tick, step + step / 2);
-        Self { tick, slow_step, arrears: Duration::ZERO, last_step: None }
+        Self { tick, slow_step, arrears: Duration::ZERO, last_step: None, last_stride: step }
     }
 
     /// A step begins.
@@ -48,14 +49,19 @@ impl Strain {
         let stride = now - self.last_step.replace(now).unwrap_or(now);
         let deserved = if has_backlog || stride > self.tick {
             MAX_ARREARS
-        } else if self.relief() >= Relief::Rationing && stride > self.slow_step {
+        } else if self.is_strained() && stride > self.slow_step {
             RATIONED_ARREARS
         } else {
             Duration::ZERO
         };
-        let (least, most) =
-            (self.arrears.saturating_sub(2 * stride), self.arrears + stride.min(MAX_STRIDE));
-        self.arrears = deserved.clamp(least, most);
+        let counted = stride.min(MAX_STRIDE.max(std::mem::replace(&mut self.last_stride, stride)));
+        self.arrears =
+            deserved.clamp(self.arrears.saturating_sub(2 * stride), self.arrears + counted);
+    }
+
+    /// Whether anything has had to give way.
+    pub fn is_strained(&self) -> bool {
+        self.relief() > Relief::None
     }
 
     pub fn relief(&self) -> Relief {
@@ -99,6 +105,11 @@ mod tests {
         assert_eq!(levels(&[(10, 150), (1000, 60)]), [None, Rationing]);
         let eased = [None, Rationing, RefusingLogins, Rationing];
         assert_eq!(levels(&[(18, 150), (1000, 60)]), eased);
+    }
+
+    #[test]
+    fn very_slow_steps_count_in_full() {
+        assert_eq!(levels(&[(10, 20), (4, 700)]).last(), Some(&Relief::RefusingLogins));
     }
 
     #[test]

@@ -91,6 +91,19 @@ fn a_server_that_falls_behind_throttles_then_refuses_logins_and_then_recovers() 
 }
 
 #[test]
+fn a_server_whose_steps_are_very_slow_keeps_its_clients_and_its_seats() {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    town.farewells.clear();
+    town.stride = Duration::from_millis(500);
+    for _ in 0..40 {
+        run(&mut town, 500);
+        assert!(town.fronts.iter().all(|front| front.is_ready()));
+    }
+    assert!(town.farewells.is_empty());
+}
+
+#[test]
 fn a_server_that_wakes_leaves_old_backlogs_unread_and_a_client_that_stayed_sends_its_own_again() {
     let mut town = Town::new();
     run(&mut town, 1000);
