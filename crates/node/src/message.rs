@@ -61,8 +61,8 @@ pub(crate) enum ForFront {
 pub(crate) struct Presence {
     /// Whether it is ready for viewers.
     pub is_open: bool,
-    /// Whether it can't keep up, whatever its load.
-    pub is_strained: bool,
+    /// Whether its steps are late, whatever its load.
+    pub is_behind: bool,
     /// The work of all its viewers.
     pub load: Work,
     /// Other servers' crowded regions whose viewers it takes.

@@ -3,6 +3,8 @@
 //! A client's floor is above every version that it was ever sent. This mirror may be behind the
 //! client's last one, so an object is held back until it is known to be current as of the floor.
 
+use std::num::NonZeroU32;
+
 use meridian_index::{Eye, Slot};
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, ObjectId, RegionId, Stamp, Version};
@@ -28,6 +30,35 @@ pub(crate) struct Moves {
     pub enters: Vec<Key>,
 }
 
+/// By key, where an object comes among those that one viewer has brought. It is empty between uses.
+#[derive(Debug, Default)]
+pub(crate) struct Claims {
+    positions: Vec<Option<NonZeroU32>>,
+    keys: Vec<Key>,
+}
+
+impl Claims {
+    fn note(&mut self, brought: &[Brought], objects: &Objects) {
+        self.positions.resize(objects.key_count(), None);
+        for (brought, position) in brought.iter().zip(1..) {
+            if let Some(key) = objects.last_key(brought.id) {
+                self.positions[key as usize] = NonZeroU32::new(position);
+                self.keys.push(key);
+            }
+        }
+    }
+
+    #[inline]
+    fn find(&self, key: Key) -> Option<usize> {
+        let position = (!self.keys.is_empty()).then(|| self.positions[key as usize])??;
+        Some(position.get() as usize - 1)
+    }
+
+    fn clear(&mut self) {
+        self.keys.drain(..).for_each(|key| self.positions[key as usize] = None);
+    }
+}
+
 impl Moves {
     pub fn clear(&mut self) {
         self.drops.clear();
@@ -40,7 +71,7 @@ impl Moves {
 #[derive(Debug)]
 pub(crate) struct Admission {
     floor: Stamp,
-    /// What the client says it holds, and no frame has named yet, in order of id.
+    /// What the client says it holds, and no frame has named yet.
     brought: Vec<Brought>,
     is_settled: bool,
     is_holding_back: bool,
@@ -84,11 +115,9 @@ impl Gate<'_> {
 impl Admission {
     pub fn new(floor: Stamp, held: Vec<(ObjectId, Version)>) -> Self {
         let (held, verdict) = (held.into_iter().zip(0..), Verdict::Unseen);
-        let mut brought: Vec<_> = held
-            .map(|((id, version), position)| Brought { id, position, version, verdict })
-            .collect();
-        brought.sort_by_key(|brought| brought.id);
-        brought.dedup_by_key(|brought| brought.id);
+        let brought =
+            held.map(|((id, version), position)| Brought { id, position, version, verdict });
+        let brought = brought.collect();
         Self { floor, brought, is_settled: false, is_holding_back: false }
     }
 
@@ -111,7 +140,7 @@ impl Admission {
     /// Whether this object could enter now.
     pub fn allows(&self, key: Key, gate: &mut Gate) -> bool {
         let entry = gate.objects.entry(key);
-        self.is_current(entry, self.find(entry).map(|at| &self.brought[at]), gate)
+        self.is_current(entry, self.brought.iter().rfind(|it| it.id == entry.object.id), gate)
     }
 
     /// Decides on each object that has come into view, and on all that is left of the old set.
@@ -120,12 +149,15 @@ impl Admission {
         entered: &[(Slot, Key)],
         eye: &mut Eye,
         gate: &mut Gate,
-        moves: &mut Moves,
+        (claims, moves): (&mut Claims, &mut Moves),
     ) {
         self.is_holding_back = false;
+        if !entered.is_empty() && !self.brought.is_empty() {
+            claims.note(&self.brought, gate.objects);
+        }
         let entries = gate.objects.entries(entered, |&(_, key)| key);
         for (&(slot, key), entry) in entered.iter().zip(entries) {
-            let at = self.find(entry);
+            let at = claims.find(key);
             let is_current = self.is_current(entry, at.map(|at| &self.brought[at]), gate);
             match at.map(|at| &mut self.brought[at]) {
                 brought if !is_current => {
@@ -140,11 +172,8 @@ impl Admission {
                 None => moves.enters.push(key),
             }
         }
+        claims.clear();
         self.drop_the_unseen(moves);
-    }
-
-    fn find(&self, entry: &Entry) -> Option<usize> {
-        self.brought.binary_search_by_key(&entry.object.id, |brought| brought.id).ok()
     }
 
     /// Whether the mirror's version of this object is as new as any that the client can have had.

@@ -6,7 +6,7 @@ use meridian_world::{Object, Place, RegionId, Stamp};
 
 use crate::{
     Step, View, Viewer,
-    admission::{Awaited, Gate, Moves},
+    admission::{Awaited, Claims, Gate, Moves},
     objects::{Entry, LINGER},
     ration::{LARGEST, NEAREST, Share},
 };
@@ -15,6 +15,7 @@ use crate::{
 #[derive(Debug, Default)]
 pub struct Scratch {
     look: Look,
+    claims: Claims,
     moves: Moves,
     awaited: Awaited,
     /// The updates to send, by whether the client was up to date at its last frame.
@@ -71,7 +72,8 @@ impl View {
         self.index.look(&mut viewer.eye, &mut scratch.look);
         scratch.moves.leaves.extend(scratch.look.left());
         let entered = scratch.look.entered_slots();
-        viewer.admission.admit(entered, &mut viewer.eye, &mut gate, &mut scratch.moves);
+        let notes = (&mut scratch.claims, &mut scratch.moves);
+        viewer.admission.admit(entered, &mut viewer.eye, &mut gate, notes);
 
         let since = [std::mem::replace(&mut viewer.looked, self.now), viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);

@@ -127,6 +127,17 @@ impl Objects {
         guess.filter(is_right).or_else(|| self.keys.get(&id).copied().filter(is_right))
     }
 
+    /// The key of an object that is in the mirror, or lingers.
+    #[inline]
+    pub fn last_key(&self, id: ObjectId) -> Option<Key> {
+        self.keys.get(&id).copied()
+    }
+
+    /// Every key is below this.
+    pub fn key_count(&self) -> usize {
+        self.entries.len()
+    }
+
     /// What each key from `first` on stands for, if its object is in the mirror.
     pub fn by_key(&self, first: usize) -> impl Iterator<Item = Option<&Object>> {
         let keys = self.entries.iter().zip(&self.lives).skip(first);

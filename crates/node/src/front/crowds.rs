@@ -64,7 +64,7 @@ pub(super) struct Crowds {
     /// Every server that takes clients.
     everyone: Team,
     /// Those of them that are given nothing more. To pass clients among them would only add work.
-    strained: Vec<ServerId>,
+    behind: Vec<ServerId>,
     sheds_writers_from: Moment,
     helping: BTreeMap<RegionId, Help>,
     teams: BTreeMap<RegionId, Team>,
@@ -94,7 +94,7 @@ impl Crowds {
             tally: BTreeMap::new(),
             feeding: 0,
             everyone: Team::default(),
-            strained: Vec::new(),
+            behind: Vec::new(),
             sheds_writers_from: Moment(0),
             helping: BTreeMap::new(),
             teams: BTreeMap::new(),
@@ -140,7 +140,7 @@ impl Crowds {
         servers.sort_unstable_by_key(|(server, _)| *server);
         self.form_teams(&servers, seats);
         self.everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
-        self.strained = peers.iter().filter(|(_, it)| it.is_strained).map(|(id, _)| *id).collect();
+        self.behind = peers.iter().filter(|(_, it)| it.is_behind).map(|(id, _)| *id).collect();
         self.invite(seats);
         self.retire(now);
         self.shed = 0;
@@ -169,7 +169,7 @@ impl Crowds {
             return;
         }
         let mut lightest_first = self.everyone.0.clone();
-        lightest_first.retain(|(server, _)| !self.strained.contains(server));
+        lightest_first.retain(|(server, _)| !self.behind.contains(server));
         lightest_first.sort_unstable_by_key(|&(server, load)| (load, server));
         let mut heaviest_first: Vec<_> =
             self.carried.iter().filter_map(|(r, work)| Some((*work, (*r)?))).collect();
@@ -284,7 +284,7 @@ impl Crowds {
     }
 
     fn lighter(&self, among: &Team, ceiling: Work, lot: u64) -> Option<ServerId> {
-        among.draw(ceiling, lot).filter(|server| !self.strained.contains(server))
+        among.draw(ceiling, lot).filter(|server| !self.behind.contains(server))
     }
 
     fn writing(&self) -> Work {
@@ -414,9 +414,9 @@ mod tests {
     }
 
     #[test]
-    fn a_strained_server_is_neither_invited_nor_sent_anyone() {
+    fn a_server_that_is_behind_is_neither_invited_nor_sent_anyone() {
         let (mut crowds, helping) = (Crowds::new(ServerId(0), COMFORT), vec![RegionId(0)]);
-        let outsider = Presence { is_strained: true, ..Presence::default() };
+        let outsider = Presence { is_behind: true, ..Presence::default() };
         let helper = Presence { helping, ..outsider.clone() };
         crowds.count(Some(RegionId(0)), 9 * COMFORT);
         crowds.count(None, 9 * COMFORT);

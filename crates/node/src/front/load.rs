@@ -56,14 +56,15 @@ impl<O: Outlet> Front<O> {
             work = work.max(session.work);
         }
         session.work = (7 * session.work + work) / 8;
-        self.seating.count(session.place(), session.work);
+        let burden = self.strain.burden(session.work);
+        self.seating.count(session.place(), burden);
 
         let has_settled = session.watching_since.is_some_and(|then| now - then > SETTLING_IN);
         if has_settled
             && now >= session.stays_until
             && session.redirected_at.is_none()
             && let Some(server) =
-                self.seating.shed(now, session.place(), session.work, session.ticket.lot(now.0))
+                self.seating.shed(now, session.place(), burden, session.ticket.lot(now.0))
         {
             self.redirect_with_next_frame(id, server);
         }

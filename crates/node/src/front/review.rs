@@ -40,9 +40,9 @@ impl<O: Outlet> Front<O> {
             self.seating.review(now, self.mirror.is_complete(), self.mirror.delivered_revision());
         }
         // The host would take a slow front for a stuck one, and have its viewers seated elsewhere.
-        let is_strained = self.strain.is_strained();
-        if is_review_due || is_strained {
-            let presence = Presence { is_strained, ..self.seating.presence() };
+        let is_behind = self.strain.is_behind();
+        if is_review_due || is_behind {
+            let presence = Presence { is_behind, ..self.seating.presence() };
             self.tell_host(Instruction::Announce(presence));
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {

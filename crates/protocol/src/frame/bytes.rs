@@ -105,13 +105,16 @@ impl Pack for Short {
     }
 }
 
-/// Any record, packed on the stack so that the frame grows once for it.
-pub(super) struct Packer {
-    bytes: [u8; Self::CAPACITY],
+/// Any record, packed where it is to go.
+pub(super) struct Packer<'a> {
+    bytes: &'a mut [u8; RECORD_ROOM],
     length: usize,
 }
 
-impl Pack for Packer {
+/// The longest record without its data is an enter of 53 bytes.
+const RECORD_ROOM: usize = 64;
+
+impl Pack for Packer<'_> {
     #[inline(always)]
     fn fixed(&mut self, value: impl Into<u32>, length: usize) {
         self.bytes[self.length..][..4].copy_from_slice(&value.into().to_le_bytes());
@@ -137,16 +140,24 @@ impl Pack for Packer {
     }
 }
 
-impl Packer {
-    /// The longest record without its data is an enter of 53 bytes.
-    const CAPACITY: usize = 64;
-
-    #[inline]
-    pub fn new() -> Self {
-        Self { bytes: [0; Self::CAPACITY], length: 0 }
+impl Packer<'_> {
+    /// Appends the record that `pack` makes to `frame`, ending it with `data` if there is any.
+    #[inline(always)]
+    pub fn append(frame: &mut Vec<u8>, data: Option<&[u8]>, pack: impl FnOnce(&mut Packer)) {
+        let start = frame.len();
+        frame.extend_from_slice(&[0; RECORD_ROOM]);
+        let bytes = frame.last_chunk_mut().expect("it has just grown by so much");
+        let mut packer = Packer { bytes, length: 0 };
+        pack(&mut packer);
+        if let Some(data) = data {
+            packer.varint(data.len() as u64);
+        }
+        let end = start + packer.length;
+        frame.truncate(end);
+        frame.extend_from_slice(data.unwrap_or_default());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn state(&mut self, version: Version, Pose { place, size_mm, rotation }: &Pose) {
         self.varint(version.0);
         for length_mm in [place.x, place.y, place.z, *size_mm] {
@@ -154,21 +165,6 @@ impl Packer {
         }
         for angle in [rotation.yaw, rotation.pitch, rotation.roll] {
             self.fixed(angle, 2);
-        }
-    }
-
-    /// Appends the record to `frame`, ending it with `data` if there is any.
-    #[inline]
-    pub fn finish(mut self, data: Option<&[u8]>, frame: &mut Vec<u8>) {
-        if let Some(data) = data {
-            self.varint(data.len() as u64);
-        }
-        // A copy of fixed length needs no call to memcpy.
-        let end = frame.len() + self.length;
-        frame.extend_from_slice(&self.bytes);
-        frame.truncate(end);
-        if let Some(data) = data {
-            frame.extend_from_slice(data);
         }
     }
 }

@@ -61,13 +61,14 @@ impl<'a> Writer<'a> {
     pub fn rebinds<'o>(mut self, rebinds: impl ExactSizeIterator<Item = Rebind<'o>>) -> Self {
         self.varint(rebinds.len() as u64);
         for Rebind { position, handle, object, carry } in rebinds {
-            let mut packer = Packer::new();
-            packer.varint(u64::from(position) << 2 | carry as u64);
-            packer.varint(handle);
-            if carry != Carry::Nothing {
-                packer.state(object.version, &object.pose);
-            }
-            packer.finish((carry == Carry::StateAndData).then_some(&object.data), self.0);
+            let data = (carry == Carry::StateAndData).then_some(&*object.data);
+            Packer::append(self.0, data, |packer| {
+                packer.varint(u64::from(position) << 2 | carry as u64);
+                packer.varint(handle);
+                if carry != Carry::Nothing {
+                    packer.state(object.version, &object.pose);
+                }
+            });
         }
         self
     }
@@ -79,11 +80,11 @@ impl<'a> Writer<'a> {
     ) -> Self {
         self.varint(enters.len() as u64);
         for (handle, object) in enters {
-            let mut packer = Packer::new();
-            packer.varint(handle);
-            packer.varint(object.id.0);
-            packer.state(object.version, &object.pose);
-            packer.finish(Some(&object.data), self.0);
+            Packer::append(self.0, Some(&object.data), |packer| {
+                packer.varint(handle);
+                packer.varint(object.id.0);
+                packer.state(object.version, &object.pose);
+            });
         }
         self
     }
@@ -115,9 +116,7 @@ impl<'a> Writer<'a> {
     /// Writes one update for this viewer alone, whose state `drift` must cover.
     pub fn update(&mut self, handle: Handle, object: &Object, drift: Drift, with_data: bool) {
         let data = with_data.then_some(&*object.data);
-        let mut packer = Packer::new();
-        update::pack(&mut packer, handle, object, drift, with_data);
-        packer.finish(data, self.0);
+        Packer::append(self.0, data, |it| update::pack(it, handle, object, drift, with_data));
     }
 
     #[inline]
