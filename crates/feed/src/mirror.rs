@@ -231,7 +231,24 @@ impl<K: Copy> Mirror<K> {
 
     /// The regions that have had no owner for so long that nothing waits for them.
     pub fn stopped_regions(&self) -> impl Iterator<Item = RegionId> {
-        self.feeds.iter().zip(0..).filter(|(feed, _)| feed.is_stopped).map(|(_, at)| RegionId(at))
+        self.regions_where(|feed| feed.is_stopped)
+    }
+
+    /// The regions for which no owner has spoken in `silence`, as of the last heartbeat.
+    pub fn unheard_regions(
+        &self,
+        now: Moment,
+        silence: Duration,
+    ) -> impl Iterator<Item = RegionId> {
+        self.regions_where(move |feed| feed.heard_at.is_some_and(|then| now - then > silence))
+    }
+
+    fn regions_where(&self, is_meant: impl Fn(&Feed) -> bool) -> impl Iterator<Item = RegionId> {
+        self.feeds
+            .iter()
+            .zip(0..)
+            .filter(move |(feed, _)| is_meant(feed))
+            .map(|(_, at)| RegionId(at))
     }
 
     /// Whether some region has no owner, or one that hasn't been heard from for `silence`.

@@ -21,7 +21,9 @@ mod settings;
 #[cfg(test)]
 mod town;
 
-pub use front::{ConnectionId, CrowdCounters, Front, FrontCounters, Outlet, Relief, Workers};
+pub use front::{
+    ConnectionId, CrowdCounters, Front, FrontCounters, Inline, Outlet, Relief, Workers,
+};
 pub use host::{Host, HostCounters};
 pub use message::{ToFront, ToHost};
 #[cfg(feature = "planted-bugs")]

@@ -13,11 +13,11 @@ use meridian_world::{
     Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
 };
 
-use crate::{ConnectionId, Front, Host, Outlet, Settings, Workers};
+use crate::{ConnectionId, Front, Host, Inline, Outlet, Settings};
 
 const WORLD: &str = "name = 'town'\nregions = [2, 2]\nregion_side_m = 100\nthreshold = 0.02";
 const STEP: Duration = Duration::from_millis(20);
-const ADA: ObjectId = ObjectId(100);
+pub const ADA: ObjectId = ObjectId(100);
 const CARTS: u64 = 5;
 
 #[derive(Default)]
@@ -36,14 +36,6 @@ impl Outlet for Pipe {
 impl Pipe {
     pub fn last_notice(&self) -> Option<Notice> {
         Some(split_message(self.0.last()?).ok()?.0)
-    }
-}
-
-struct Inline;
-
-impl Workers for Inline {
-    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
-        jobs.iter_mut().for_each(work);
     }
 }
 
@@ -80,7 +72,7 @@ fn key() -> TokenKey {
     TokenKey::parse(b"thirty-two bytes that stay secret").unwrap()
 }
 
-fn pose(x_m: u64, y_m: u64, size_mm: u32) -> Pose {
+pub fn pose(x_m: u64, y_m: u64, size_mm: u32) -> Pose {
     let [x, y] = [x_m, y_m].map(|metres| metres as u32 % 200 * 1000);
     Pose { place: Place::new(x, y, 0), size_mm, ..Pose::default() }
 }
@@ -174,6 +166,13 @@ impl Town {
     pub fn travel(session: &mut Session) {
         let edit = Edit::Update(Patch { place: Some(pose(190, 190, 1).place), ..Patch::default() });
         _ = session.submit(Change { id: ADA, edit, expected: None });
+    }
+
+    /// Breaks a guest's connections, as if the network had.
+    pub fn hang_up(&mut self, guest: usize) {
+        for line in self.guests[guest].lines.values() {
+            self.fronts[line.server].handle_disconnect(line.end);
+        }
     }
 
     pub fn step(&mut self) {

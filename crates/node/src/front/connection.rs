@@ -53,6 +53,8 @@ pub(super) struct Connection<O> {
     /// The size of the last frame, which predicts the work of the next.
     pub frame_bytes: usize,
     pub backed_up_since: Option<Moment>,
+    /// Whether its viewer waits for a feed that only its last server could hear.
+    pub is_held_up: bool,
     /// From the Hello on.
     pub session: Option<Session>,
     /// From the Watch on.
@@ -97,8 +99,6 @@ pub(super) struct Avatar {
     pub has_logged_in: bool,
     /// Why it no longer is, and since when.
     pub lost: Option<(Refusal, Moment)>,
-    /// The floor that the feeds around it must pass before the viewer has arrived.
-    pub arriving: Option<meridian_world::Stamp>,
 }
 
 impl<O> Connection<O> {
@@ -243,6 +243,7 @@ impl<O> Connections<O> {
             heard_at: now,
             frame_bytes: 0,
             backed_up_since: None,
+            is_held_up: false,
             session: None,
             viewer: None,
         });

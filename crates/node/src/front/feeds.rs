@@ -7,18 +7,13 @@ use meridian_view::{Key, View};
 use meridian_world::{Moment, ServerId, Stamp};
 
 use super::{ConnectionId, Front, Outlet, Workers};
-use crate::{
-    mesh,
-    message::{ForHost, Instruction},
-};
+use crate::message::{ForHost, Instruction};
 
 /// Either takes over a millisecond. With less of one, a second thread isn't worth waking.
 const HEAVY_FEED_BYTES: usize = 64 << 10;
 const MANY_READS: usize = 400;
 /// A little less than it takes other servers to give this one up.
 const STALL: Duration = Duration::from_millis(600);
-/// Lets every feed come as far as the viewer's old server had, not just the nearest.
-const ARRIVAL: Duration = Duration::from_millis(40);
 
 impl<O: Outlet> Front<O> {
     /// An offer to `read` the outlets of these clients on another thread, while this one takes in
@@ -60,49 +55,10 @@ impl<O: Outlet> Front<O> {
 
     pub(super) fn tend_feeds(&mut self, now: Moment) {
         self.seating.update_interest(|interest| self.mirror.set_interest(interest));
-        let silence = 3 * mesh::beat_interval(self.map.members.len());
+        let silence = 3 * self.beat();
         for (server, request) in self.mirror.poll_requests(now, silence) {
             self.tell_host(Instruction::Send(server, ForHost::Feed(request)));
         }
-    }
-
-    /// Lets the view drop what a newcomer holds, once the mirror can be trusted not to have it.
-    pub(super) fn settle_arrivals(&mut self, now: Moment) {
-        if self.arrivals.is_empty() {
-            return;
-        }
-        let delivered = self.mirror.delivered_revision();
-        let stopped: Vec<_> = self.mirror.stopped_regions().collect();
-        let silence = 2 * mesh::beat_interval(self.map.members.len());
-        let is_missing_a_feed = self.mirror.is_missing_a_feed(now, silence);
-        self.arrivals.retain(|&id| {
-            let Some(connection) = self.connections.get_mut(id) else { return false };
-            let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)
-            else {
-                return false;
-            };
-            let Some(floor) = session.avatar.as_ref().and_then(|avatar| avatar.arriving) else {
-                return false;
-            };
-            let Some(place) = self.view.place_of(viewer) else { return true };
-            let region = self.map.world.land.region_at(place);
-            self.mirror.await_stamp(region, floor);
-            let has_arrived = session.watching_since.is_some_and(|then| now - then >= ARRIVAL)
-                && self.mirror.passed(region) >= floor
-                && self.seating.revision_covering(place).is_some_and(|r| Some(r) <= delivered);
-            if has_arrived && is_missing_a_feed && viewer.is_unsettled() {
-                // What is dropped for want of a feed looks deleted, and perhaps is. Nothing may come
-                // back to the client from before this moment.
-                viewer.raise_floor(self.clock);
-                self.floor = self.floor.max(self.clock);
-                self.counters.blind_arrivals += u64::from(!stopped.is_empty());
-                stopped.iter().for_each(|&region| session.warn(region, &mut connection.notice));
-            }
-            if has_arrived {
-                viewer.settle();
-            }
-            !has_arrived
-        });
     }
 }
 

@@ -31,17 +31,29 @@ pub trait Workers {
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync);
 }
 
+/// Runs jobs one after another, on the calling thread.
+pub struct Inline;
+
+impl Workers for Inline {
+    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
+        jobs.iter_mut().for_each(work);
+    }
+}
+
 /// One job's working memory, kept from step to step.
 #[derive(Default)]
 pub(super) struct Desk {
     scratch: Scratch,
-    floor: Vec<u8>,
+    /// The usual one, and one for a viewer that is held up.
+    floors: [Vec<u8>; 2],
     message: Vec<u8>,
     sent_bytes: u64,
 }
 
 impl<O: Outlet> Front<O> {
     pub(super) fn write_frames(&mut self, now: Moment, workers: &impl Workers) {
+        self.floor = self.floor.max(self.mirror.horizon());
+        let floors = self.seal_floors(now);
         let mut due = Vec::new();
         let mut message = Vec::new();
         for connection in self.connections.iter_mut() {
@@ -61,8 +73,6 @@ impl<O: Outlet> Front<O> {
         self.view.step(&mut viewers);
         due.sort_by_cached_key(|due| due.viewer.as_ref().map(Viewer::neighbourhood));
 
-        self.floor = self.floor.max(self.mirror.horizon());
-        let floor = self.seal.close(&self.floor);
         let work: usize = due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum();
         let job_count = match work {
             ..LONE_WORK_BYTES => 1,
@@ -71,7 +81,7 @@ impl<O: Outlet> Front<O> {
         self.desks.resize_with(job_count.max(self.desks.len()), Desk::default);
         let pile = Mutex::new(due.as_mut_slice());
         workers.run(&mut self.desks[..job_count], |desk| {
-            desk.floor.clone_from(&floor);
+            desk.floors.clone_from(&floors);
             while let Some(viewers) = draw(&pile, job_count) {
                 desk.write_frames(now, &self.view, viewers);
             }
@@ -132,9 +142,10 @@ impl<O: Outlet> Connection<O> {
         let has_news = self.has_news(now);
         let Some(viewer) = &mut self.viewer else { return };
         desk.message.clear();
-        mem::swap(&mut self.notice.floor, &mut desk.floor);
+        let floor = &mut desk.floors[usize::from(self.is_held_up)];
+        mem::swap(&mut self.notice.floor, floor);
         join_notice(&self.notice, &mut desk.message);
-        mem::swap(&mut self.notice.floor, &mut desk.floor);
+        mem::swap(&mut self.notice.floor, floor);
         let notice_bytes = desk.message.len();
         view.write_frame(viewer, &mut desk.scratch, &mut desk.message);
         self.frame_bytes = desk.message.len() - notice_bytes;

@@ -13,7 +13,7 @@ use super::{
     ConnectionId, Front, Outlet, Relief,
     connection::{Avatar, Farewell, Session},
     requests::malformed,
-    seal::Ticket,
+    seal::{Floor, Ticket},
     warden::Badge,
 };
 
@@ -132,10 +132,14 @@ impl<O: Outlet> Front<O> {
             let problem = format!("a Watch may list {MAX_HELD} objects; start a new session");
             return Err(Farewell(Reason::OverLimit, problem));
         }
-        let floor =
-            if watch.floor.is_empty() { Some(Stamp(0)) } else { self.seal.open(&watch.floor) };
+        let floor = if watch.floor.is_empty() {
+            Some(Floor::default())
+        } else {
+            self.seal.open(&watch.floor)
+        };
         let problem = "the floor was not signed by this cluster; start a new session";
-        let floor = floor.ok_or_else(|| Farewell(Reason::BadTicket, problem.to_owned()))?;
+        let brought = floor.ok_or_else(|| Farewell(Reason::BadTicket, problem.to_owned()))?;
+        let floor = brought.stamp;
         #[cfg(feature = "planted-bugs")]
         let floor = if self.settings.bug == Some(crate::Bug::DropFloor) { Stamp(0) } else { floor };
         self.counters.resumes += u64::from(floor > Stamp(0));
@@ -145,6 +149,7 @@ impl<O: Outlet> Front<O> {
             floor.max(if self.seating.is_settled() { self.least_floor } else { self.clock });
         self.floor = self.floor.max(floor);
         self.clock = self.clock.max(floor);
+        let arrival = self.begin_arrival(now, &brought, floor);
 
         let connection = &mut self.connections[id];
         let session = connection.session.as_mut().expect("a Watch follows a Hello");
@@ -159,8 +164,7 @@ impl<O: Outlet> Front<O> {
             connection.viewer = Some(self.view.add_viewer(avatar.id, floor, held, budget));
             self.counters.viewers += 1;
             connection.frame_bytes = super::frames::FIRST_FRAME_BYTES;
-            avatar.arriving = Some(floor);
-            self.arrivals.push(id);
+            self.arrivals.push((id, arrival));
             self.adrift.push(id);
         }
         Ok(())
@@ -184,7 +188,6 @@ impl Session {
             has_logged_in: false,
             was_mirrored: false,
             lost: None,
-            arriving: None,
         });
         Self {
             ticket,

@@ -1,5 +1,6 @@
 //! The half of a server that faces clients.
 
+mod arrival;
 mod connection;
 mod counters;
 mod crowds;
@@ -33,6 +34,7 @@ use meridian_view::{Key, View};
 use meridian_world::{Moment, RegionId, ServerId, Stamp};
 
 use self::{
+    arrival::Arrival,
     connection::Connections,
     frames::Desk,
     gateway::{Gateway, Order},
@@ -45,7 +47,7 @@ use self::{
 pub use self::{
     connection::{ConnectionId, Outlet},
     counters::{CrowdCounters, FrontCounters},
-    frames::Workers,
+    frames::{Inline, Workers},
     strain::Relief,
 };
 use crate::{
@@ -70,7 +72,7 @@ pub struct Front<O> {
     last_writer: u64,
     connections: Connections<O>,
     /// Viewers that may hold objects of which the mirror has yet to hear.
-    arrivals: Vec<ConnectionId>,
+    arrivals: Vec<(ConnectionId, Arrival)>,
     /// Viewers that may have no avatar to see from.
     adrift: Vec<ConnectionId>,
     gateway: Gateway,

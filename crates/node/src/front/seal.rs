@@ -1,7 +1,7 @@
 //! What a client carries from server to server, signed so that it can't be forged.
 
 use meridian_region::WriterId;
-use meridian_world::{ObjectId, Stamp};
+use meridian_world::{ObjectId, RegionId, Stamp};
 use ring::hmac;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -26,6 +26,15 @@ impl Ticket {
     }
 }
 
+/// How far the server that last sent a viewer a frame had come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Floor {
+    /// As high as anything that the viewer has been shown.
+    pub stamp: Stamp,
+    /// Regions that had fallen silent.
+    pub unheard: Vec<RegionId>,
+}
+
 /// Something that is signed. Each kind has its own label, so one can't pass for another.
 pub(super) trait Sealed: Serialize + DeserializeOwned {
     const LABEL: u8;
@@ -35,8 +44,7 @@ impl Sealed for Ticket {
     const LABEL: u8 = b't';
 }
 
-/// A floor.
-impl Sealed for Stamp {
+impl Sealed for Floor {
     const LABEL: u8 = b'f';
 }
 
@@ -72,14 +80,15 @@ mod tests {
     #[test]
     fn only_an_untouched_floor_of_this_cluster_opens() {
         let seal = Seal::new(b"secret", 1);
-        let floor = seal.close(&Stamp(1 << 40));
-        assert_eq!(seal.open(&floor), Some(Stamp(1 << 40)));
+        let plain = Floor { stamp: Stamp(1 << 40), unheard: vec![RegionId(3)] };
+        let floor = seal.close(&plain);
+        assert_eq!(seal.open(&floor), Some(plain));
         assert_eq!(seal.open::<Ticket>(&floor), None);
-        assert_eq!(Seal::new(b"secret", 2).open::<Stamp>(&floor), None);
+        assert_eq!(Seal::new(b"secret", 2).open::<Floor>(&floor), None);
         for at in 0..floor.len() {
             let mut forged = floor.clone();
             forged[at] ^= 1;
-            assert_eq!(seal.open::<Stamp>(&forged), None);
+            assert_eq!(seal.open::<Floor>(&forged), None);
         }
     }
 }

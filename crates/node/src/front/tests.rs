@@ -1,4 +1,4 @@
-//! Clients that are too slow for a server, and servers that are too slow for their clients.
+//! Clients that are too slow for a server, and servers that are too slow or cut off.
 
 use std::time::Duration;
 
@@ -6,9 +6,9 @@ use meridian_protocol::{
     split_message,
     wire::{Notice, close::Reason},
 };
-use meridian_world::{Change, Edit, ObjectId, Patch};
+use meridian_world::{Change, Data, Edit, ObjectId, Patch, RegionId};
 
-use crate::town::{Guest, Town, player};
+use crate::town::{ADA, Guest, Town, player, pose};
 
 const SERVICE: usize = 0;
 const PLAYER: usize = 1;
@@ -113,4 +113,38 @@ fn a_server_that_wakes_leaves_old_backlogs_unread_and_a_client_that_stayed_sends
     let mut last_words = town.farewells.iter().filter_map(|pipe| pipe.last_notice());
     assert!(last_words.any(|notice| notice.redirect.is_some()));
     assert!(town.guests[SERVICE].session.unanswered() < 10);
+}
+
+#[test]
+fn what_only_the_last_server_could_hear_of_is_kept_until_the_next_one_hears_too() {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    let owners: Vec<_> = town.fronts[0].owners().map(|(_, owner)| owner).collect();
+    let (x_m, y_m) = if owners[1] == owners[0] { (90, 105) } else { (105, 90) };
+    let patch = Patch { place: Some(pose(x_m, y_m, 1).place), ..Patch::default() };
+    let step_over = Change { id: ADA, edit: Edit::Update(patch), expected: None };
+    town.guests[PLAYER].session.submit(step_over).unwrap();
+    run(&mut town, 1000);
+    let cut_off = |town: &mut Town, steps| {
+        for _ in 0..steps {
+            town.packets.clear();
+            town.step();
+        }
+    };
+
+    cut_off(&mut town, 50);
+    let land = town.guests[PLAYER].session.world().unwrap().land;
+    let id = (102..110).map(ObjectId).find(|&id| land.home_of(id) == RegionId(0)).unwrap();
+    let edit = Edit::Create(pose(90, 90, 1500), Data::default());
+    town.guests[PLAYER].session.submit(Change { id, edit, expected: None }).unwrap();
+    cut_off(&mut town, 20);
+    let last_server = town.guests[PLAYER].session.url().unwrap().to_owned();
+    town.hang_up(PLAYER);
+    cut_off(&mut town, 50);
+    assert_ne!(town.guests[PLAYER].session.url().unwrap(), last_server);
+    for _ in 0..100 {
+        assert!(town.guests[PLAYER].session.set().get(id).is_some());
+        town.step();
+    }
+    assert!(town.fronts.iter().all(|front| front.arrivals.is_empty()));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_node::{Front, Host, Settings, ToFront, Workers};
+use meridian_node::{Front, Host, Inline, Settings, ToFront};
 use meridian_replication::{MemoryDisk, Write};
 use meridian_world::{Moment, ServerId, Stamp};
 
@@ -58,14 +58,6 @@ pub(super) enum Input {
     Timeout(Moment),
     Saved,
     Step,
-}
-
-struct Inline;
-
-impl Workers for Inline {
-    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
-        jobs.iter_mut().for_each(work);
-    }
 }
 
 impl Simulation<'_> {
