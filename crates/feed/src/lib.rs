@@ -8,6 +8,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod history;
 mod interest;
 mod merge;
 mod message;
@@ -15,6 +16,7 @@ mod mirror;
 mod publisher;
 mod snapshots;
 mod stream;
+mod withheld;
 
 pub use interest::Interest;
 pub use merge::{Scene, Source};

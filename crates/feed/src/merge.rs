@@ -18,6 +18,7 @@ use meridian_world::{
 use crate::{
     Ask,
     message::{Event, Page, PageKind},
+    withheld::{Wait, Withheld},
 };
 
 /// Long enough that a healthy feed is never below the floor.
@@ -68,7 +69,7 @@ pub(crate) struct Merge<K> {
     /// The highest stamp of any page so far.
     pub horizon: Stamp,
     /// Strangers from below the floor, each with the floor as it was when they came.
-    withheld: BTreeMap<ObjectId, (Object, Stamp)>,
+    pub withheld: Withheld,
     /// Objects whose target has not been heard to admit them, and since when.
     handoffs: BTreeMap<ObjectId, (Departure, Moment)>,
 }
@@ -105,7 +106,7 @@ impl<K: Copy> Merge<K> {
             grave_order: VecDeque::new(),
             floor: Stamp(0),
             horizon: Stamp(0),
-            withheld: BTreeMap::new(),
+            withheld: Withheld::default(),
             handoffs: BTreeMap::new(),
         }
     }
@@ -156,6 +157,8 @@ impl<K: Copy> Merge<K> {
         };
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
         let source = Source { region: departure.is_none().then_some(page.region), stamp };
+        let wait =
+            |floor| Wait { teller: page.region, target: departure.map(|it| it.target), floor };
         let mut told = Mirrored {
             key: None,
             teller: page.region,
@@ -171,8 +174,9 @@ impl<K: Copy> Merge<K> {
             let data = data.map(Data::from);
             if let Some(key) = known.key {
                 scene.update(key, version, pose, data, source);
-            } else if let Some((object, _)) = self.withheld.get_mut(&id) {
-                *object = Object { id, version, pose, data: data.unwrap_or(object.data.clone()) };
+            } else if let Some((old, Wait { floor, .. })) = self.withheld.remove(id) {
+                let object = Object { id, version, pose, data: data.unwrap_or(old.data) };
+                self.withheld.insert(object, wait(floor));
             }
             if known.is_departing {
                 self.handoffs.remove(&id);
@@ -191,7 +195,7 @@ impl<K: Copy> Merge<K> {
             if stamp >= self.floor {
                 told.key = Some(scene.insert(object, source));
             } else {
-                self.withheld.insert(id, (object, self.floor));
+                self.withheld.insert(object, wait(self.floor));
             }
             self.objects.insert(id, told);
             self.regions[page.region.index()].told.insert(id);
@@ -244,7 +248,7 @@ impl<K: Copy> Merge<K> {
     }
 
     fn remove(&mut self, id: ObjectId, scene: &mut impl Scene<Key = K>) {
-        self.withheld.remove(&id);
+        self.withheld.remove(id);
         self.handoffs.remove(&id);
         let Some(known) = self.objects.remove(&id) else { return };
         self.regions[known.teller.index()].told.remove(&id);
@@ -255,14 +259,10 @@ impl<K: Copy> Merge<K> {
 
     fn release(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
         let snapshots = self.regions[page.region.index()].snapshots;
-        let is_current = |known: &Mirrored<K>, floor: Stamp| {
-            (known.teller, known.snapshot) == (page.region, snapshots)
-                && !known.is_departing
-                && page.stamp >= floor
-        };
-        let current = |id: &_, (_, floor): &mut (_, _)| is_current(&self.objects[id], *floor);
-        let released: Vec<_> = self.withheld.extract_if(.., current).collect();
-        for (id, (object, _)) in released {
+        let due = self.withheld.due(page.region, page.stamp);
+        let current: Vec<_> = due.filter(|id| self.objects[id].snapshot == snapshots).collect();
+        for id in current {
+            let Some((object, _)) = self.withheld.remove(id) else { continue };
             let key = scene.insert(object, Source { region: Some(page.region), stamp: page.stamp });
             self.objects.entry(id).and_modify(|known| known.key = Some(key));
         }
@@ -277,20 +277,9 @@ impl<K: Copy> Merge<K> {
         }
     }
 
-    /// For each withheld object: the region that told of it, and the one that can release it.
-    pub fn withholding(&self) -> impl Iterator<Item = (RegionId, RegionId)> {
-        self.withheld.keys().map(|id| {
-            let teller = self.objects[id].teller;
-            (teller, self.handoffs.get(id).map_or(teller, |(departure, _)| departure.target))
-        })
-    }
-
     /// What regions must say before withheld objects and slow handoffs are settled.
     pub fn questions(&self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
-        let floors = self.withheld.iter().filter_map(|(id, &(_, past))| {
-            let known = &self.objects[id];
-            (!known.is_departing).then(|| (known.teller, Ask { past, sources: Vec::new() }))
-        });
+        let floors = self.withheld.floors().map(|(it, past)| (it, Ask { past, sources: vec![] }));
         let slow = self.handoffs.iter().filter(move |(_, (_, at))| now - *at > HANDOFF_PATIENCE);
         floors.chain(slow.map(|(id, (departure, _))| {
             (departure.target, Ask { past: Stamp(0), sources: vec![self.objects[id].teller] })

@@ -19,6 +19,15 @@ pub enum ToPublisher {
         /// Where my viewers stand.
         interest: Interest,
     },
+    /// A delivery is missing, so send it again, and all since.
+    Rewind {
+        /// The run of deliveries that it is missing from.
+        stream: u64,
+        /// Its number.
+        number: u64,
+        /// How many rewinds there had been when it was missed. One is enough for each loss.
+        rewinds: u32,
+    },
     /// Send a page of each of these regions, even an empty one.
     Ask(Vec<(RegionId, Ask)>),
 }
@@ -48,6 +57,8 @@ pub struct Delivery {
     /// Tells this run of deliveries from any other for the same subscription.
     pub(crate) stream: u64,
     pub(crate) number: u64,
+    /// How often the stream has gone back over lost deliveries.
+    pub(crate) rewinds: u32,
     /// With this delivery, the mirror has everything for this revision of its interest.
     pub(crate) revision: u64,
     pub(crate) pages: Vec<Page>,

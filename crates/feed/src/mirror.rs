@@ -1,9 +1,6 @@
 //! The receiving end: subscriptions to every server, and which of them speaks for each region.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_world::{Land, Moment, RegionId, ServerId, Stamp};
 
@@ -112,8 +109,8 @@ impl<K: Copy> Mirror<K> {
         let Some(stream) = self.streams.get_mut(&from) else { return };
         let sender = (from, delivery.subscription);
         let is_whole = match stream.accept(now, delivery) {
-            Arrival::Stale => return,
-            Arrival::Gap => false,
+            Arrival::Stale | Arrival::Early => return,
+            Arrival::Broken => false,
             Arrival::Next => delivery.pages.iter().all(|page| self.read(now, sender, page, scene)),
         };
         self.merge.drop_what_was_left_out(scene);
@@ -125,14 +122,14 @@ impl<K: Copy> Mirror<K> {
     }
 
     fn complete_revisions(&mut self) {
-        if self.told.is_empty() {
-            return;
-        }
-        let awaited = self.merge.withholding().filter(|(_, by)| !self.feeds[by.index()].is_stopped);
-        let unfinished: BTreeSet<_> = awaited.map(|(teller, _)| teller).collect();
-        for (region, revision) in self.told.extract_if(.., |it, _| !unfinished.contains(it)) {
-            self.feeds[region.index()].revision = Some(revision);
-        }
+        let (feeds, withheld) = (&mut self.feeds, &self.merge.withheld);
+        self.told.retain(|&region, revision| {
+            let is_waiting = withheld.vouchers(region).any(|by| !feeds[by.index()].is_stopped);
+            if !is_waiting {
+                feeds[region.index()].revision = Some(*revision);
+            }
+            is_waiting
+        });
     }
 
     /// Returns whether the sender's stream can go on.
@@ -193,6 +190,7 @@ impl<K: Copy> Mirror<K> {
         self.merge.forget_old_graves(now);
         let mut requests = Vec::new();
         for (&server, stream) in &mut self.streams {
+            requests.extend(stream.take_rewind(now).map(|rewind| (server, rewind)));
             if stream.take_request(now, self.revision, silence) {
                 let (subscription, interest) = (stream.subscription, self.interest.clone());
                 let revision = self.revision;
@@ -285,7 +283,7 @@ impl<K: Copy> Mirror<K> {
         self.merge.len()
     }
 
-    /// How often a stream has lost something, and has had to start again.
+    /// How often a stream has had to start again from snapshots.
     pub fn gaps(&self) -> u64 {
         self.gaps
     }

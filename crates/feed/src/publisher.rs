@@ -7,6 +7,7 @@ use meridian_world::{HashMap, Land, RegionId, ServerId, Stamp, World};
 
 use crate::{
     Ask, Delivery, Interest,
+    history::History,
     interest::Ruler,
     message::{Event, Page, PageKind},
     snapshots::Snapshots,
@@ -28,6 +29,7 @@ pub struct Publisher {
     /// Subscribers that are owed a region's first snapshot. Until then they ignore its changes.
     unopened: VecDeque<(RegionId, ServerId)>,
     snapshots: Snapshots,
+    ticks: u64,
 }
 
 #[derive(Debug)]
@@ -37,6 +39,7 @@ struct Subscriber {
     /// The events of the entry being applied.
     events: Vec<u8>,
     next: Delivery,
+    history: History,
 }
 
 impl Subscriber {
@@ -65,6 +68,7 @@ impl Publisher {
             owed: BTreeSet::new(),
             unopened: VecDeque::new(),
             snapshots: Snapshots::new(ruler),
+            ticks: 0,
         }
     }
 
@@ -91,14 +95,43 @@ impl Publisher {
                 self.unsubscribe(server);
                 self.next_stream = self.next_stream.wrapping_add(1);
                 let stream = self.next_stream;
-                let next = Delivery { subscription, stream, number: 0, revision, pages: vec![] };
-                let mut new = Subscriber { server, interest, events: vec![], next };
+                let next = Delivery {
+                    subscription,
+                    stream,
+                    number: 0,
+                    rewinds: 0,
+                    revision,
+                    pages: vec![],
+                };
+                let mut new = Subscriber {
+                    server,
+                    interest,
+                    events: vec![],
+                    next,
+                    history: History::default(),
+                };
                 owned.for_each(|region| new.send(self.snapshots.whole(region, &new.interest)));
                 let at = self.subscribers.partition_point(|other| other.server < server);
                 self.subscribers.insert(at, new);
             }
         }
         self.owed.insert(server);
+    }
+
+    /// Takes a [`Rewind`](crate::ToPublisher::Rewind). If that delivery is no longer kept, the
+    /// stream gets a new name, which has the mirror subscribe afresh.
+    pub fn rewind(&mut self, server: ServerId, stream: u64, number: u64, rewinds: u32) {
+        let Some(Subscriber { next, history, .. }) = find(&mut self.subscribers, server) else {
+            return;
+        };
+        if (next.stream, next.rewinds) == (stream, rewinds) {
+            next.rewinds = rewinds.wrapping_add(1);
+            if !history.rewind(number) {
+                self.next_stream = self.next_stream.wrapping_add(1);
+                next.stream = self.next_stream;
+            }
+            self.owed.insert(server);
+        }
     }
 
     /// Stops feeding `server`. It will notice the silence, and subscribe again if it can.
@@ -122,6 +155,7 @@ impl Publisher {
 
     /// Sends more of the snapshots that are owed. `open` finds a region, if it is still open here.
     pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
+        self.ticks += 1;
         self.snapshots.handle_tick();
         while self.snapshots.can_afford_more()
             && let Some((region, server)) = self.unopened.pop_front()
@@ -194,11 +228,16 @@ impl Publisher {
     pub fn poll_delivery(&mut self) -> Option<(ServerId, Delivery)> {
         loop {
             let server = self.owed.pop_first()?;
-            let Some(Subscriber { next, .. }) = find(&mut self.subscribers, server) else {
+            let Some(Subscriber { next, history, .. }) = find(&mut self.subscribers, server) else {
                 continue;
             };
+            if let Some(again) = history.repeat() {
+                self.owed.insert(server);
+                return Some((server, Delivery { rewinds: next.rewinds, ..again }));
+            }
             let delivery = Delivery { pages: std::mem::take(&mut next.pages), ..*next };
             next.number += 1;
+            history.keep(self.ticks, delivery.clone());
             return Some((server, delivery));
         }
     }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use meridian_world::Moment;
 
-use crate::Delivery;
+use crate::{Delivery, ToPublisher};
+
+const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Stream {
@@ -16,6 +18,8 @@ pub(crate) struct Stream {
     pub heard_at: Moment,
     /// When the publisher was last sent the subscription, unless that is due now.
     requested_at: Option<Moment>,
+    /// While a delivery is missing: the rewinds so far, and when to ask for another.
+    missing: Option<(u32, Moment)>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -23,29 +27,54 @@ pub(crate) enum Arrival {
     Next,
     /// A repeat, or left over from an earlier subscription.
     Stale,
-    /// Something before it is missing.
-    Gap,
+    /// Something before it is missing, and will be asked for.
+    Early,
+    /// The publisher has started again, so the mirror must too.
+    Broken,
 }
 
 impl Stream {
     pub fn new(subscription: u64, now: Moment) -> Self {
-        Self { subscription, position: None, revision: None, heard_at: now, requested_at: None }
+        Self {
+            subscription,
+            position: None,
+            revision: None,
+            heard_at: now,
+            requested_at: None,
+            missing: None,
+        }
     }
 
     pub fn accept(&mut self, now: Moment, delivery: &Delivery) -> Arrival {
         let (stream, number) = self.position.unwrap_or((delivery.stream, 0));
         if delivery.subscription != self.subscription {
             Arrival::Stale
-        } else if delivery.stream != stream || delivery.number > number {
-            Arrival::Gap
+        } else if delivery.stream != stream {
+            Arrival::Broken
+        } else if delivery.number > number {
+            self.position = Some((stream, number));
+            self.missing.take_if(|(rewinds, _)| *rewinds != delivery.rewinds);
+            self.missing.get_or_insert((delivery.rewinds, now));
+            Arrival::Early
         } else if delivery.number < number {
             Arrival::Stale
         } else {
             self.position = Some((stream, number + 1));
             self.revision = Some(delivery.revision);
-            self.heard_at = now;
+            (self.heard_at, self.missing) = (now, None);
             Arrival::Next
         }
+    }
+
+    /// The request for what is missing, if that is due now.
+    pub fn take_rewind(&mut self, now: Moment) -> Option<ToPublisher> {
+        let (rewinds, due) = self.missing.as_mut().filter(|(_, due)| now >= *due)?;
+        *due = now + RETRY;
+        self.position.map(|(stream, number)| ToPublisher::Rewind {
+            stream,
+            number,
+            rewinds: *rewinds,
+        })
     }
 
     pub fn request_again(&mut self) {
@@ -55,7 +84,6 @@ impl Stream {
     /// Whether to send the subscription now. Repeating it costs a publisher that has it nothing,
     /// so a slow snapshot is never started over.
     pub fn take_request(&mut self, now: Moment, revision: u64, silence: Duration) -> bool {
-        const RETRY: Duration = Duration::from_millis(100);
         let is_wanting = self.revision != Some(revision) || now - self.heard_at > silence;
         let is_due = self.requested_at.is_none_or(|then| is_wanting && now - then >= RETRY);
         if is_due {

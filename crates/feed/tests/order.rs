@@ -89,6 +89,8 @@ struct Run {
     mirror: Mirror<ObjectId>,
     interest: Area,
     shown: Shown,
+    /// With none, publishers can send any delivery again. With many, each loss costs a snapshot.
+    ticks_an_exchange: u32,
 }
 
 const VIEW_SERVER: ServerId = ServerId(9);
@@ -118,6 +120,7 @@ impl Run {
             mirror,
             interest,
             shown: Shown::default(),
+            ticks_an_exchange: 0,
         }
     }
 
@@ -206,13 +209,18 @@ impl Run {
                     ToPublisher::Subscribe { subscription: s, revision: r, interest: i } => {
                         publisher.subscribe(VIEW_SERVER, (s, r, i), [&*region].into_iter());
                     }
+                    ToPublisher::Rewind { stream, number, rewinds } => {
+                        publisher.rewind(VIEW_SERVER, stream, number, rewinds);
+                    }
                     ToPublisher::Ask(mut asks) => {
                         must_commit |= publisher.ask(VIEW_SERVER, region, asks.remove(0).1);
                     }
                 }
             }
             owner.publisher.keep_alive();
-            owner.deliveries.extend(owner.publisher.poll_delivery().map(|(_, delivery)| delivery));
+            (0..self.ticks_an_exchange).for_each(|_| owner.publisher.handle_tick(|_| None));
+            let deliveries = std::iter::from_fn(|| owner.publisher.poll_delivery());
+            owner.deliveries.extend(deliveries.map(|(_, delivery)| delivery));
             while let Some(next) = owner.deliveries.pop_front_if(|_| is_flowing) {
                 self.mirror.handle_delivery(self.now, ServerId(at as u32), &next, &mut self.shown);
             }
@@ -238,9 +246,9 @@ impl Run {
 
 #[test]
 fn a_mirror_never_goes_backward_and_ends_up_exact() {
-    for seed in 0..3000 {
-        println!("seed {seed}");
-        let mut run = Run::new(seed);
+    for (seed, ticks_an_exchange) in (0..3000).flat_map(|seed| [(seed, 0), (seed, 100)]) {
+        println!("seed {seed}, with {ticks_an_exchange} ticks");
+        let mut run = Run { ticks_an_exchange, ..Run::new(seed) };
         for round in 0..500 {
             if round < 300 {
                 (0..3).for_each(|_| run.change_something());

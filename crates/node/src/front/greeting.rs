@@ -14,16 +14,14 @@ use super::{
     connection::{Avatar, Farewell, Session},
     requests::malformed,
     seal::{Floor, Ticket},
+    seating::DETOURS_A_SERVER,
     warden::Badge,
 };
 
 const MAX_HELD: usize = 250_000;
 /// What a viewer is taken to cost until its frames say otherwise.
 const NEWCOMER_WORK: u64 = 16 << 10;
-/// After this many detours a client is kept, and not sent on again for [`PEACE`].
-const MAX_DETOURS: u32 = 3;
-/// Keeping one of a crowd takes the crowd's whole feed, which its owner can't send to every server.
-const MAX_DETOURS_IN_A_CROWD: u32 = 30;
+/// A client that has had to make detours is not sent on again for this long.
 const PEACE: Duration = Duration::from_secs(5);
 /// A client that was sent on twice may be back where it started, because its Hello names its newest
 /// place and its backlog older ones. Sent on again at once, it would never read an answer.
@@ -44,8 +42,6 @@ impl<O: Outlet> Front<O> {
         let ticket = self.ticket_for(hello, &badge)?;
         let near = hello.near.map(Place::from).filter(|_| ticket.avatar.is_some());
         let near = near.filter(|&place| self.map.world.land.contains(place));
-        let is_costly = near.is_some_and(|place| self.seating.is_in_a_foreign_crowd(place));
-        let insists = hello.detours >= if is_costly { MAX_DETOURS_IN_A_CROWD } else { MAX_DETOURS };
         let lot = ticket.lot(hello.detours.into());
         // Someone else may have moved the avatar. Going by `near` would send such a client back
         // to the server that has just sent it here.
@@ -57,7 +53,7 @@ impl<O: Outlet> Front<O> {
             .or(mirrored.map(|avatar| avatar.pose.place).filter(is_here))
             .or(near);
         let better = self.seating.better_server(near, lot);
-        if let Some(server) = better.filter(|_| !insists) {
+        if let Some(server) = better.and_then(|it| self.seating.detour(it, near, hello.detours)) {
             self.redirect(now, id, server);
             self.end(now, id, None);
             return Ok(());
@@ -86,7 +82,7 @@ impl<O: Outlet> Front<O> {
         });
         let stays_until = match hello.detours {
             0 | 1 => now,
-            _ if insists => now + PEACE,
+            DETOURS_A_SERVER.. => now + PEACE,
             _ => now + BREATHER,
         };
         self.warden.enter(&badge);

@@ -29,6 +29,10 @@ const LONGEST_REST: Duration = Duration::from_secs(3);
 /// Viewers follow a new map only after this long. By then every server has it, and those that are
 /// to get viewers have served their probation and mirror what the viewers see.
 const NOTICE: Duration = Duration::from_secs(2);
+/// After this many detours, a client is no longer sent to the same server.
+pub(super) const DETOURS_A_SERVER: u32 = 3;
+/// Keeping one of a crowd takes the crowd's whole feed, which its owner can't send to every server.
+const DETOURS_IN_A_CROWD: u32 = 30;
 /// Well within the notice.
 const REVIEWS_TO_COVER: usize = 8;
 
@@ -175,13 +179,28 @@ impl Seating {
         }
     }
 
-    /// Whether `place` is in a crowd that is too large for one server, and isn't mirrored here.
-    pub fn is_in_a_foreign_crowd(&self, place: Place) -> bool {
-        let region = self.land().region_at(place);
+    /// Where to send a client at `place` that has failed to reach its `usual` server so many
+    /// `detours` running, unless it is to be kept here.
+    ///
+    /// To keep it, a server must mirror its region. If every server that was asked did so, one slow
+    /// server would slow a dozen. So that falls to the heirs, who would get the region anyway.
+    pub fn detour(&self, usual: ServerId, place: Option<Place>, detours: u32) -> Option<ServerId> {
+        let Some(turn) = (detours / DETOURS_A_SERVER).checked_sub(1) else { return Some(usual) };
+        let region = self.land().region_at(place?);
+        if self.ground.has(region) {
+            return None;
+        }
+        if self.is_crowded(region) {
+            return Some(usual).filter(|_| detours < DETOURS_IN_A_CROWD);
+        }
+        let placed = self.map_in_force().servers_of(region);
+        let mut heirs = placed.iter().filter(|id| **id != usual && self.trusted.contains(id));
+        heirs.nth(turn as usize).copied().filter(|_| !placed.contains(&self.me))
+    }
+
+    fn is_crowded(&self, region: RegionId) -> bool {
         let mut invitations = self.peers.values().flat_map(|(_, said)| &said.invitations);
-        let is_crowded =
-            self.crowds.has_team(region) || invitations.any(|(crowded, _)| *crowded == region);
-        is_crowded && !self.ground.has(region)
+        self.crowds.has_team(region) || invitations.any(|(crowded, _)| *crowded == region)
     }
 
     /// What to tell the other servers.

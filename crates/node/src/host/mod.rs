@@ -394,6 +394,9 @@ impl Host {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);
             }
+            ToPublisher::Rewind { stream, number, rewinds } => {
+                self.publisher.rewind(server, stream, number, rewinds);
+            }
             ToPublisher::Ask(asks) => {
                 for (region, ask) in asks {
                     let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);

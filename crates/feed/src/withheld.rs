@@ -1,0 +1,95 @@
+//! Objects that may be ghosts, kept from the scene until a region's feed has vouched for them.
+//!
+//! A lagging feed can bring a whole crowd of them. So nothing here looks at them all: every
+//! page of every other feed would pay for that, and the mirror would never catch up.
+
+use std::collections::BTreeSet;
+
+use meridian_world::{HashMap, Object, ObjectId, RegionId, Stamp};
+
+/// What an object waits for. They sort by teller, and then those that are due first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Wait {
+    /// The region that last told of it.
+    pub teller: RegionId,
+    /// Where it is going, if it is in mid-handoff. Then only that region can vouch for it.
+    pub target: Option<RegionId>,
+    /// The stamp for that feed to pass.
+    pub floor: Stamp,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Withheld {
+    objects: HashMap<ObjectId, (Object, Wait)>,
+    queue: BTreeSet<(Wait, ObjectId)>,
+}
+
+impl Withheld {
+    pub fn insert(&mut self, object: Object, wait: Wait) {
+        self.queue.insert((wait, object.id));
+        self.objects.insert(object.id, (object, wait));
+    }
+
+    pub fn remove(&mut self, id: ObjectId) -> Option<(Object, Wait)> {
+        let (object, wait) = self.objects.remove(&id)?;
+        self.queue.remove(&(wait, id));
+        if self.objects.is_empty() {
+            self.objects.shrink_to_fit();
+        }
+        Some((object, wait))
+    }
+
+    /// The objects that `teller` owns, and that wait for no more than `stamp`.
+    pub fn due(&self, teller: RegionId, stamp: Stamp) -> impl Iterator<Item = ObjectId> {
+        let is_due = move |(wait, _): &&(Wait, _)| wait.target.is_none() && wait.floor <= stamp;
+        self.told_by(teller).take_while(is_due).map(|(_, id)| *id)
+    }
+
+    /// For each object that `teller` told of, the region that can vouch for it.
+    pub fn vouchers(&self, teller: RegionId) -> impl Iterator<Item = RegionId> {
+        self.told_by(teller).map(move |(wait, _)| wait.target.unwrap_or(teller))
+    }
+
+    /// Each region that has objects of its own here, with the stamp that would release them all.
+    pub fn floors(&self) -> impl Iterator<Item = (RegionId, Stamp)> {
+        let after = |last: &RegionId| self.from(RegionId(last.0 + 1)).next().map(|it| it.0.teller);
+        let tellers = std::iter::successors(self.queue.first().map(|it| it.0.teller), after);
+        tellers.filter_map(|teller| {
+            let end = (Wait { teller, target: None, floor: Stamp(u64::MAX) }, ObjectId(u64::MAX));
+            let (last, _) = self.queue.range(..=end).next_back()?;
+            (last.teller == teller).then_some((teller, last.floor))
+        })
+    }
+
+    fn told_by(&self, teller: RegionId) -> impl Iterator<Item = &(Wait, ObjectId)> {
+        self.from(teller).take_while(move |(wait, _)| wait.teller == teller)
+    }
+
+    fn from(&self, teller: RegionId) -> impl Iterator<Item = &(Wait, ObjectId)> {
+        self.queue.range((Wait { teller, target: None, floor: Stamp(0) }, ObjectId(0))..)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Data, Pose, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_region_releases_only_its_own_objects_and_only_as_it_passes_their_floors() {
+        let mut withheld = Withheld::default();
+        let [a, b, c] = [1, 4, 6].map(RegionId);
+        let waits = [(a, None, 9), (a, None, 5), (a, Some(c), 1), (b, Some(a), 2), (c, None, 3)];
+        for ((teller, target, floor), id) in waits.into_iter().zip((1..).map(ObjectId)) {
+            let (version, pose, data) = (Version(1), Pose::default(), Data::default());
+            let wait = Wait { teller, target, floor: Stamp(floor) };
+            withheld.insert(Object { id, version, pose, data }, wait);
+        }
+        assert!(withheld.due(a, Stamp(8)).eq([ObjectId(2)]));
+        assert!(withheld.vouchers(a).eq([a, a, c]));
+        assert!(withheld.floors().eq([(a, Stamp(9)), (c, Stamp(3))]));
+        withheld.remove(ObjectId(1));
+        assert!(withheld.floors().eq([(a, Stamp(5)), (c, Stamp(3))]));
+    }
+}
