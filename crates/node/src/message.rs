@@ -67,6 +67,8 @@ pub(crate) struct Presence {
     pub load: Work,
     /// Other servers' crowded regions whose viewers it takes.
     pub helping: Vec<RegionId>,
+    /// Those whose viewers it will take, once it mirrors them.
+    pub preparing: Vec<RegionId>,
     /// Whom it asks to help with which region.
     pub invitations: Vec<(RegionId, ServerId)>,
 }

@@ -141,7 +141,7 @@ impl Crowds {
         self.form_teams(&servers, seats);
         self.everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
         self.behind = peers.iter().filter(|(_, it)| it.is_behind).map(|(id, _)| *id).collect();
-        self.invite(seats);
+        self.invite(&servers, seats);
         self.retire(now);
         self.shed = 0;
     }
@@ -162,7 +162,7 @@ impl Crowds {
     }
 
     /// Asks for help with the regions that make up the heavier half of this server's load.
-    fn invite(&mut self, seats: &[ServerId]) {
+    fn invite(&mut self, servers: &[(ServerId, &Presence)], seats: &[ServerId]) {
         self.invitations.clear();
         let bearable = INVITE_ABOVE.load(self.comfort, self.everyone.mean());
         if self.load() <= bearable {
@@ -187,6 +187,9 @@ impl Crowds {
                 None if seats[region.index()] == self.me => Team(vec![(self.me, self.load())]),
                 None => continue,
             };
+            // Or each review would invite others, and each would cost the owner a snapshot and a feed.
+            let coming = servers.iter().filter(|(_, said)| said.preparing.contains(&region));
+            team.0.extend(coming.map(|(server, said)| (*server, said.load)));
             for &(outsider, load) in &lightest_first {
                 if !team.has(outsider) && team.mean() > bearable && team.0.len() < MAX_TEAM {
                     team.0.push((outsider, load));
@@ -222,9 +225,9 @@ impl Crowds {
     }
 
     pub fn presence(&self, is_open: bool) -> Presence {
-        let helping = self.helped_regions().filter(|&region| self.is_helping(region)).collect();
+        let (helping, preparing) = self.helped_regions().partition(|&it| self.is_helping(it));
         let (load, invitations) = (self.load(), self.invitations.clone());
-        Presence { is_open, load, helping, invitations, ..Presence::default() }
+        Presence { is_open, load, helping, preparing, invitations, ..Presence::default() }
     }
 
     /// The regions that must be mirrored for the sake of helping.
@@ -425,6 +428,21 @@ mod tests {
         assert_eq!(crowds.presence(true).invitations, []);
         assert_eq!(crowds.shed_viewer(RegionId(0), 1, 5), None);
         assert_eq!(crowds.shed_writer(Moment(0), COMFORT, 5), None);
+    }
+
+    #[test]
+    fn help_that_is_on_its_way_counts() {
+        let mut crowds = Crowds::new(ServerId(0), COMFORT);
+        let (idle, preparing) = (Presence::default(), vec![RegionId(0)]);
+        let coming = Presence { load: 300, preparing, ..Presence::default() };
+        crowds.count(Some(RegionId(0)), 3 * COMFORT / 2);
+        crowds.review(
+            Moment(0),
+            &[(ServerId(1), &coming), (ServerId(2), &idle)],
+            &[ServerId(0)],
+            |_| true,
+        );
+        assert_eq!(crowds.presence(true).invitations, []);
     }
 
     #[test]
