@@ -27,7 +27,8 @@ const STALL: Duration = Duration::from_secs(60);
 const QUIET: Duration = Duration::from_secs(1);
 /// How long the promises give a cluster after a fault.
 const RECOVERY: Duration = Duration::from_secs(5);
-/// What hasn't settled by then is left for the checker to name.
+/// What hasn't settled by then is left for the checker to name. It runs from the last time that a
+/// backlog shrank, since a world that is read while it still changes can't be checked.
 const SETTLING_LIMIT: Duration = Duration::from_secs(30);
 /// A region that hasn't been read back by then counts as `diverged`, and the rest is still checked.
 const SCAN_LIMIT: Duration = Duration::from_secs(60);
@@ -158,11 +159,15 @@ impl Conductor<'_> {
         let last_fault = self.saboteur.as_ref().and_then(|it| it.faults().last().map(|it| it.at));
         let earliest = last_fault.map_or(began, |at| at + RECOVERY);
         let (mut updates, mut busy_at, mut unanswered) = (0, began, 0);
+        let (mut least_unanswered, mut shrank_at) = (u64::MAX, began);
         while (self.clock.now() - busy_at < QUIET || self.clock.now() < earliest)
-            && self.clock.now() - began < SETTLING_LIMIT
+            && self.clock.now() - shrank_at < SETTLING_LIMIT
         {
             let pulse = self.turn(Stage::Settling, 0.0)?;
             unanswered = pulse.unanswered;
+            if (1..least_unanswered).contains(&unanswered) {
+                (least_unanswered, shrank_at) = (unanswered, self.clock.now());
+            }
             if pulse.phase < Phase::Played || unanswered > 0 || pulse.tally.updates > updates {
                 (updates, busy_at) = (pulse.tally.updates, self.clock.now());
             }
