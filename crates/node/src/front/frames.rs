@@ -87,8 +87,10 @@ impl<O: Outlet> Front<O> {
             }
         });
 
+        let sent: u64 = self.desks.iter_mut().map(|desk| mem::take(&mut desk.sent_bytes)).sum();
+        self.counters.frame_bytes += sent;
+        self.sent_bytes_a_step = (15 * self.sent_bytes_a_step + sent) / 16;
         for desk in &mut self.desks[..job_count] {
-            self.counters.frame_bytes += mem::take(&mut desk.sent_bytes);
             for (region, floor) in desk.scratch.drain_awaited() {
                 self.counters.holdbacks += 1;
                 self.mirror.await_stamp(region, floor);

@@ -22,6 +22,10 @@ const PURSUIT_HOPS: u8 = 16;
 /// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
 const FIRST_PATIENCE: Duration = Duration::from_millis(400);
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
+/// A region that takes longer over an answer than is promised for a change's whole way is slow,
+/// and counts as such for a while.
+const SLOW_ANSWER: Duration = Duration::from_millis(250);
+const SLOW_SPELL: Duration = Duration::from_secs(1);
 /// A batch is repeated this soon over a link that is known to be losing letters.
 const REPEAT_AFTER: Duration = Duration::from_millis(90);
 /// With more errands waiting, a loss is likely from a full queue, which repeats would keep full.
@@ -54,6 +58,8 @@ pub(super) struct Gateway {
     /// The ready tracks that have just missed their object.
     outrun: HashSet<TrackKey>,
     routes: Vec<Route>,
+    /// For each region, until when it counts as slow.
+    slow_until: Vec<Moment>,
     /// The last known owner of each region.
     owners: BTreeMap<RegionId, ServerId>,
     next_batch: u64,
@@ -67,7 +73,8 @@ struct Flight {
     owner: ServerId,
     /// It may pass through any region, and not just the one that it was sent to.
     is_pursuit: bool,
-    /// When its last copy left.
+    /// When its first copy left, and its last.
+    launched_at: Moment,
     sent_at: Moment,
     give_up_at: Moment,
     runs: Vec<(TrackKey, usize)>,
@@ -113,6 +120,7 @@ impl Gateway {
             flights: BTreeMap::new(),
             outrun: HashSet::default(),
             routes,
+            slow_until: vec![Moment(0); land.region_count()],
             owners: BTreeMap::new(),
             next_batch,
             waiting: 0,
@@ -130,6 +138,11 @@ impl Gateway {
     pub fn waiting_on(&self, connection: ConnectionId, id: ObjectId) -> usize {
         let key = self.writers.find(connection, Subject::Object(id));
         key.map_or(0, |key| self.writers[key].queue.len())
+    }
+
+    /// Whether `region` has lately been late with its answers.
+    pub fn is_slow(&self, now: Moment, region: RegionId) -> bool {
+        now < self.slow_until[region.index()]
     }
 
     /// `seen_in` says where the mirror last saw an object.
@@ -173,6 +186,7 @@ impl Gateway {
         for region in overdue {
             let patience = &mut self.routes[region.index()].patience;
             *patience = LAST_PATIENCE.min(2 * *patience);
+            self.slow_until[region.index()] = now + SLOW_SPELL;
         }
         let mut batches = Vec::new();
         for (region, mut tracks) in std::mem::take(&mut self.ready) {
@@ -219,7 +233,8 @@ impl Gateway {
         }
         let give_up_at = now + self.routes[region.index()].patience;
         self.next_batch += 1;
-        let flight = Flight { region, owner, is_pursuit, sent_at: now, give_up_at, runs };
+        let flight =
+            Flight { region, owner, is_pursuit, launched_at: now, sent_at: now, give_up_at, runs };
         let order = flight.order(Batch {
             gateway: self.me,
             number: self.next_batch,
@@ -296,6 +311,9 @@ impl Gateway {
         // A region that is slow but working must not be sent everything twice.
         let patience = (3 * (now - flight.sent_at)).clamp(FIRST_PATIENCE, LAST_PATIENCE);
         self.routes[flight.region.index()] = Route { patience, ..HEALTHY };
+        if now - flight.launched_at > SLOW_ANSWER {
+            self.slow_until[flight.region.index()] = now + SLOW_SPELL;
+        }
         let mut answers = answers.into_iter();
         for runs in flight.runs.chunks(LOOKAHEAD) {
             self.writers.expect(runs.iter().map(|(key, _)| *key));
@@ -358,7 +376,7 @@ impl Gateway {
 
     /// Whatever may have gone to an earlier owner of `region` is sent again at once.
     pub fn handle_new_owner(&mut self, region: RegionId, owner: ServerId) {
-        self.routes[region.index()] = HEALTHY;
+        (self.routes[region.index()], self.slow_until[region.index()]) = (HEALTHY, Moment(0));
         let has_moved = self.owners.insert(region, owner) != Some(owner);
         self.recall(|flight| {
             (flight.region == region && flight.owner != owner) || (flight.is_pursuit && has_moved)

@@ -61,7 +61,8 @@ impl<O: Outlet> Front<O> {
         let is_login = hello.ticket.is_empty() && ticket.avatar.is_some();
         // One that belongs elsewhere costs a wider mirror too, so it is refused sooner.
         let refusing = if better.is_some() { Relief::Rationing } else { Relief::RefusingLogins };
-        if is_login && self.strain.relief() >= refusing {
+        let is_choked = near.is_some_and(|place| self.is_choking(now, place));
+        if is_login && (is_choked || self.strain.relief() >= refusing) {
             self.counters.refused_logins += 1;
             return Err(Farewell(
                 Reason::Busy,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_world::Moment;
+use meridian_world::{Moment, Place};
 
 use super::{ConnectionId, Front, Outlet, connection::Connection, frames::WRITE_WORK_BYTES};
 use crate::message::Work;
@@ -13,6 +13,8 @@ const SETTLING_IN: Duration = Duration::from_secs(1);
 const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
 /// Enough for a crowded viewer's nearest objects.
 const STRAINED_BUDGET_BYTES_PER_S: u32 = 40_000;
+/// Twice what a server of a busy city sends.
+const HEAVY_STEP_BYTES: u64 = 1 << 20;
 /// Carrying one change keeps the front's own thread as busy as this many bytes of frames do.
 const CHANGE_WORK: Work = 1000;
 
@@ -35,6 +37,15 @@ impl<O: Outlet> Front<O> {
             let count = &mut self.counters.throttled_viewers;
             *count = if is_throttled { *count + 1 } else { *count - 1 };
         }
+    }
+
+    /// Whether the sets of a crowd at `place` may be taking the network from its region's log.
+    /// That shows in no step, only in the region's answers.
+    pub(super) fn is_choking(&self, now: Moment, place: Place) -> bool {
+        let region = self.map.world.land.region_at(place);
+        self.sent_bytes_a_step > HEAVY_STEP_BYTES
+            && self.gateway.is_slow(now, region)
+            && self.seating.is_crowded(region)
     }
 
     /// Counts a client's work, and sheds it if this server has more than its share.

@@ -86,6 +86,8 @@ pub struct Front<O> {
     mirror: Mirror<Key>,
     view: View,
     desks: Vec<Desk>,
+    /// The size of all of a step's frames, smoothed.
+    sent_bytes_a_step: u64,
     steps: usize,
     next_step: Moment,
     to_host: VecDeque<ToHost>,
@@ -120,6 +122,7 @@ impl<O: Outlet> Front<O> {
             mirror,
             view: View::new(&map.world, settings.view),
             desks: Vec::new(),
+            sent_bytes_a_step: 0,
             steps: 0,
             next_step: now.next_beat(step, Duration::ZERO),
             to_host: VecDeque::new(),

@@ -198,7 +198,8 @@ impl Seating {
         heirs.nth(turn as usize).copied().filter(|_| !placed.contains(&self.me))
     }
 
-    fn is_crowded(&self, region: RegionId) -> bool {
+    /// Whether `region` has too many viewers for one server.
+    pub fn is_crowded(&self, region: RegionId) -> bool {
         let mut invitations = self.peers.values().flat_map(|(_, said)| &said.invitations);
         self.crowds.has_team(region) || invitations.any(|(crowded, _)| *crowded == region)
     }

@@ -11,6 +11,8 @@ use super::{HostCounters, courier::Courier};
 /// Commands beyond this are dropped, and their senders try again later.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// While commits take so long, touches may not be getting through, and no silence is counted.
+const BACKED_UP: Duration = Duration::from_millis(250);
 /// A touch stands for two seconds of serving a viewer, which usually falls to the owner's server.
 /// This is an estimate of what that costs, in changes.
 const WORK_OF_A_TOUCH: u64 = 100;
@@ -75,7 +77,8 @@ impl Ownership {
         }
         if now >= self.sweep_at {
             self.sweep_at = now + self.sweep_interval;
-            if region.wants_sweep() {
+            let is_backed_up = self.proposed_at.front().is_some_and(|&it| now - it > BACKED_UP);
+            if region.wants_sweep() && !is_backed_up {
                 self.enqueue(&Command::Sweep.encode());
             }
         }
