@@ -130,9 +130,7 @@ fn lateness(totals: &[Totals]) -> Percentiles {
         // The histogram grows to take any value.
         _ = all.record_n(lateness_us, count);
     }
-    let [p50, p99, p999, max] =
-        [0.5, 0.99, 0.999, 1.0].map(|it| all.value_at_quantile(it) as f64 / 1000.0);
-    Percentiles { p50, p99, p999, max, samples: all.len() }
+    Percentiles::of(&all, 1000.0)
 }
 
 impl fmt::Display for Figures {

@@ -164,9 +164,6 @@ impl Lags {
 
     fn percentiles(&self) -> Percentiles {
         let Some(histogram) = &self.0 else { return Percentiles::default() };
-        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| {
-            histogram.value_at_quantile(quantile) as f64 / (MS / Self::UNIT) as f64
-        });
-        Percentiles { p50, p99, p999, max, samples: histogram.len() }
+        Percentiles::of(histogram, (MS / Self::UNIT) as f64)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
+use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use crate::Timelines;
@@ -73,6 +74,15 @@ pub struct Percentiles {
     pub p999: f64,
     pub max: f64,
     pub samples: u64,
+}
+
+impl Percentiles {
+    /// The spread of a histogram of times, which counts `units_per_ms` to a millisecond.
+    pub fn of(histogram: &Histogram<u64>, units_per_ms: f64) -> Self {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
+            .map(|quantile| histogram.value_at_quantile(quantile) as f64 / units_per_ms);
+        Self { p50, p99, p999, max, samples: histogram.len() }
+    }
 }
 
 /// What the checker found. The spreads of time are those of normal operation after the warm-up.

@@ -29,10 +29,8 @@ impl Timeline {
     /// The middle of each half second that had any lags, and their spread.
     pub fn spreads(&self) -> impl Iterator<Item = (Moment, Percentiles)> {
         self.0.iter().map(|(slot, lags_ms)| {
-            let [p50, p99, p999, max] =
-                [0.5, 0.99, 0.999, 1.0].map(|it| lags_ms.value_at_quantile(it) as f64);
             let middle = Moment((slot * SLOT + SLOT / 2) as u64);
-            (middle, Percentiles { p50, p99, p999, max, samples: lags_ms.len() })
+            (middle, Percentiles::of(lags_ms, 1.0))
         })
     }
 
