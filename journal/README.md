@@ -26,6 +26,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
 | [Backlogs](backlogs.md) | Logins are refused only when rationing fails, and a backlog leaves few receipts. | measured together; two rivals argued |
+| [The door](the-door.md) | Arrivals always get a share of the time, and a strained server is sent nobody. | measured step by step, one run each |
 | [One beat](one-beat.md) | Servers step together, so that fewer packets wake anyone. | measured |
 | [Cold memory](cold-memory.md) | Fetch ahead, and keep each cell on one thread. The tick stays at 100 ms. | measured |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
@@ -38,6 +39,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
 | [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |
 | [Separate machines](separate-machines.md) | Only busy servers give up regions, snapshots are paced, and a large crowd's owner only feeds. | argued; the choice is measured |
+| [Collapse](collapse.md) | A lost delivery is sent again, heirs take a slow server's clients, and nothing looks at all the withheld. | argued; the choice is measured |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |

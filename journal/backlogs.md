@@ -48,7 +48,7 @@ a second (an estimate), and stalls in a failover if it carries over 30,000.
 - **That refusing a login is cheap.** The client tries every server that it knows, and after three detours any
   of them keeps it, and mirrors its ground. A strained server now refuses such logins at once. It helps less than we
   hoped: slow steps cause detours before they count as strain, and four mirrors still grow from 92,000 objects to about 270,000 as a surge begins.
-  That is the next thing to cure, and two tries on two cores, one run each, failed. With crowd relief off, mirrors grew
+  [That was cured later](the-door.md). Two tries on two cores, one run each, failed. With crowd relief off, mirrors grew
   just as much, so the cause is viewers on the wrong server. (That run's last login came 6 s after the drop.) And
   taking 1,024 arrivals between steps, not 128, refused 3,000 logins a second, with mirrors as large and 200 MB more memory.
 - **That a track's queue could be moved out and back for each run of answers.** That took `handle_answers` from 1% of

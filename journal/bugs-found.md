@@ -55,7 +55,11 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | On starved cores the bench reported `lost` and `diverged`. It had given up waiting, and read the world back while that was still being written. | `concert --fans 3000 --servers 6 --faults pause --seconds 24 --seed 771` at 0a3d24a. When we repeated it, every `lost` came over 30 s after the reading had begun | The run still fails, and now says how many changes were under way |
 | The planner moved 30% of a city's regions though no server was busy, and viewers went stale as they followed. | `city` on 16 and 64 machines | Only busy servers give up regions ([separate-machines.md](separate-machines.md)) |
 | A follower that woke was sent each snapshot 17 times, which stalled its leaders: the second pause. | faults on six machines, then a story | One snapshot a heartbeat (34d9df9) |
-| **A crowd's region never kept an owner on 64 servers.** Each new one stalled for a second, and was deposed. | `concert --side 16` on 64 machines | Snapshots are paced, and fewer servers mirror a crowd. Not yet tried at that size |
+| **A crowd's region never kept an owner on 64 servers.** Each new one stalled for a second, and was deposed. | `concert --side 16` on 64 machines | Snapshots are paced, and fewer servers mirror a crowd. That [wasn't all of it](collapse.md) |
 | A crowd's owner served as many viewers as its helpers, and held them all up. | `concert` on 18 machines | Feeding a large team counts as load (354fa05) |
 | An object flickered for 100 ms during a drain. It was crossing between two regions of one server, whose snapshots came together. The first had left it out, and it was dropped before the second was read. | simulator, `late` in calm seed 10097284, one of 100,000 | What snapshots leave out is dropped only after the whole delivery |
 | A login into a crowd took 390 ms, as two servers that disagreed about a new seat sent it to each other. Neither would keep it before 30 detours, though both had the crowd's feed. | simulator, `late` in calm seed 11097282, one of the next 100,000 | Only a server that lacks the feed holds out for so long |
+| **Under overload, players lost their avatars.** Nobody could get in at the door, and slow steps passed for a stall. | `surge` on too few cores, 151 and 99 sessions | [the-door.md](the-door.md) |
+| **A few slow machines brought a whole cluster down**, with steps of up to 49 s on healthy ones. | `city --side 16` on 32 machines | [collapse.md](collapse.md) |
+| A rush of logins into a crowd cut its owner off from the other servers. | `concert --side 16` on 64 machines | The same |
+| In a split cluster, a viewer that changed sides lost objects that it could still see. | the audit, `Dropped` | [held-objects.md](held-objects.md) |

@@ -47,6 +47,11 @@ at 100 ms. The longer one saves 7% or more, but misses both goals for latency, a
 With the first two rows and the bots' change, the concert's 20,000 fans held for the first time, on 15.2 cores.
 [docs/benchmarks.md](../docs/benchmarks.md) has the runs against the baseline, and where the CPU goes now.
 
+A later round went after arrivals, which are what a sudden crowd and a server's return cost. Packing an enter where it is to go took it from 28 ns to 22. Brought objects are found
+by key, and not by a search. A branch-free decoder of varints gained nothing (40 ns an enter against 39), and was dropped. Huge pages were tried again on `crowd-sudden`, once: 4% less CPU,
+1.3 GB more memory, and many more misses, as the bots stalled on clearing them. The steady concert's profile stayed flat: of 16 cores on its fronts, the kernel has 4.5,
+the index about 5, and copying updates 1.1.
+
 ## Wrong guesses
 
 - **That neighbours must share a server.** We had put that at 2 cores, and planned to cluster each team by place. Measured

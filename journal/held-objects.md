@@ -39,6 +39,9 @@ We then took the simulator's count for the whole answer. The audit, which counts
 cause in 16 faults. All that it traced were in mid-handoff. A snapshot had always included the outbox, but the difference that is sent
 when an interest widens had not. An object that the mirror withholds, for the sake of order, looked missing too. With both mended, five more failovers gave none.
 
-**It is not wholly gone.** On ground that a server already mirrors, it waits only for the feed of the viewer's own region, so that bystanders never wait for a far one. An object that has just
-come from a region whose feed is held up can still be dropped. [The last audit](../docs/guarantees.md#latest-check) counted 27 to 91 such drops in a split, and 21 on one machine as a link flapped and regions came back.
-Only the client knows that it holds such an object, so the cure is probably the fourth row after all, for objects that entered lately.
+**That still left a split cluster.** On ground that a server already mirrors, it waited only for the feed of the viewer's own region, so that bystanders never wait for a far one.
+A viewer that came from the other half could hold objects of which this half had heard nothing. The audit counted 27 to 91 such drops. We expected the cure to be the fourth row after all.
+
+But the client needn't be asked. Its last server knows which regions it could hear, and now says so in the floor that it signs (0c8806b). The new server waits for those that
+the last one could hear and it can't. When a machine fails nobody hears it, so no bystander waits. Our first version had every viewer that was still arriving
+vouch for all regions, and the story of a stopped region caught a bystander waiting for 410 ms. [The audit's count since](../docs/guarantees.md#latest-check) is the measure.

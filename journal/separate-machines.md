@@ -44,7 +44,7 @@ All four. These are single runs, on machines whose speed varies.
 | --- | --- | --- |
 | 1. `stale` in `city` on 16 machines | 7,704 | none, though servers had got a quarter cheaper and the bots had more cores |
 | 2. Oldest state in the second after a 7 s pause ends, in `city` and `border` | up to 369 ms | up to 223 ms |
-| 3. The concert logs in | never, on 64 servers | in 18 s, on 18. **64 weren't to be had again**, and we never ran the old code on 18 |
+| 3. The concert logs in | never, on 64 servers | in 18 s, on 18. On 64 [it took more](collapse.md) |
 | 4. The concert's sight lag at p50, and `stale` | 320 ms, 6.1M | 147 ms, 424k |
 
 ## Wrong guesses

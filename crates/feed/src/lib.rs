@@ -4,7 +4,8 @@
 //! the change reaches. A [`Mirror`] on each server merges those feeds into one copy of its part of
 //! the world, in which no object ever goes back to an older version, however the feeds lag.
 //!
-//! Any message here may be lost or repeated. The cure for every doubt is a new snapshot.
+//! Any message here may be lost or repeated. A delivery that was lost lately is sent again, and the
+//! cure for every other doubt is a new snapshot.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
