@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::Delivery;
 
-/// Longer than it takes to find a way round a link that has stalled.
+/// 1.5 s, which is longer than it takes to find a way round a link that has stalled.
 const KEPT_TICKS: u64 = 75;
 /// Beyond this a snapshot is no dearer.
 const MAX_KEPT_BYTES: usize = 8 << 20;

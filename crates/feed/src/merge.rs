@@ -40,6 +40,8 @@ pub trait Scene {
     fn expect(&self, _key: Self::Key) {}
     /// It has the same version or a newer one. Without `data`, that is unchanged.
     fn update(&mut self, key: Self::Key, to: Version, pose: Pose, data: Option<Data>, from: Source);
+    /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
+    fn orphan(&mut self, _key: Self::Key) {}
     /// It was deleted, or is out of reach.
     fn remove(&mut self, key: Self::Key);
     /// The scene has everything that `region` did up to `stamp`.
@@ -60,8 +62,8 @@ pub(crate) struct Merge<K> {
     land: Land,
     objects: HashMap<ObjectId, Mirrored<K>>,
     regions: Vec<Progress>,
-    /// Snapshots that have been applied, but for dropping what they left out.
-    unswept: Vec<(RegionId, Stamp)>,
+    /// Objects that a region has lost without saying where to, and a stamp by which all were gone.
+    orphans: (Vec<ObjectId>, Stamp),
     /// When objects that are gone were last heard of.
     graves: HashMap<ObjectId, Stamp>,
     grave_order: VecDeque<(Moment, ObjectId, Stamp)>,
@@ -84,6 +86,7 @@ struct Mirrored<K> {
     /// Which of the teller's snapshots it is known to belong to.
     snapshot: u32,
     is_departing: bool,
+    is_orphan: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -101,7 +104,7 @@ impl<K: Copy> Merge<K> {
             land,
             objects: HashMap::default(),
             regions,
-            unswept: Vec::new(),
+            orphans: Default::default(),
             graves: HashMap::default(),
             grave_order: VecDeque::new(),
             floor: Stamp(0),
@@ -140,8 +143,10 @@ impl<K: Copy> Merge<K> {
             }
             events.drain(..).for_each(|event| self.take_event(now, page, event, scene));
         }
-        self.unswept.extend(is_snapshot.then_some((page.region, page.stamp)));
-        self.drop_what_was_admitted_unseen(page, scene);
+        if is_snapshot {
+            self.orphan(self.left_out(page.region), page.stamp, scene);
+        }
+        self.orphan(self.admitted_unseen(page), page.stamp, scene);
         self.regions[page.region.index()].passed = page.stamp;
         self.release(page, scene);
         scene.set_passed(page.region, page.stamp);
@@ -165,6 +170,7 @@ impl<K: Copy> Merge<K> {
             stamp,
             snapshot: self.regions[page.region.index()].snapshots,
             is_departing: departure.is_some(),
+            is_orphan: false,
         };
         if let Some(known) = self.objects.get_mut(&id) {
             // An event without data builds on an earlier one of its feed, which must have counted.
@@ -213,37 +219,49 @@ impl<K: Copy> Merge<K> {
         }
     }
 
-    /// Call it after the last page of a delivery, and not before: what one region's snapshot leaves
-    /// out may be in the next one's.
-    pub fn drop_what_was_left_out(&mut self, scene: &mut impl Scene<Key = K>) {
-        for (region, stamp) in std::mem::take(&mut self.unswept) {
-            let Progress { snapshots, told, .. } = &self.regions[region.index()];
-            let is_left_out = |it: &Mirrored<K>| it.snapshot != *snapshots && !it.is_departing;
-            let ids = told.iter().copied().filter(|id| is_left_out(&self.objects[id])).collect();
-            self.forget(ids, stamp, scene);
-        }
+    /// What the region's newest snapshot didn't have.
+    fn left_out(&self, region: RegionId) -> Vec<ObjectId> {
+        let Progress { snapshots, told, .. } = &self.regions[region.index()];
+        let is_left_out = |it: &Mirrored<K>| it.snapshot != *snapshots && !it.is_departing;
+        told.iter().copied().filter(|id| is_left_out(&self.objects[id])).collect()
     }
 
     /// A target that has admitted an object and told nothing of it has nothing to show: the object
-    /// has since been deleted, or has gone out of reach.
-    fn drop_what_was_admitted_unseen(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
-        for &(source, admitted) in &page.admitted {
-            let settled = self.handoffs.iter().filter(|(id, (departure, _))| {
+    /// has since been deleted, or has gone on.
+    fn admitted_unseen(&self, page: &Page) -> Vec<ObjectId> {
+        let settled = page.admitted.iter().flat_map(|&(source, admitted)| {
+            self.handoffs.iter().filter(move |(id, (departure, _))| {
                 departure.target == page.region
                     && departure.sequence < admitted
                     && self.objects[*id].teller == source
-            });
-            let ids = settled.map(|(id, _)| *id).collect();
-            self.forget(ids, page.stamp, scene);
+            })
+        });
+        settled.map(|(id, _)| *id).collect()
+    }
+
+    fn orphan(&mut self, ids: Vec<ObjectId>, gone_by: Stamp, scene: &mut impl Scene<Key = K>) {
+        for id in ids {
+            let Some(known) = self.objects.get_mut(&id) else { continue };
+            known.is_orphan = true;
+            known.key.into_iter().for_each(|key| scene.orphan(key));
+            self.orphans.0.push(id);
+            self.orphans.1 = self.orphans.1.max(gone_by);
         }
     }
 
-    /// Removes objects that were gone by `stamp`. They get no grave, since each may live on in a
-    /// region whose feed has yet to say so.
-    fn forget(&mut self, ids: Vec<ObjectId>, stamp: Stamp, scene: &mut impl Scene<Key = K>) {
+    pub fn has_orphans(&self) -> bool {
+        !self.orphans.0.is_empty()
+    }
+
+    /// Removes the orphans that no other region has claimed. They get no grave, since each may live
+    /// on in a region whose feed has yet to say so.
+    pub fn forget_orphans(&mut self, scene: &mut impl Scene<Key = K>) {
+        let (ids, gone_by) = std::mem::take(&mut self.orphans);
         for id in ids {
-            self.remove(id, scene);
-            self.floor = self.floor.max(stamp);
+            if self.objects.get(&id).is_some_and(|known| known.is_orphan) {
+                self.remove(id, scene);
+                self.floor = self.floor.max(gone_by);
+            }
         }
     }
 
@@ -260,7 +278,8 @@ impl<K: Copy> Merge<K> {
     fn release(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
         let snapshots = self.regions[page.region.index()].snapshots;
         let due = self.withheld.due(page.region, page.stamp);
-        let current: Vec<_> = due.filter(|id| self.objects[id].snapshot == snapshots).collect();
+        let is_current = |it: &Mirrored<K>| it.snapshot == snapshots && !it.is_orphan;
+        let current: Vec<_> = due.filter(|id| is_current(&self.objects[id])).collect();
         for id in current {
             let Some((object, _)) = self.withheld.remove(id) else { continue };
             let key = scene.insert(object, Source { region: Some(page.region), stamp: page.stamp });

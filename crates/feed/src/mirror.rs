@@ -15,6 +15,8 @@ use crate::{
 const ASK_AGAIN: Duration = Duration::from_millis(60);
 /// No failover takes so long. It is under the 5 s after which the rest of the world must be well.
 const STOPPED_AFTER: Duration = Duration::from_millis(4500);
+/// Feeds that were lost together come back within this time of each other.
+const REUNION: Duration = Duration::from_secs(1);
 
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
@@ -30,6 +32,8 @@ pub struct Mirror<K> {
     /// Revisions for which regions have told all, but of which something may still be withheld.
     told: BTreeMap<RegionId, u64>,
     new_owners: Vec<(RegionId, ServerId)>,
+    /// Until then, what one returning feed lacks may come with another.
+    reunion_ends: Moment,
     gaps: u64,
 }
 
@@ -43,6 +47,8 @@ struct Feed {
     revision: Option<u64>,
     /// When an owner was last heard from, or else when one was first missed.
     heard_at: Option<Moment>,
+    /// Whether its owner's stream has ended, and whether that was long ago.
+    is_lost: bool,
     is_stopped: bool,
 }
 
@@ -59,6 +65,7 @@ impl<K: Copy> Mirror<K> {
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
             new_owners: Vec::new(),
+            reunion_ends: Moment(0),
             gaps: 0,
         }
     }
@@ -94,7 +101,8 @@ impl<K: Copy> Mirror<K> {
             });
             feed.heard_at = stream.map(|stream| stream.heard_at).or(feed.heard_at);
             let silence = now - *feed.heard_at.get_or_insert(now);
-            feed.is_stopped = stream.is_none() && silence > STOPPED_AFTER;
+            feed.is_lost = stream.is_none();
+            feed.is_stopped = feed.is_lost && silence > STOPPED_AFTER;
         }
     }
 
@@ -113,12 +121,18 @@ impl<K: Copy> Mirror<K> {
             Arrival::Broken => false,
             Arrival::Next => delivery.pages.iter().all(|page| self.read(now, sender, page, scene)),
         };
-        self.merge.drop_what_was_left_out(scene);
+        if self.merge.has_orphans() && !self.expects_more_feeds(now) {
+            self.merge.forget_orphans(scene);
+        }
         if !is_whole {
             self.gaps += 1;
             self.resubscribe(now, from);
         }
         self.complete_revisions();
+    }
+
+    fn expects_more_feeds(&self, now: Moment) -> bool {
+        now < self.reunion_ends && self.feeds.iter().any(|feed| feed.is_lost)
     }
 
     fn complete_revisions(&mut self) {
@@ -159,6 +173,9 @@ impl<K: Copy> Mirror<K> {
                 return true;
             }
             _ => return true,
+        }
+        if std::mem::take(&mut feed.is_lost) {
+            self.reunion_ends = now + REUNION;
         }
         (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
         if page.kind == PageKind::Snapshot {

@@ -244,22 +244,36 @@ impl Run {
     }
 }
 
+/// `before_exchange` is called in each round.
+fn play(seed: u64, ticks_an_exchange: u32, before_exchange: impl Fn(&mut Run)) {
+    println!("seed {seed}, with {ticks_an_exchange} ticks");
+    let mut run = Run { ticks_an_exchange, ..Run::new(seed) };
+    for round in 0..500 {
+        if round < 300 {
+            (0..3).for_each(|_| run.change_something());
+            run.disturb();
+        }
+        (0..4).for_each(|_| run.hand_off());
+        before_exchange(&mut run);
+        run.exchange();
+    }
+    let shown: Vec<_> = run.shown.objects.values().map(|o| (o.id, o.version)).collect();
+    assert_eq!(shown, run.visible_from_the_interest());
+}
+
 #[test]
 fn a_mirror_never_goes_backward_and_ends_up_exact() {
-    for (seed, ticks_an_exchange) in (0..3000).flat_map(|seed| [(seed, 0), (seed, 100)]) {
-        println!("seed {seed}, with {ticks_an_exchange} ticks");
-        let mut run = Run { ticks_an_exchange, ..Run::new(seed) };
-        for round in 0..500 {
-            if round < 300 {
-                (0..3).for_each(|_| run.change_something());
-                run.disturb();
-            }
-            (0..4).for_each(|_| run.hand_off());
-            run.exchange();
-        }
-        let shown: Vec<_> = run.shown.objects.values().map(|o| (o.id, o.version)).collect();
-        assert_eq!(shown, run.visible_from_the_interest());
-    }
+    (0..3000).for_each(|seed| [0, 100].into_iter().for_each(|ticks| play(seed, ticks, |_| {})));
+}
+
+#[test]
+fn nor_does_one_that_gives_up_on_stalled_servers() {
+    let give_up = |run: &mut Run| {
+        let flowing = run.owners.iter().zip(0..).filter(|(it, _)| run.now >= it.stalled_until);
+        let flowing: Vec<_> = flowing.map(|(_, at)| ServerId(at)).collect();
+        run.mirror.set_publishers(run.now, &flowing);
+    };
+    (0..3000).for_each(|seed| play(seed, 100, give_up));
 }
 
 /// Lets time pass in which the mirror can reach only these servers.
@@ -309,6 +323,38 @@ fn new_ground_brings_what_is_in_mid_handoff_too() {
     reach(&mut run, &[0, 1, 2], 100);
     let mut departed = run.owners.iter().flat_map(|owner| owner.region.departed());
     assert!(run.mirror.is_complete() && departed.all(|it| run.shown.objects.contains_key(&it.id)));
+}
+
+/// While the mirror is cut off, an object goes from the first region to the last. Then only the
+/// first region's feed comes back.
+fn half_healed() -> (Run, ObjectId) {
+    let (mut run, id) = (Run::new(0), ObjectId(1));
+    let submit = |run: &mut Run, edit: Edit| {
+        (0..3).for_each(|at| run.submit(at, Change { id, edit: edit.clone(), expected: None }));
+        (0..100).for_each(|_| run.hand_off());
+    };
+    submit(&mut run, Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::default()));
+    reach(&mut run, &[0, 1, 2], 100);
+    reach(&mut run, &[], 100);
+    let place = Some(Place::new(2500, 0, 0));
+    submit(&mut run, Edit::Update(Patch { place, ..Patch::default() }));
+    reach(&mut run, &[0], 500);
+    assert_eq!(run.shown.objects[&id].pose.place.x, 0);
+    (run, id)
+}
+
+#[test]
+fn an_object_that_changed_region_during_a_split_stays_while_the_feeds_come_back() {
+    let (mut run, id) = half_healed();
+    reach(&mut run, &[0, 1, 2], 50);
+    assert_eq!(run.shown.objects[&id].pose.place.x, 2500);
+}
+
+#[test]
+fn it_goes_if_they_do_not() {
+    let (mut run, id) = half_healed();
+    reach(&mut run, &[0], 600);
+    assert!(!run.shown.objects.contains_key(&id));
 }
 
 #[test]

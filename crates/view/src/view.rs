@@ -207,6 +207,10 @@ impl Scene for View {
         }
     }
 
+    fn orphan(&mut self, key: Key) {
+        self.objects.entry_mut(key).source.region = None;
+    }
+
     fn remove(&mut self, key: Key) {
         self.objects.remove(key, self.now + 1);
         self.index.remove(key);
