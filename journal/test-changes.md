@@ -49,6 +49,8 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | none | Later fault runs on separate machines kept the plan, but had 4 cores a server, not 2, and four machines for each cluster's bots, not one. Faults were logged as they were ordered | Tunnels left a server 0.7 of a core | It is an easier test, since the servers have more CPU, so it can't show that the misses on 2 cores are mended. The plan and the limits are the same, every attempt is published, and those on 2 cores stand as failures |
 | 0ec34fb | The bench reads the stored world back through 16 connections, each a region at a time | One took 18 s for a million objects, and the limit is 60 | Stands. Every region is still read, a refused one again, and one that isn't read still counts as `diverged` |
 | b3066f5 | A leave shows no deletion to a viewer whose avatar the checker could not trace | Seed 9307253: `order`, where the viewer had walked 22 mm out of sight and back, on a stale mirror. With no known place, every object had counted as in sight | Stands. The old check was true of an empty list of places. It is the blind spot of bca7d1e, no wider: versions that were sent still set the floor, and a traced avatar with no place is still a violation |
+| e22daa5 | The bench's 30 s for settling run from the last new low in unanswered changes | A world read back with millions of changes under way was called `lost` and `diverged` | Stands. The checker is untouched: a history with an answer 51 s late is still `refused`, also after an excuse. The read-back is checked as before. The wait ends, since each extension needs a lower count, but it has no fixed limit: one answer every 29 s would prolong it |
+| 45a78e9 | `feed/tests/order.rs` passes rewinds on, drains every delivery, and runs each seed with history kept and with it expired | A lost delivery is now sent again, and no longer always costs a snapshot | Stands, and covers more. The 3,000 seeds, the faults, the rounds and the assertions are the same. Rewinds and what they resend can be lost and stalled like the rest. The second pass keeps the snapshots tested, though nothing asserts that either path is taken |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.
