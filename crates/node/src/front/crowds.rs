@@ -35,6 +35,7 @@ const FEEDING_OF_COMFORT: Work = 33;
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
 const RETIRE_BELOW: Mark = Mark { comfort: [60, 170], mean: [105, 95] };
 const SHED_ABOVE_TEAM: Work = 115;
+const FILL_BELOW_TEAM: Work = 85;
 const HURRY_ABOVE_TEAM: Work = 130;
 /// What a whole team sheds between two reviews.
 const TRICKLE_OF_COMFORT: Work = 2;
@@ -82,6 +83,14 @@ struct Help {
     is_ready: bool,
     needed_at: Moment,
     team_size: usize,
+}
+
+impl Presence {
+    /// Where a server comes among those that help with `region` or mean to. Lower is earlier.
+    fn place_in_line(&self, server: ServerId, region: RegionId) -> Option<(bool, ServerId)> {
+        let is_preparing = self.preparing.contains(&region);
+        (is_preparing || self.helping.contains(&region)).then_some((is_preparing, server))
+    }
 }
 
 fn percent(share: Work, of: Work) -> Work {
@@ -132,12 +141,8 @@ impl Crowds {
         }
         self.helping.retain(|&region, help| {
             // Every member invites, so more may come than there is room for.
-            let is_ahead = |(peer, said): &&(ServerId, &Presence)| {
-                let is_first = *peer < self.me;
-                (said.helping.contains(&region) && (is_first || !help.is_ready))
-                    || (said.preparing.contains(&region) && is_first && !help.is_ready)
-            };
-            if 1 + peers.iter().filter(is_ahead).count() >= MAX_TEAM {
+            let rivals = peers.iter().filter_map(|(peer, said)| said.place_in_line(*peer, region));
+            if 1 + rivals.filter(|&it| it < (!help.is_ready, self.me)).count() >= MAX_TEAM {
                 return false;
             }
             if !help.is_ready && is_mirrored(region) {
@@ -267,12 +272,17 @@ impl Crowds {
         let team = self.teams.get(&region).filter(|team| team.has(self.me))?;
         let (load, mean) = (self.load(), team.mean());
         let is_heavy = load > percent(SHED_ABOVE_TEAM, mean).max(self.comfort / 2);
+        // One member that is half idle leaves each of the others only a little above the mean.
+        let has_idler = load > self.comfort && team.lightest() < percent(FILL_BELOW_TEAM, mean);
         // A part at a time, since the others' loads are known only a heartbeat late.
         let part = load.saturating_sub(mean) / 8;
         // Each arrival costs as much as a hundred frames. Unless it is urgent, they go in a trickle.
         let trickle = percent(TRICKLE_OF_COMFORT, self.comfort) / team.0.len() as Work;
         let is_urgent = load > percent(HURRY_ABOVE_TEAM, mean);
-        if !is_heavy || self.shed + work > part || (self.shed > trickle && !is_urgent) {
+        if !(is_heavy || has_idler)
+            || self.shed + work > part
+            || (self.shed > trickle && !is_urgent)
+        {
             return None;
         }
         let lighter = self.lighter(team, mean.min(load.saturating_sub(2 * work)), lot)?;

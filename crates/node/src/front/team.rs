@@ -17,6 +17,10 @@ impl Team {
         self.total() / self.0.len().max(1) as Work
     }
 
+    pub fn lightest(&self) -> Work {
+        self.0.iter().map(|(_, load)| *load).min().unwrap_or(0)
+    }
+
     pub fn has(&self, server: ServerId) -> bool {
         self.0.iter().any(|(member, _)| *member == server)
     }

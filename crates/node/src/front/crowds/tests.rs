@@ -176,6 +176,21 @@ fn crowds_spread_stay_put_and_gather_again() {
 }
 
 #[test]
+fn a_member_that_has_lost_most_of_its_share_is_filled_again() {
+    let mut cluster = Cluster::new();
+    cluster.arrive(0, 20_000);
+    cluster.run(300);
+    let mut nth = 0;
+    cluster.viewers.retain(|&(region, server)| {
+        nth += 1;
+        (region, server) != (RegionId(0), ServerId(5)) || nth % 3 == 0
+    });
+    cluster.run(1000);
+    let mean = cluster.viewers.len() as Work / 8;
+    assert!(cluster.said[5].load >= percent(80, mean), "{:?}", cluster.said);
+}
+
+#[test]
 fn the_owner_of_a_crowd_with_a_large_team_is_spared_its_viewers() {
     let mut cluster = Cluster::of(32);
     cluster.arrive(0, 16_000);
