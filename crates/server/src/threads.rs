@@ -235,6 +235,7 @@ impl FrontThread {
                 shared.end_round(now, |rounds| &mut rounds.step);
                 self.calls.try_iter().for_each(|call| call(&mut self.front));
                 let ended = shared.clock.now();
+                self.front.handle_step_time(ended - now);
                 door_open_until = ended + (ended - now) / STEP_TIME_OVER_DOOR_TIME;
             }
         }

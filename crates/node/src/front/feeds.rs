@@ -26,7 +26,7 @@ impl<O: Outlet> Front<O> {
         mut read: impl FnMut(&mut O) + Send,
     ) {
         let bytes: usize = self.deliveries.iter().map(|(_, delivery)| delivery.bytes()).sum();
-        if bytes < HEAVY_FEED_BYTES || ids.len() < MANY_READS {
+        if self.haste.weigh(bytes) < HEAVY_FEED_BYTES || self.haste.weigh(ids.len()) < MANY_READS {
             return;
         }
         let mut take_feeds = || take(now, &mut self.deliveries, &mut self.mirror, &mut self.view);

@@ -9,6 +9,7 @@ mod frames;
 mod gateway;
 mod greeting;
 mod ground;
+mod haste;
 mod inspection;
 mod load;
 mod pace;
@@ -38,6 +39,7 @@ use self::{
     connection::Connections,
     frames::Desk,
     gateway::{Gateway, Order},
+    haste::Haste,
     recipients::Recipients,
     seal::Seal,
     seating::Seating,
@@ -78,6 +80,7 @@ pub struct Front<O> {
     gateway: Gateway,
     seating: Seating,
     strain: Strain,
+    haste: Haste,
     spare_redirects: usize,
     /// How many more changes heavy writers may bring before the next step.
     spare_intake: usize,
@@ -116,6 +119,7 @@ impl<O: Outlet> Front<O> {
             gateway: Gateway::new(settings.me, map.world.land, settings.incarnation),
             seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
             strain: Strain::new(step, settings.view.steps_per_tick),
+            haste: Haste::NONE,
             spare_redirects: 0,
             spare_intake: pace::CHANGES_PER_STEP,
             deliveries: Vec::new(),

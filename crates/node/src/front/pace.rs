@@ -1,5 +1,7 @@
 //! How often the front steps, and how much it reads from writers between two steps.
 
+use std::time::Duration;
+
 use meridian_world::Moment;
 
 use super::{ConnectionId, Front, Outlet, Relief};
@@ -25,6 +27,11 @@ impl<O: Outlet> Front<O> {
             || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS;
         has_room
             && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
+    }
+
+    /// How long the last step took, with the reading before it. It decides only how threads are used.
+    pub fn handle_step_time(&mut self, took: Duration) {
+        self.haste.note_step(took, self.settings.view.step_length());
     }
 
     /// Plans the next step, and how much may be read before it.
