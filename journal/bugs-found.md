@@ -63,3 +63,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **A few slow machines brought a whole cluster down**, with steps of up to 49 s on healthy ones. | `city --side 16` on 32 machines | [collapse.md](collapse.md) |
 | A rush of logins into a crowd cut its owner off from the other servers. | `concert --side 16` on 64 machines | The same |
 | In a split cluster, a viewer that changed sides lost objects that it could still see. | the audit, `Dropped` | [held-objects.md](held-objects.md) |
+| As a split healed, objects that had changed region left every set for 0.1 s. One region's snapshot came before the next one's. | the audit, `Dropped` 41 and 174 times | [The same](held-objects.md#orphans) |
+| A server with a failing disk, restarting over and over, held up viewers' arrivals elsewhere for half a second. Mirrors waited for its answer, though it owned nothing. | simulator, `stale` in seed 13136645, one of 60,000 | A mirror waits for servers, and not only for regions, just while a region has stopped |

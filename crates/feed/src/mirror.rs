@@ -277,7 +277,9 @@ impl<K: Copy> Mirror<K> {
     pub fn delivered_revision(&self) -> Option<u64> {
         let regions = self.feeds.iter().filter(|feed| !feed.is_stopped).map(|feed| feed.revision);
         // A server that is back in touch may own a region that only seems to have stopped.
-        regions.chain(self.streams.values().map(|stream| stream.revision)).min().flatten()
+        let has_stops = self.stopped_regions().next().is_some();
+        let servers = self.streams.values().filter(|_| has_stops).map(|stream| stream.revision);
+        regions.chain(servers).min().flatten()
     }
 
     /// Whether all that the present interest asks for has been delivered.
