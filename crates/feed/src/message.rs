@@ -65,6 +65,10 @@ pub struct Delivery {
 }
 
 impl Delivery {
+    pub(crate) fn first(subscription: u64, stream: u64, revision: u64) -> Self {
+        Self { subscription, stream, number: 0, rewinds: 0, revision, pages: Vec::new() }
+    }
+
     /// The size of its events.
     pub fn bytes(&self) -> usize {
         self.pages.iter().map(|page| page.events.len()).sum()

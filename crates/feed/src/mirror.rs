@@ -266,10 +266,9 @@ impl<K: Copy> Mirror<K> {
             .map(|(_, at)| RegionId(at))
     }
 
-    /// Whether some region has no owner, or one that hasn't been heard from for `silence`.
-    pub fn is_missing_a_feed(&self, now: Moment, silence: Duration) -> bool {
+    /// Whether some server hasn't been heard from for `silence`.
+    pub fn has_a_silent_stream(&self, now: Moment, silence: Duration) -> bool {
         self.streams.values().any(|stream| now - stream.heard_at > silence)
-            || (0..self.feeds.len() as u32).any(|at| self.owner(RegionId(at)).is_none())
     }
 
     /// The newest revision of the interest that every region has delivered in full, unless it has

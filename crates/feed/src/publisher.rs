@@ -43,6 +43,10 @@ struct Subscriber {
 }
 
 impl Subscriber {
+    fn new(server: ServerId, interest: Interest, next: Delivery) -> Self {
+        Self { server, interest, events: Vec::new(), next, history: History::default() }
+    }
+
     fn send(&mut self, page: Page) {
         self.next.pages.push(Page { revision: self.next.revision, ..page });
     }
@@ -94,22 +98,8 @@ impl Publisher {
             None => {
                 self.unsubscribe(server);
                 self.next_stream = self.next_stream.wrapping_add(1);
-                let stream = self.next_stream;
-                let next = Delivery {
-                    subscription,
-                    stream,
-                    number: 0,
-                    rewinds: 0,
-                    revision,
-                    pages: vec![],
-                };
-                let mut new = Subscriber {
-                    server,
-                    interest,
-                    events: vec![],
-                    next,
-                    history: History::default(),
-                };
+                let next = Delivery::first(subscription, self.next_stream, revision);
+                let mut new = Subscriber::new(server, interest, next);
                 owned.for_each(|region| new.send(self.snapshots.whole(region, &new.interest)));
                 let at = self.subscribers.partition_point(|other| other.server < server);
                 self.subscribers.insert(at, new);

@@ -28,6 +28,10 @@ fn builder(threads: usize) -> ThreadPoolBuilder {
 }
 
 impl Workers for Pool {
+    fn count(&self) -> usize {
+        self.0.current_num_threads()
+    }
+
     /// The calling thread takes the first job, so a single job wakes nobody.
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
         let Some((first, rest)) = jobs.split_first_mut() else { return };

@@ -108,8 +108,7 @@ impl View {
         let changed = scratch.fresh.len();
         scratch.fresh.subtract(&scratch.aged);
         viewer.owed.unite(&scratch.fresh);
-        let may_be_late = self.now < self.late_changes_until;
-        match viewer.ration.plan(self.now, changed, viewer.owed.len(), may_be_late) {
+        match viewer.ration.plan(self.now, changed, viewer.owed.len(), self.delays) {
             None => viewer.owed.clear(),
             Some(share) => {
                 self.choose_share(viewer, avatar, share, scratch);

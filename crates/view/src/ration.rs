@@ -52,6 +52,15 @@ pub(crate) struct Share {
     pub pick_largest: bool,
 }
 
+/// What failures elsewhere mean for rations: changes that were held up have less time left.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Delays {
+    /// Until this step, the hand goes faster.
+    pub haste_until: Step,
+    /// At this step, a hand that a low budget has slowed goes all the way round.
+    pub catch_up_at: Step,
+}
+
 #[derive(Debug)]
 pub(crate) struct Ration {
     config: Config,
@@ -124,7 +133,7 @@ impl Ration {
         now: Step,
         changed: usize,
         owed: usize,
-        may_be_late: bool,
+        delays: Delays,
     ) -> Option<Share> {
         let since = std::mem::replace(&mut self.now, now);
         let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
@@ -144,11 +153,13 @@ impl Ration {
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
         let lap_ms = if is_crowded { self.crowded_lap_ms() * stretch.max(1.0) } else { wait_ms };
         let overdue = now.saturating_sub(self.config.steps_in((lap_ms + tick_ms) as u32));
+        let must_catch_up = stretch > 1.0 && (since + 1..=now).contains(&delays.catch_up_at);
+        let overdue = if must_catch_up { now } else { overdue };
         let overdue = (self.paid < overdue).then_some(overdue);
         let (config, has_credit) = (self.config, self.credit_bytes > 0.0);
         let rota =
             self.rota.get_or_insert_with(|| Box::new(Rota::new(now * Step::from(config.step_ms))));
-        let pace = if may_be_late && has_credit { HASTE } else { 1.0 };
+        let pace = if now < delays.haste_until && has_credit { HASTE } else { 1.0 };
         let (first_lot, lots) = rota.turn(pace * elapsed_ms / lap_ms, overdue.unwrap_or(0), now);
         let every = |span_ms: u32, last: &mut Step| {
             let is_time = now - *last >= config.steps_in(span_ms);

@@ -8,7 +8,7 @@ use crate::{
     Config, Key, Source, Step, Viewer,
     admission::{Admission, Feeds},
     objects::Objects,
-    ration::Ration,
+    ration::{Delays, Ration},
     records::Records,
     stagger::Stagger,
 };
@@ -34,7 +34,7 @@ pub struct View {
     stagger: Stagger,
     /// The last step taken.
     pub(crate) now: Step,
-    pub(crate) late_changes_until: Step,
+    pub(crate) delays: Delays,
 }
 
 impl View {
@@ -48,7 +48,7 @@ impl View {
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
             stagger: Stagger::new(config.tick()),
             now: 0,
-            late_changes_until: 0,
+            delays: Delays::default(),
         }
     }
 
@@ -77,7 +77,13 @@ impl View {
     /// A server has failed, so changes are about to come that are nearly as old as a crowd's may be.
     /// For a while, distant objects get their turns more often.
     pub fn expect_late_changes(&mut self) {
-        self.late_changes_until = self.now + self.config.steps_in(LATE_CHANGES_MS);
+        self.delays.haste_until = self.now + self.config.steps_in(LATE_CHANGES_MS);
+    }
+
+    /// Some region can't be heard. A low budget lets an update wait for many seconds, which one that
+    /// has waited out an outage doesn't have. So soon after the last such call, all that is owed is sent.
+    pub fn note_outage(&mut self) {
+        self.delays.catch_up_at = self.now + self.config.steps_in(LATE_CHANGES_MS);
     }
 
     /// Whether the object is in the viewer's set under a handle. This searches the set.

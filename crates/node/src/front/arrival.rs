@@ -47,7 +47,8 @@ impl<O: Outlet> Front<O> {
         }
         let delivered = self.mirror.delivered_revision();
         let stopped: Vec<_> = self.mirror.stopped_regions().collect();
-        let is_missing_a_feed = self.mirror.is_missing_a_feed(now, 2 * self.beat());
+        let is_missing_a_feed =
+            !self.is_fed_by_all() || self.mirror.has_a_silent_stream(now, 2 * self.beat());
         self.arrivals.retain_mut(|(id, Arrival { floor, held_up })| {
             let Some(connection) = self.connections.get_mut(*id) else { return false };
             let (Some(session), Some(viewer)) = (&mut connection.session, &mut connection.viewer)

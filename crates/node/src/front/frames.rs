@@ -21,12 +21,14 @@ pub(super) const WRITE_WORK_BYTES: usize = 8 << 10;
 /// done alone.
 const LONE_WORK_BYTES: usize = 5 << 20;
 const THREAD_WORK_BYTES: usize = 2 << 20;
-const MAX_THREADS: usize = 16;
 /// Few enough that threads finish together, and enough that neighbours share a thread's cache.
 const VIEWERS_AT_A_TIME: RangeInclusive<usize> = 16..=128;
 
 /// Somewhere to run independent jobs.
 pub trait Workers {
+    /// How many jobs can run at once.
+    fn count(&self) -> usize;
+
     /// Does `work` on each job, in any order or all at once, and returns when all are done.
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync);
 }
@@ -35,6 +37,10 @@ pub trait Workers {
 pub struct Inline;
 
 impl Workers for Inline {
+    fn count(&self) -> usize {
+        1
+    }
+
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
         jobs.iter_mut().for_each(work);
     }
@@ -76,7 +82,7 @@ impl<O: Outlet> Front<O> {
         let work = self.haste.weigh(due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum());
         let job_count = match work {
             ..LONE_WORK_BYTES => 1,
-            _ => work.div_ceil(THREAD_WORK_BYTES).min(MAX_THREADS),
+            _ => work.div_ceil(THREAD_WORK_BYTES).min(workers.count()),
         };
         self.desks.resize_with(job_count.max(self.desks.len()), Desk::default);
         let pile = Mutex::new(due.as_mut_slice());

@@ -54,7 +54,7 @@ pub use self::{
 };
 use crate::{
     Settings, ToFront, ToHost,
-    message::{ForFront, ForHost, Instruction, News},
+    message::{ForFront, ForHost, Instruction, News, Presence},
 };
 
 /// One server's clients: their sessions, their changes and their viewers.
@@ -168,19 +168,25 @@ impl<O: Outlet> Front<O> {
                 self.gateway.handle_answers(now, batch, answers, &mut clients);
             }
             News::Loss(server) => self.mend_loss(now, server),
-            News::Peers(peers) => {
-                let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
-                self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
-                let is_lost = |old| peers.iter().all(|(new, _)| *new != old);
-                if self.seating.peers().any(is_lost) && !self.seating.is_hard_pressed() {
-                    self.view.expect_late_changes();
-                }
-                let was_cut_off = self.seating.is_cut_off();
-                self.seating.set_peers(now, peers);
-                if was_cut_off && !self.seating.is_cut_off() {
-                    self.gateway.forget_outages();
-                }
+            News::Peers(peers) => self.handle_peers(now, peers),
+        }
+    }
+
+    fn handle_peers(&mut self, now: Moment, peers: Vec<(ServerId, Presence)>) {
+        let servers = peers.iter().map(|(server, _)| *server).chain([self.settings.me]);
+        self.mirror.set_publishers(now, &servers.collect::<Vec<_>>());
+        if !self.seating.is_hard_pressed() {
+            if self.seating.peers().any(|old| peers.iter().all(|(new, _)| *new != old)) {
+                self.view.expect_late_changes();
             }
+            if !self.is_fed_by_all() && !self.strain.is_strained() {
+                self.view.note_outage();
+            }
+        }
+        let was_cut_off = self.seating.is_cut_off();
+        self.seating.set_peers(now, peers);
+        if was_cut_off && !self.seating.is_cut_off() {
+            self.gateway.forget_outages();
         }
     }
 
@@ -287,7 +293,11 @@ impl<O: Outlet> Front<O> {
     /// Whether this server takes viewers, agrees with the others on who does, and is fed by
     /// every region.
     pub fn is_ready(&self) -> bool {
-        self.seating.is_settled() && self.owners().count() == self.map.world.land.region_count()
+        self.seating.is_settled() && self.is_fed_by_all()
+    }
+
+    fn is_fed_by_all(&self) -> bool {
+        self.owners().count() == self.map.world.land.region_count()
     }
 
     /// Each region that has an owner, as far as this server can tell.

@@ -133,6 +133,19 @@ fn after_a_failure_distant_objects_wait_less_for_a_while_and_the_budget_is_kept(
 }
 
 #[test]
+fn soon_after_an_outage_even_a_tiny_budget_catches_up() {
+    for has_outage in [false, true] {
+        let mut crowd = Crowd::new(600, 2_000, field);
+        if has_outage {
+            crowd.stage.view.note_outage();
+        }
+        crowd.play(1, crowd.size);
+        crowd.play(2, 1);
+        assert_eq!(crowd.play_ticks(1, 1).age == 0, has_outage);
+    }
+}
+
+#[test]
 fn changes_that_come_in_a_bunch_do_not_make_a_viewer_crowded() {
     let mut crowd = Crowd::new(3_500, 0, field);
     crowd.play(5, 1_400);
