@@ -258,7 +258,7 @@ impl Chain<'_> {
         }
         let fits = |state: State| state.is_present() && state.fingerprint == fingerprint;
         self.guesses.retain(|guess| fits(guess.state()));
-        let Some(state) = self.guesses.first().map(Guess::state) else {
+        let Some(state) = self.guesses.iter().map(Guess::state).min_by_key(|it| it.from) else {
             return self.broke(
                 Promise::Lost,
                 NEVER,

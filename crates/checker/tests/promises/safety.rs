@@ -172,17 +172,21 @@ fn unanswered_patches_may_take_effect_or_not_but_none_may_be_invented() {
 
 #[test]
 fn a_state_that_two_unanswered_changes_would_give_is_no_older_than_the_first() {
-    let story = |first_ms| {
+    let story = |first_ms, is_the_last_version: bool| {
         let mut story = town();
         story.submit(5500, CART, move_to(132_000), None).session = 8;
         story.submit(first_ms, CART, move_to(132_000), None).session = 9;
         story.happen(5000, CART, &move_to(132_000));
         story.quits.extend([(8, 5600), (9, 5600)]);
-        story.write(6000, CART, move_to(135_000));
+        if !is_the_last_version {
+            story.write(6000, CART, move_to(135_000));
+        }
         story.serve()
     };
-    story(5000).check(&[]);
-    story(5101).check(&[WrongState]);
+    for is_the_last_version in [false, true] {
+        story(5000, is_the_last_version).check(&[]);
+        story(5101, is_the_last_version).check(&[WrongState]);
+    }
 }
 
 #[test]
