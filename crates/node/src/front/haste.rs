@@ -4,12 +4,10 @@
 
 use std::time::Duration;
 
-/// Shares of the time between two steps. Threads that are borrowed bring a step under the first,
-/// and the gap keeps them from being given back at once.
-const HURRY_ABOVE: f32 = 0.7;
-const EASE_BELOW: f32 = 0.5;
-const HURRY: f32 = 1.25;
-const EASE: f32 = 0.98;
+/// Borrowed threads cost a fifth more, so they are for steps that overrun. At these rates, about
+/// one step in eight may.
+const AFTER_AN_OVERRUN: f32 = 1.15;
+const OTHERWISE: f32 = 0.98;
 const MAX_HASTE: f32 = 8.0;
 
 /// How many times longer work takes here than on a machine that keeps up without effort.
@@ -19,11 +17,7 @@ impl Haste {
     pub const NONE: Self = Self(1.0);
 
     pub fn note_step(&mut self, took: Duration, step: Duration) {
-        let factor = match took.div_duration_f32(step) {
-            ..EASE_BELOW => EASE,
-            HURRY_ABOVE.. => HURRY,
-            _ => 1.0,
-        };
+        let factor = if took > step { AFTER_AN_OVERRUN } else { OTHERWISE };
         self.0 = (self.0 * factor).clamp(1.0, MAX_HASTE);
     }
 
@@ -44,6 +38,6 @@ mod tests {
             (0..steps).for_each(|_| haste.note_step(took, step));
             haste.weigh(1)
         };
-        assert_eq!([after(100, 12), after(11, 30), after(100, 12), after(100, 8)], [1, 8, 8, 1]);
+        assert_eq!([after(100, 19), after(20, 30), after(100, 19)], [1, 8, 1]);
     }
 }
