@@ -73,6 +73,8 @@ pub(super) struct Session {
     pub reads_waiting: usize,
     /// When it was last redirected, while it belongs elsewhere.
     pub redirected_at: Option<Moment>,
+    /// When it was last sent to a lighter server, though it belongs here too.
+    pub shed_at: Option<Moment>,
     /// The client has failed to reach better servers, and is left in peace until then.
     pub stays_until: Moment,
     pub warned_of: Vec<RegionId>,

@@ -196,6 +196,7 @@ impl Session {
             answers_given: 0,
             reads_waiting: 0,
             redirected_at: None,
+            shed_at: None,
             stays_until,
             warned_of: Vec::new(),
             budget_bytes_per_s: 0,

@@ -9,6 +9,9 @@ use crate::message::Work;
 
 /// A client that has just arrived is not shed again.
 const SETTLING_IN: Duration = Duration::from_secs(1);
+/// A second redirect would have it give up its move and begin another, so a distant client would
+/// never go.
+const SETTING_OUT: Duration = Duration::from_secs(2);
 /// A larger frame is a set being filled, which says nothing of the frames to come.
 const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
 /// Enough for a crowded viewer's nearest objects.
@@ -74,9 +77,11 @@ impl<O: Outlet> Front<O> {
         if has_settled
             && now >= session.stays_until
             && session.redirected_at.is_none()
+            && session.shed_at.is_none_or(|then| now - then > SETTING_OUT)
             && let Some(server) =
                 self.seating.shed(now, session.place(), burden, session.ticket.lot(now.0))
         {
+            session.shed_at = Some(now);
             self.redirect_with_next_frame(id, server);
         }
     }
