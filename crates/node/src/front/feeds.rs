@@ -26,7 +26,8 @@ impl<O: Outlet> Front<O> {
         mut read: impl FnMut(&mut O) + Send,
     ) {
         let bytes: usize = self.deliveries.iter().map(|(_, delivery)| delivery.bytes()).sum();
-        if self.haste.weigh(bytes) < HEAVY_FEED_BYTES || self.haste.weigh(ids.len()) < MANY_READS {
+        let [bytes, reads] = [bytes, ids.len()].map(|work| self.effort.for_threads(work));
+        if bytes < HEAVY_FEED_BYTES || reads < MANY_READS {
             return;
         }
         let mut take_feeds = || take(now, &mut self.deliveries, &mut self.mirror, &mut self.view);

@@ -79,7 +79,8 @@ impl<O: Outlet> Front<O> {
         self.view.step(&mut viewers);
         due.sort_by_cached_key(|due| due.viewer.as_ref().map(Viewer::neighbourhood));
 
-        let work = self.haste.weigh(due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum());
+        let work =
+            self.effort.for_threads(due.iter().map(|due| WRITE_WORK_BYTES + due.frame_bytes).sum());
         let job_count = match work {
             ..LONE_WORK_BYTES => 1,
             _ => work.div_ceil(THREAD_WORK_BYTES).min(workers.count()),

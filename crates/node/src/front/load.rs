@@ -70,7 +70,7 @@ impl<O: Outlet> Front<O> {
             work = work.max(session.work);
         }
         session.work = (7 * session.work + work) / 8;
-        let burden = self.strain.burden(session.work);
+        let burden = self.effort.for_crowds(session.work);
         self.seating.count(session.place(), burden);
 
         let has_settled = session.watching_since.is_some_and(|then| now - then > SETTLING_IN);

@@ -4,12 +4,12 @@ mod arrival;
 mod connection;
 mod counters;
 mod crowds;
+mod effort;
 mod feeds;
 mod frames;
 mod gateway;
 mod greeting;
 mod ground;
-mod haste;
 mod inspection;
 mod load;
 mod pace;
@@ -37,9 +37,9 @@ use meridian_world::{Moment, RegionId, ServerId, Stamp};
 use self::{
     arrival::Arrival,
     connection::Connections,
+    effort::Effort,
     frames::Desk,
     gateway::{Gateway, Order},
-    haste::Haste,
     recipients::Recipients,
     seal::Seal,
     seating::Seating,
@@ -80,7 +80,7 @@ pub struct Front<O> {
     gateway: Gateway,
     seating: Seating,
     strain: Strain,
-    haste: Haste,
+    effort: Effort,
     spare_redirects: usize,
     /// How many more changes heavy writers may bring before the next step.
     spare_intake: usize,
@@ -119,7 +119,7 @@ impl<O: Outlet> Front<O> {
             gateway: Gateway::new(settings.me, map.world.land, settings.incarnation),
             seating: Seating::new(settings.me, map.clone(), settings.comfortable_load_bytes),
             strain: Strain::new(step, settings.view.steps_per_tick),
-            haste: Haste::NONE,
+            effort: Effort::new(step),
             spare_redirects: 0,
             spare_intake: pace::CHANGES_PER_STEP,
             deliveries: Vec::new(),

@@ -29,9 +29,9 @@ impl<O: Outlet> Front<O> {
             && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
     }
 
-    /// How long the last step took, with the reading before it. It decides only how threads are used.
+    /// How long the last step took, with the reading before it.
     pub fn handle_step_time(&mut self, took: Duration) {
-        self.haste.note_step(took, self.settings.view.step_length());
+        self.effort.note_step(took);
     }
 
     /// Plans the next step, and how much may be read before it.

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use meridian_world::Moment;
 
-use crate::message::Work;
-
 /// A late step counts for no more than this, or than the one before: a pause isn't overload.
 const MAX_STRIDE: Duration = Duration::from_millis(200);
 const RATIONING_AFTER: Duration = Duration::from_millis(800);
@@ -15,8 +13,7 @@ const MAX_ARREARS: Duration = Duration::from_millis(3500);
 /// While rationing is enough, arrears go no higher, and so no harsher remedy follows.
 const RATIONED_ARREARS: Duration = Duration::from_millis(1400);
 
-const STRIDES_REMEMBERED: [f32; 2] = [4.0, 100.0];
-const MAX_SLOWNESS: f32 = 2.0;
+const STRIDES_REMEMBERED: u32 = 4;
 
 /// Each level also does what those before it do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,24 +38,22 @@ pub(super) struct Strain {
     arrears: Duration,
     last_step: Option<Moment>,
     last_stride: Duration,
-    step: Duration,
-    /// How far apart steps have been, in steps: of late, and over a few seconds.
-    strides: [f32; 2],
+    /// How far apart the last few steps have been.
+    mean_stride: Duration,
 }
 
 impl Strain {
     pub fn new(step: Duration, steps_per_tick: u32) -> Self {
         let (tick, slow_step) = (step * steps_per_tick, step + step / 2);
-        let (arrears, last_step, strides) = (Duration::ZERO, None, [1.0; 2]);
-        Self { tick, slow_step, arrears, last_step, last_stride: step, step, strides }
+        let (arrears, last_step) = (Duration::ZERO, None);
+        Self { tick, slow_step, arrears, last_step, last_stride: step, mean_stride: step }
     }
 
     /// A step begins.
     pub fn note_step(&mut self, now: Moment, has_backlog: bool) {
         let stride = now - self.last_step.replace(now).unwrap_or(now);
-        for (mean, memory) in self.strides.iter_mut().zip(STRIDES_REMEMBERED) {
-            *mean += (stride.min(self.tick).div_duration_f32(self.step) - *mean) / memory;
-        }
+        let earlier = self.mean_stride * (STRIDES_REMEMBERED - 1);
+        self.mean_stride = (earlier + stride.min(self.tick)) / STRIDES_REMEMBERED;
         let deserved = if has_backlog || stride > self.tick {
             MAX_ARREARS
         } else if self.is_strained() && stride > self.slow_step {
@@ -78,12 +73,7 @@ impl Strain {
 
     /// Whether more clients would be too much just now.
     pub fn is_behind(&self) -> bool {
-        self.is_strained() || self.step.mul_f32(self.strides[0]) > self.slow_step
-    }
-
-    /// What some work comes to here. A machine that is slow, or busy with other things, can do less.
-    pub fn burden(&self, work: Work) -> Work {
-        (work as f32 * self.strides[1].clamp(1.0, MAX_SLOWNESS)) as Work
+        self.is_strained() || self.mean_stride > self.slow_step
     }
 
     pub fn relief(&self) -> Relief {
