@@ -20,6 +20,12 @@ impl Interest {
         self.0.iter().map(|mine| mine.gap_squared(area)).min().unwrap_or(u64::MAX)
     }
 
+    /// A part of the two interests that holds all the land that is in only one.
+    pub(crate) fn contrast(&self, other: &Self) -> Self {
+        let is_in_both = |area: &Area| self.0.contains(area) && other.0.contains(area);
+        Self(self.0.iter().chain(&other.0).copied().filter(|it| !is_in_both(it)).collect())
+    }
+
     #[inline]
     pub(crate) fn is_reached_by(&self, reach: Option<Reach>) -> bool {
         reach.is_some_and(|r| self.0.iter().any(|area| area.gap_squared(r.from) <= r.squared))
@@ -60,8 +66,13 @@ impl Ruler {
 
     #[inline]
     pub fn reach(self, pose: Pose) -> Reach {
-        let squared = u64::from(pose.size_mm).pow(2).saturating_mul(self.squared_per_mm);
-        Reach { from: Area::under(pose.place), squared }
+        self.reach_from(Area::under(pose.place), pose.size_mm)
+    }
+
+    /// Of an object that is anywhere in an area.
+    #[inline]
+    pub fn reach_from(self, from: Area, size_mm: u32) -> Reach {
+        Reach { from, squared: u64::from(size_mm).pow(2).saturating_mul(self.squared_per_mm) }
     }
 }
 

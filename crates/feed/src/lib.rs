@@ -11,6 +11,7 @@
 
 mod history;
 mod interest;
+mod landmarks;
 mod merge;
 mod message;
 mod mirror;

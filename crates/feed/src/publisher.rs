@@ -9,6 +9,7 @@ use crate::{
     Ask, Delivery, Interest,
     history::History,
     interest::Ruler,
+    landmarks::Landmarks,
     message::{Event, Page, PageKind},
     snapshots::Snapshots,
 };
@@ -71,7 +72,7 @@ impl Publisher {
             asks: BTreeMap::new(),
             owed: BTreeSet::new(),
             unopened: VecDeque::new(),
-            snapshots: Snapshots::new(ruler),
+            snapshots: Snapshots::new(land, ruler),
             ticks: 0,
         }
     }
@@ -133,6 +134,7 @@ impl Publisher {
 
     /// This server has become `region`'s owner, and has committed a stamp of its own there.
     pub fn open(&mut self, region: &Region) {
+        self.snapshots.forget(region.id());
         for subscriber in &mut self.subscribers {
             if self.snapshots.can_afford_more() {
                 subscriber.send(self.snapshots.whole(region, &subscriber.interest));
@@ -160,6 +162,7 @@ impl Publisher {
     /// Like [`Publisher::open`] and [`Publisher::publish`] together, for an owner that was handed
     /// the region at stamp `from`. A crowd's snapshots would hold up all its viewers.
     pub fn carry_on(&mut self, region: &Region, from: Stamp) {
+        self.snapshots.forget(region.id());
         self.tell_all(region, PageKind::Continued(from));
     }
 
@@ -171,6 +174,7 @@ impl Publisher {
     /// This server is no longer `region`'s owner.
     pub fn close(&mut self, region: &Region) {
         self.asks.remove(&region.id());
+        self.snapshots.forget(region.id());
         self.unopened.retain(|(unopened, _)| *unopened != region.id());
         self.tell_all(region, PageKind::Resigned);
     }
@@ -185,7 +189,8 @@ impl Publisher {
             audience
         });
         let (audience, subscribers) = (&self.audiences[&region], &mut self.subscribers[..]);
-        Edition { ruler: self.ruler, audience, subscribers, encoded: Vec::new(), reached: 0 }
+        let (ruler, landmarks) = (self.ruler, self.snapshots.landmarks(region));
+        Edition { ruler, audience, subscribers, landmarks, encoded: Vec::new(), reached: 0 }
     }
 
     /// Turns the events of an edition into pages. `reached` is what [`Edition::finish`] returned.
@@ -261,6 +266,7 @@ pub struct Edition<'a> {
     ruler: Ruler,
     audience: &'a [(u64, usize)],
     subscribers: &'a mut [Subscriber],
+    landmarks: &'a mut Landmarks,
     encoded: Vec<u8>,
     reached: usize,
 }
@@ -268,6 +274,7 @@ pub struct Edition<'a> {
 impl Edition<'_> {
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
     pub fn add(&mut self, transition: &Transition<'_>) {
+        self.landmarks.note(transition);
         let before = transition.before.map(|pose| self.ruler.reach(pose));
         let after = transition.after.map(|(pose, _)| self.ruler.reach(pose));
         // The audience is ordered by distance from the region, and a departing object isn't in it.

@@ -1,10 +1,12 @@
 //! Pages that bring a mirror up to date at once, and how many of them an owner can afford.
 
 use meridian_region::{Region, Transition};
+use meridian_world::{HashMap, Land, RegionId};
 
 use crate::{
     Interest,
     interest::Ruler,
+    landmarks::Landmarks,
     message::{Event, Page, PageKind},
 };
 
@@ -17,14 +19,25 @@ const LOOK_BYTES: i64 = 2;
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
+    land: Land,
     ruler: Ruler,
+    landmarks: HashMap<RegionId, Landmarks>,
     /// A page's size isn't known until it is made, so this may be overdrawn.
     allowance_bytes: i64,
 }
 
 impl Snapshots {
-    pub fn new(ruler: Ruler) -> Self {
-        Self { ruler, allowance_bytes: SNAPSHOT_BYTES_AT_ONCE }
+    pub fn new(land: Land, ruler: Ruler) -> Self {
+        Self { land, ruler, landmarks: HashMap::default(), allowance_bytes: SNAPSHOT_BYTES_AT_ONCE }
+    }
+
+    pub fn landmarks(&mut self, region: RegionId) -> &mut Landmarks {
+        self.landmarks.entry(region).or_default()
+    }
+
+    /// `region` may change, or has changed, without its landmarks hearing of it.
+    pub fn forget(&mut self, region: RegionId) {
+        self.landmarks.remove(&region);
     }
 
     pub fn handle_tick(&mut self) {
@@ -38,7 +51,8 @@ impl Snapshots {
 
     /// Includes the outbox, so that an object in mid-handoff doesn't flicker.
     pub fn whole(&mut self, region: &Region, interest: &Interest) -> Page {
-        let events = self.events_between(region.owned().chain(region.departed()), None, interest);
+        let objects = self.that_may_reach(region, interest).chain(region.departed());
+        let events = self.events_between(objects, None, interest);
         Page::new(region.id(), region.stamp(), PageKind::Snapshot, events)
     }
 
@@ -47,9 +61,24 @@ impl Snapshots {
         // What has departed may be new to the mirror. That it is gone is not this region's to say.
         let is_reached =
             |it: &Transition| new.is_reached_by(it.after.map(|(pose, _)| ruler.reach(pose)));
-        let objects = region.owned().chain(region.departed().filter(is_reached));
+        let owned = self.that_may_reach(region, &old.contrast(new));
+        let objects = owned.chain(region.departed().filter(is_reached));
         let events = self.events_between(objects, Some(old), new);
         Page::new(region.id(), region.stamp(), PageKind::Changes, events)
+    }
+
+    /// Objects that `region` owns, among them all that reach `interest`.
+    fn that_may_reach<'a>(
+        &mut self,
+        region: &'a Region,
+        interest: &Interest,
+    ) -> Box<dyn Iterator<Item = Transition<'a>> + 'a> {
+        let (ruler, area) = (self.ruler, self.land.area_of(region.id()));
+        let landmarks = self.landmarks(region.id()).list(region);
+        if interest.is_reached_by(Some(ruler.reach_from(area, landmarks.others_size_mm))) {
+            return Box::new(region.owned());
+        }
+        Box::new(landmarks.ids.clone().into_iter().filter_map(|id| region.find_owned(id)))
     }
 
     /// What turns a mirror of `old` into a mirror of `new`.

@@ -380,3 +380,31 @@ fn a_new_owner_of_a_crowded_region_sends_its_snapshots_a_few_at_a_time() {
     assert_eq!(sent_by_tick.iter().sum::<usize>(), 20);
     assert!(sent_by_tick.iter().all(|&count| count <= 6), "{sent_by_tick:?}");
 }
+
+#[test]
+fn a_distant_interest_gets_all_that_reaches_it_though_only_landmarks_are_looked_at() {
+    let mut run = Run::new(0);
+    for round in 0..300 {
+        for _ in 0..if round == 0 { 1500 } else { 3 } {
+            let id = ObjectId(run.random.random_range(1..=1000));
+            let place = Place::new(run.random.random_range(0..3000), 0, 0);
+            let size_mm = 10_000 / run.random.random_range(8..300);
+            let create = Edit::Create(Pose { place, size_mm, ..Pose::default() }, Data::default());
+            let (place, size_mm) = (Some(place).filter(|_| round % 2 == 0), Some(size_mm));
+            for edit in [create, Edit::Update(Patch { place, size_mm, ..Patch::default() })] {
+                (0..3).for_each(|at| {
+                    run.submit(at, Change { id, edit: edit.clone(), expected: None });
+                });
+            }
+        }
+        while run.owners.iter().any(|owner| owner.region.departed().count() > 0) {
+            run.hand_off();
+        }
+        run.interest = Area::under(Place::new(run.random.random_range(0..3000), 0, 0));
+        run.mirror.set_interest(Interest::new([run.interest]));
+        run.owners.iter_mut().for_each(|owner| owner.publisher.handle_tick(|_| None));
+        reach(&mut run, &[0, 1, 2], 500);
+        let shown: Vec<_> = run.shown.objects.values().map(|o| (o.id, o.version)).collect();
+        assert_eq!(shown, run.visible_from_the_interest(), "round {round}");
+    }
+}

@@ -293,6 +293,11 @@ impl Region {
         self.records.iter().map(|(id, record)| record.arrival(*id, None))
     }
 
+    /// One of those.
+    pub fn find_owned(&self, id: ObjectId) -> Option<Transition<'_>> {
+        Some(self.records.get(&id)?.arrival(id, None))
+    }
+
     /// Every object in the outbox, as it was when it departed.
     pub fn departed(&self) -> impl Iterator<Item = Transition<'_>> {
         self.outbox.records().map(|(id, record, departure)| record.arrival(id, Some(departure)))
