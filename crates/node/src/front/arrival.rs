@@ -57,7 +57,9 @@ impl<O: Outlet> Front<O> {
             };
             let Some(place) = self.view.place_of(viewer) else { return true };
             let own = self.map.world.land.region_at(place);
-            held_up.retain(|it| self.mirror.passed(*it) < *floor && !stopped.contains(it));
+            held_up.retain(|it| {
+                self.mirror.passed(*it) < *floor && stopped.binary_search(it).is_err()
+            });
             connection.is_held_up = !held_up.is_empty();
             held_up.iter().chain([&own]).for_each(|&it| self.mirror.await_stamp(it, *floor));
             let has_arrived = session.watching_since.is_some_and(|then| now - then >= LEAST_WAIT)

@@ -26,6 +26,7 @@ const LAST_PATIENCE: Duration = Duration::from_secs(3);
 /// and counts as such for a while.
 const SLOW_ANSWER: Duration = Duration::from_millis(250);
 const SLOW_SPELL: Duration = Duration::from_secs(1);
+const ANSWERS_REMEMBERED: u32 = 32;
 /// A batch is repeated this soon over a link that is known to be losing letters.
 const REPEAT_AFTER: Duration = Duration::from_millis(90);
 /// With more errands waiting, a loss is likely from a full queue, which repeats would keep full.
@@ -60,6 +61,8 @@ pub(super) struct Gateway {
     routes: Vec<Route>,
     /// For each region, until when it counts as slow.
     slow_until: Vec<Moment>,
+    /// How long answers have lately taken, from any region, and when the last one came.
+    mean_answer: (Duration, Moment),
     /// The last known owner of each region.
     owners: BTreeMap<RegionId, ServerId>,
     next_batch: u64,
@@ -121,6 +124,7 @@ impl Gateway {
             outrun: HashSet::default(),
             routes,
             slow_until: vec![Moment(0); land.region_count()],
+            mean_answer: (Duration::ZERO, Moment(0)),
             owners: BTreeMap::new(),
             next_batch,
             waiting: 0,
@@ -143,6 +147,12 @@ impl Gateway {
     /// Whether `region` has lately been late with its answers.
     pub fn is_slow(&self, now: Moment, region: RegionId) -> bool {
         now < self.slow_until[region.index()]
+    }
+
+    /// Whether answers are late on the whole. One region's failure isn't enough for that.
+    pub fn is_sluggish(&self, now: Moment) -> bool {
+        let (mean, as_of) = self.mean_answer;
+        mean > SLOW_ANSWER / 2 && now - as_of < LAST_PATIENCE
     }
 
     /// `seen_in` says where the mirror last saw an object.
@@ -262,6 +272,8 @@ impl Gateway {
         if now - *self.routes[region.index()].ownerless_since.get_or_insert(now) < STOPPED_AFTER {
             return self.ready.entry(region).or_default().extend(keys);
         }
+        let may_have_happened =
+            |it: &Pending| it.is_in_doubt && matches!(it.errand, Errand::Change { .. });
         for key in keys {
             if self.drop_if_forsaken(now, key) {
                 continue;
@@ -273,9 +285,8 @@ impl Gateway {
                 Subject::Object(id) if !track.is_told && self.land.home_of(id) != region => {
                     track.region = self.land.home_of(id);
                 }
+                _ if track.is_told && track.queue.iter().rev().all(may_have_happened) => {}
                 _ => {
-                    let may_have_happened =
-                        |p: &Pending| p.is_in_doubt && matches!(p.errand, Errand::Change { .. });
                     let (kept, refused): (_, Vec<_>) =
                         track.queue.drain(..).partition(may_have_happened);
                     track.queue = Vec::into(kept);
@@ -311,7 +322,10 @@ impl Gateway {
         // A region that is slow but working must not be sent everything twice.
         let patience = (3 * (now - flight.sent_at)).clamp(FIRST_PATIENCE, LAST_PATIENCE);
         self.routes[flight.region.index()] = Route { patience, ..HEALTHY };
-        if now - flight.launched_at > SLOW_ANSWER {
+        let took = now - flight.launched_at;
+        let earlier = self.mean_answer.0 * (ANSWERS_REMEMBERED - 1);
+        self.mean_answer = ((earlier + took.min(SLOW_ANSWER)) / ANSWERS_REMEMBERED, now);
+        if took > SLOW_ANSWER {
             self.slow_until[flight.region.index()] = now + SLOW_SPELL;
         }
         let mut answers = answers.into_iter();

@@ -70,7 +70,7 @@ impl<O: Outlet> Front<O> {
             ));
         }
         if let Some(place) = near {
-            self.seating.accommodate(now, place, better.is_none() || !self.strain.is_strained());
+            self.seating.accommodate(now, place, better.is_none() || self.can_spare_ground(now));
         }
         self.clock = self.clock.max(ticket.started);
         let connection = &mut self.connections[id];

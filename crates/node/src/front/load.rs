@@ -42,6 +42,12 @@ impl<O: Outlet> Front<O> {
         }
     }
 
+    /// Whether to mirror more for a viewer that belongs elsewhere. When this server or the cluster
+    /// is slow, so is every move. To mirror more for each would slow them all further.
+    pub(super) fn can_spare_ground(&self, now: Moment) -> bool {
+        !self.strain.is_strained() && !self.gateway.is_sluggish(now)
+    }
+
     /// Whether the sets of a crowd at `place` may be taking the network from its region's log.
     /// That shows in no step, only in the region's answers.
     pub(super) fn is_choking(&self, now: Moment, place: Place) -> bool {

@@ -166,6 +166,7 @@ impl<O: Outlet> Front<O> {
 
     /// Sends a client to the server where it belongs, and makes room for it here meanwhile.
     pub(super) fn usher(&mut self, now: Moment, id: ConnectionId) {
+        let can_spare_ground = self.can_spare_ground(now);
         let connection = &mut self.connections[id];
         let Some(session) = &mut connection.session else { return };
         let (place, lot) = (session.place(), session.ticket.lot(now.0));
@@ -175,11 +176,9 @@ impl<O: Outlet> Front<O> {
             session.redirected_at = None;
         }
         let has_stayed = session.redirected_at.is_some_and(|then| now - then > REDIRECT_GRACE);
-        // Under strain every move is slow, and to mirror more for each would add to the strain.
-        let insist = if self.strain.is_strained() {
-            self.seating.better_server(place, lot).is_none()
-        } else {
-            better.is_none() || has_stayed
+        let insist = match can_spare_ground {
+            true => better.is_none() || has_stayed,
+            false => self.seating.better_server(place, lot).is_none(),
         };
         let is_served = place.is_none_or(|place| self.seating.accommodate(now, place, insist));
 
