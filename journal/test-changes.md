@@ -51,6 +51,8 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | b3066f5 | A leave shows no deletion to a viewer whose avatar the checker could not trace | Seed 9307253: `order`, where the viewer had walked 22 mm out of sight and back, on a stale mirror. With no known place, every object had counted as in sight | Stands. The old check was true of an empty list of places. It is the blind spot of bca7d1e, no wider: versions that were sent still set the floor, and a traced avatar with no place is still a violation |
 | e22daa5 | The bench's 30 s for settling run from the last new low in unanswered changes | A world read back with millions of changes under way was called `lost` and `diverged` | Stands. The checker is untouched: a history with an answer 51 s late is still `refused`, also after an excuse. The read-back is checked as before. The wait ends, since each extension needs a lower count, but it has no fixed limit: one answer every 29 s would prolong it |
 | 45a78e9 | `feed/tests/order.rs` passes rewinds on, drains every delivery, and runs each seed with history kept and with it expired | A lost delivery is now sent again, and no longer always costs a snapshot | Stands, and covers more. The 3,000 seeds, the faults, the rounds and the assertions are the same. Rewinds and what they resend can be lost and stalled like the rest. The second pass keeps the snapshots tested, though nothing asserts that either path is taken |
+| 9522631 | The body of the main test in `feed/tests/order.rs` became `play`, with a hook before each exchange | To play the same seeds with a mirror that gives up on stalled servers | Stands, and covers more. The old test's hook does nothing, and its seeds, ticks, rounds, order of steps and assertions are the same. Three tests are new |
+| a1ac1f0 | A stored state is dated by the earliest unanswered change that could have made it | A false `wrong_state` (seed 13322418) | **Too wide**, by a little. The alarm was false, and only the test of "shown before it was written" changes. But if the stored version needs *both* of two like changes, scheduled at 5.0 and 5.5 s, a viewer may now be sent it at 5.0 s. The old checker caught that story in one order of the two sessions, and the new one in neither. Both miss it before the last version, as in ad4c84a. Dating each story by the latest of its changes catches all four, and passes the fixed seeds |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.
