@@ -228,7 +228,7 @@ impl Chain<'_> {
         }
         let mut seen = HashSet::default();
         self.guesses.retain(|guess| seen.insert(guess.clone()));
-        let mut states: Vec<State> = self.guesses.iter().map(Guess::state).collect();
+        let states: Vec<State> = self.guesses.iter().map(Guess::state).collect();
         let outline = |state: &State| (state.presence, state.place, state.size_mm);
         let is_agreed = states.iter().all(|state| outline(state) == outline(&states[0]));
         let state = if is_answered && is_agreed && self.is_traced() {
@@ -238,8 +238,8 @@ impl Chain<'_> {
             State::bare(earliest.max(self.last().from), Presence::Doubtful)
         };
         self.track.states.push(state);
-        states.retain(State::is_present);
-        self.track.alternatives.insert(self.version(), states);
+        let sights = self.guesses.iter().map(Guess::sight).filter(State::is_present).collect();
+        self.track.alternatives.insert(self.version(), sights);
     }
 
     fn end_stored(&mut self, record: Record, most: u64) {
@@ -273,7 +273,8 @@ impl Chain<'_> {
             );
         }
         if let Some(alternatives) = self.track.alternatives.get_mut(&version) {
-            *alternatives = vec![state];
+            let sights = self.guesses.iter().map(Guess::sight);
+            *alternatives = sights.min_by_key(|it| it.from).into_iter().collect();
         }
         // An unanswered change that was stored is owed on time, unless a fault may have held it up.
         let excused = self.terms.normal.excused(&[&self.track]);

@@ -19,6 +19,8 @@ pub(super) struct Guess {
     pub player: Option<Writer>,
     /// When the change that led here was scheduled.
     pub scheduled: Time,
+    /// When the last of all the changes that led here was scheduled.
+    complete: Option<Time>,
     /// For each writer, the last of its unanswered changes that took effect.
     progress: Vec<(Writer, u32)>,
 }
@@ -52,6 +54,7 @@ impl Guess {
             Verb::Create | Verb::Delete => None,
         };
         self.scheduled = change.scheduled;
+        self.complete = self.complete.max(Some(change.scheduled));
         self.progress.retain(|(writer, _)| *writer != change.writer);
         if change.is_open() {
             self.progress.push((change.writer, change.sequence));
@@ -60,7 +63,12 @@ impl Guess {
     }
 
     pub fn expired(&self, earliest: Time) -> Self {
-        Self { body: None, player: None, scheduled: earliest, progress: self.progress.clone() }
+        Self { body: None, player: None, scheduled: earliest, ..self.clone() }
+    }
+
+    /// Its state, from when a viewer could first be sent it.
+    pub fn sight(&self) -> State {
+        State { from: self.complete.unwrap_or(self.scheduled), ..self.state() }
     }
 
     pub fn state(&self) -> State {

@@ -171,6 +171,28 @@ fn unanswered_patches_may_take_effect_or_not_but_none_may_be_invented() {
 }
 
 #[test]
+fn a_version_that_needs_two_unanswered_changes_is_no_older_than_the_second() {
+    let story = |[early, late]: [_; 2], is_the_last_version: bool, shown_ms| {
+        let mut story = town();
+        story.submit(5000, CART, move_to(132_000), None).session = early;
+        story.submit(5500, CART, move_to(132_000), None).session = late;
+        story.happen(5000, CART, &move_to(132_000));
+        story.happen(shown_ms, CART, &move_to(132_000));
+        story.quits.extend([(8, 5600), (9, 5600)]);
+        if !is_the_last_version {
+            story.write(6000, CART, move_to(135_000));
+        }
+        story.serve()
+    };
+    for sessions in [[8, 9], [9, 8]] {
+        for is_the_last_version in [false, true] {
+            story(sessions, is_the_last_version, 5500).check(&[]);
+            story(sessions, is_the_last_version, 5000).check(&[WrongState]);
+        }
+    }
+}
+
+#[test]
 fn a_state_that_two_unanswered_changes_would_give_is_no_older_than_the_first() {
     let story = |first_ms, is_the_last_version: bool| {
         let mut story = town();
