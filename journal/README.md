@@ -24,6 +24,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
+| [Slow machines](slow-machines.md) | While steps overrun, a server borrows threads, and then gives up viewers. | measured |
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
 | [Backlogs](backlogs.md) | Logins are refused only when rationing fails, and a backlog leaves few receipts. | measured together; two rivals argued |
 | [The door](the-door.md) | Arrivals always get a share of the time, and a strained server is sent nobody. | measured step by step, one run each |
@@ -40,6 +41,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |
 | [Separate machines](separate-machines.md) | Only busy servers give up regions, snapshots are paced, and a large crowd's owner only feeds. | argued; the choice is measured |
 | [Collapse](collapse.md) | A lost delivery is sent again, heirs take a slow server's clients, and nothing looks at all the withheld. | argued; the choice is measured |
+| [The whole world](whole-world.md) | Distant regions look only at their landmarks, and a slow cluster mirrors no more than it must. | measured; three rivals argued |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |

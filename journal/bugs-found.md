@@ -66,3 +66,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | As a split healed, objects that had changed region left every set for 0.1 s. One region's snapshot came before the next one's. | the audit, `Dropped` 41 and 174 times | [The same](held-objects.md#orphans) |
 | A server with a failing disk, restarting over and over, held up viewers' arrivals elsewhere for half a second. Mirrors waited for its answer, though it owned nothing. | simulator, `stale` in seed 13136645, one of 60,000 | A mirror waits for servers, and not only for regions, just while a region has stopped |
 | A viewer with a hundredth of the usual budget got a change 0.6 s past its stretched limit of 25 s. The change had waited out a blackout, and then waited its turn. | simulator, `stale` in seed 13285147, one of the next 100,000 | 2.4 s after an outage, a low budget is sent all that it is owed |
+| A viewer that was shed and needed over 100 ms to move never left. Each redirect cancelled the last. | the concert on 16 machines: 3,000 redirects a second, and 80 moves | It gets 2 s ([slow-machines.md](slow-machines.md)) |
+| **Each change of interest cost a pass over every object in the world**, and a slow cluster made many. | the whole world on 128 machines | [whole-world.md](whole-world.md) |

@@ -43,8 +43,7 @@ By load. Area as built saved no CPU, moved eight to eleven times as many viewers
 the concert, and left one server with twice the work on a spot. Load needs no geometry, so borders,
 corners, towers and spots are all the same case.
 
-A load counts for up to twice as much on a server whose steps are late, so a slow machine gets less. One that is behind just now is sent nobody.
-Those two were not measured apart from [the rest of that work](the-door.md).
+A slow machine gets less, and a member that is half idle is filled: see [slow machines](slow-machines.md). One that is behind just now is sent nobody.
 
 Nobody leads a team. Each helper announces itself in its heartbeats and retires by itself, so when the
 region's usual server dies the others simply carry on. A helper retires only if the team would then be
