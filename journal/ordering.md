@@ -29,6 +29,8 @@ For resuming a feed that has lost something:
 | From a log position | The owner must keep each object's earlier pose, to filter the old entries by area. |
 | **Always from a snapshot, filtered by area** | About 60 bytes an object (estimate: 250 kB for a city region), and one path to test. |
 
+A loss within the last 1.5 s is now mended by [sending the deliveries again](collapse.md). All else still takes a snapshot.
+
 ## Choice
 
 The bold rows. Entries are stamped by a hybrid logical clock that every packet carries, so an

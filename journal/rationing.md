@@ -46,6 +46,8 @@ loses no turn.
 We send what the promise needs and stop, at about a third of the budget. Distant objects would move
 more smoothly if we spent the rest, but bytes are what a crowd costs.
 
+A low budget can let an update wait for many seconds, which a change that has waited out an outage doesn't have. So 2.4 s after one, such a viewer is sent all that it is owed (ed9ca59).
+
 A viewer that is not crowded gets every update, whatever that takes. So where objects rewrite large
 data many times a second, freshness wins and the default budget is broken. Enters are never rationed
 either, so a viewer that keeps teleporting into crowds can break it too.

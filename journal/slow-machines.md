@@ -30,6 +30,10 @@ It now gets 2 s (08c0922).
 The bold rows, in `front/effort.rs`. Threads come first, since they are there at once and move nobody. The worst lag halved, but **the count of misses did not fall**.
 What is left is a tail just past 250 ms, and the half second in which a new helper takes in 70,000 objects.
 
+**It has a price where there are no idle cores to borrow.** With the whole concert and its bots on one Xeon, for 15 s on seeds 66121 and 66122, the servers took 16.7 and 17.1 cores
+with neither rule, 17.2 and 17.3 with the weight, and 17.7 and 17.4 with the threads. Sight lag at p99.9 was 195 and 207 ms, 206 and 202, and 211 and 210. We kept both, since a server should have
+a machine to itself. A server that noticed whether its borrowed threads got to run would have the best of both.
+
 ## Wrong guesses
 
 - **That the crowd's owner was the limit** on separate machines. With the concert alone it isn't. Its helpers' steps are.
