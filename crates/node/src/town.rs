@@ -100,9 +100,22 @@ pub fn player(now: Moment) -> Session {
     session
 }
 
+/// A player who only stands there.
+#[cfg(test)]
+pub fn fan(id: ObjectId, now: Moment) -> Session {
+    let mut session = session(Grant { avatar: Some(id), ..Grant::new("fan", Role::Service) }, now);
+    let edit = Edit::Login(pose(90, 90, 1800), b"fan"[..].into());
+    session.submit(Change { id, edit, expected: None }).unwrap();
+    session
+}
+
 impl Town {
     /// A town whose servers are ready, and whose carts are about to move.
     pub fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    pub fn with(adjust: impl Fn(&mut Settings)) -> Self {
         let member = |id: u32| Member {
             peer_address: String::new(),
             client_url: id.to_string(),
@@ -116,6 +129,7 @@ impl Town {
             let mut settings = Settings::new(ServerId(id), id.into(), [7; 32]);
             settings.token_keys.push(key());
             settings.caps.speed_mm_per_s = 10_000.try_into().ok();
+            adjust(&mut settings);
             settings
         });
         let now = Moment(0);

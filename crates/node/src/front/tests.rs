@@ -8,7 +8,7 @@ use meridian_protocol::{
 };
 use meridian_world::{Change, Data, Edit, ObjectId, Patch, RegionId};
 
-use crate::town::{ADA, Guest, Town, player, pose};
+use crate::town::{ADA, Guest, Town, fan, player, pose};
 
 const SERVICE: usize = 0;
 const PLAYER: usize = 1;
@@ -147,4 +147,34 @@ fn what_only_the_last_server_could_hear_of_is_kept_until_the_next_one_hears_too(
         town.step();
     }
     assert!(town.fronts.iter().all(|front| front.arrivals.is_empty()));
+}
+
+#[test]
+fn a_viewer_that_is_shed_and_slow_to_go_is_told_only_once() {
+    let mut town = Town::with(|settings| settings.comfortable_load_bytes = 100_000);
+    (200..260).for_each(|id| town.admit(fan(ObjectId(id), town.now)));
+    run(&mut town, 500);
+    for guest in &mut town.guests[2..] {
+        (guest.is_asleep, guest.heard) = (true, Vec::new());
+    }
+    run(&mut town, 2400);
+    town.guests.iter_mut().for_each(|guest| guest.is_asleep = false);
+    town.step();
+    let redirects = |guest| notices(guest).filter(|it| it.redirect.is_some()).count();
+    assert_eq!(town.guests[2..].iter().map(redirects).max(), Some(1));
+}
+
+#[test]
+fn a_server_whose_changes_are_slow_spares_no_ground_though_it_is_not_strained() {
+    let mut town = Town::new();
+    let spares = |town: &Town| town.fronts.iter().all(|front| front.can_spare_ground(town.now));
+    run(&mut town, 1000);
+    assert!(spares(&town));
+    for _ in 0..100 {
+        run(&mut town, 20);
+        town.now = town.now + Duration::from_millis(75);
+    }
+    assert!(!spares(&town) && town.fronts.iter().all(|front| !front.strain.is_strained()));
+    run(&mut town, 3000);
+    assert!(spares(&town));
 }
