@@ -48,6 +48,13 @@ It is slower to go quiet. In the one run that we watched, the misses ended 8 s a
 That is right for one failure and wrong for a cluster that is short of cores everywhere. At about 1.5 times the load that fits, one run in two on the Xeon wasn't quiet a minute later.
 A server that sees most of its peers behind should keep what it has. **The whole world has not run since**, so we don't know whether it would hold on enough cores.
 
+### Slow clients
+
+The first step of the loop needs no slow cluster. In a later run of side 16 on 64 machines (f37a077, seed 675883521) commits took 22 ms, but the bots' machines were full, so their moves were slow. The mean mirror went from 29,000
+objects to 110,000, in jumps of about 20,000 that followed single redirects, and the servers took 55 cores where they had taken 33. We infer that each teleport had its old server take on the new ground.
+**Players who are over about 40 ms away would do the same**, and no benchmark of ours has any. That is not mended. The rival in the first row is probably the better design after all:
+a small allowance of spare ground, and a grace that follows the client's own round trip. It needs bots with a delay to be measured.
+
 ## Wrong guesses
 
 - **That a change's cost didn't grow with the cluster.** A change of an object's doesn't. We had counted links, packets and idle CPU, with 256 servers over a world of a thirtieth the objects, where the search was cheap.
