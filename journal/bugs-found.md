@@ -1,6 +1,6 @@
 # Bugs found, and what found them
 
-Each seed named here is in `crates/simulator/tests/failed-once.txt`. Some were traced message by
+Each seed named here is in `proof/simulator/tests/failed-once.txt`. Some were traced message by
 message. Others were put down to a bug by their faults, and passed once it was fixed.
 
 | bug | found by | fix |

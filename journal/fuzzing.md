@@ -14,7 +14,7 @@ server with a bug could have ended a region for good.
 
 **The fuzzer.** libFuzzer would bring coverage guidance, but it needs a public entry to each decoder
 and a separate instrumented build, and it does best on targets with no state. It was not tried.
-Instead `crates/fuzz` mutates valid inputs by their grammar, and each target is an ordinary test beside
+Instead `proof/fuzz` mutates valid inputs by their grammar, and each target is an ordinary test beside
 its decoder. Three targets take their inputs from two real servers and two real sessions, which run
 on after each mutant. To show that mutants get past the first checks, each run prints the share that
 was accepted: 9 to 50%.

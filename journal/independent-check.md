@@ -3,7 +3,7 @@
 ## Problem
 
 The bench's checker and the simulator were written beside the server, so they could share its
-misunderstandings. `crates/audit` was written from the promises, the README and `docs/` alone.
+misunderstandings. `proof/audit` was written from the promises, the README and `docs/` alone.
 [docs/audit.md](../docs/audit.md) says what it checks. This entry says what its first runs found.
 
 ## Options
