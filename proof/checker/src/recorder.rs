@@ -6,6 +6,7 @@ use std::{
     io::Write,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use meridian_world::{Change, Edit, Moment, Object, ObjectId, Outcome, RegionId, Version};
@@ -104,6 +105,13 @@ impl Recorder {
 pub struct ChangeLog(Text);
 
 impl ChangeLog {
+    /// How far away a session is, before its first change. A session that doesn't say is in the
+    /// datacentre.
+    pub fn round_trip(&mut self, session: u64, at: Moment, round_trip: Duration) {
+        let line = self.0.word("round-trip").number(at.0).number(session);
+        line.number(round_trip.as_micros() as u64).end_line();
+    }
+
     /// A session's next change, numbered from 1, at the time for which it was *scheduled*.
     /// Retries are not recorded.
     pub fn submit(&mut self, session: u64, sequence: u64, scheduled: Moment, change: &Change) {
@@ -153,6 +161,11 @@ impl ChangeLog {
 pub struct SightLog(Text);
 
 impl SightLog {
+    /// How far away the witness is. One that doesn't say is in the datacentre.
+    pub fn round_trip(&mut self, round_trip: Duration) {
+        self.0.word("round-trip").number(round_trip.as_micros() as u64).end_line();
+    }
+
     /// An object came into the set.
     pub fn enter(&mut self, object: &Object) {
         self.0.word("+").state(object).end_line();

@@ -7,6 +7,7 @@
 mod builtin;
 mod changes;
 mod folder;
+mod links;
 mod schedule;
 mod script;
 mod statistics;
@@ -14,6 +15,7 @@ mod statistics;
 pub use builtin::{Recipe, RecipeError, Workload};
 pub use changes::{Changes, Timed};
 pub use folder::ScriptError;
+pub use links::{Latency, Links};
 pub use schedule::Schedule;
 pub use script::{Key, Kind, Script, Step, Track};
 pub use statistics::Statistics;

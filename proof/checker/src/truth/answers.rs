@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Promise, Terms,
     findings::Findings,
-    spans::{DEADLINE, NEVER, SECOND, Span, Spans, Time, seconds, time},
+    spans::{DEADLINE, NEVER, SECOND, Spans, Time, seconds, time},
 };
 
 /// A change that has waited this long in normal operation was left unanswered.
@@ -79,10 +79,11 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn measure(&self, change: &Submission, version: u64, findings: &mut Findings) {
-        let Submission { scheduled, answered, .. } = *change;
-        if answered > scheduled + DEADLINE {
-            findings
-                .paused(self.terms.normal.pause(&(scheduled + DEADLINE..answered), &[self.track]));
+        let Submission { scheduled, answered, allowance, .. } = *change;
+        let counted = allowance.counted_from(scheduled);
+        let owed = allowance.answer_owed_from(scheduled);
+        if answered > owed + DEADLINE {
+            findings.paused(self.terms.normal.pause(&(owed + DEADLINE..answered), &[self.track]));
         }
         if scheduled < time(self.terms.run.timed_from) {
             return;
@@ -97,11 +98,11 @@ impl Judge<'_> {
             findings.timed_handoffs +=
                 u64::from(land.region_at(from.place) != land.region_at(to.place));
         }
-        findings.timelines.ack.record(scheduled..answered);
+        findings.timelines.ack.record(counted..answered);
         if !self.excused.touches(scheduled..answered) {
-            findings.ack.record(answered - scheduled);
+            findings.ack.record(answered - counted);
         }
-        if self.is_too_long(scheduled..answered) {
+        if self.is_too_long(change, answered) {
             findings.broke(Promise::Refused, scheduled, || {
                 let (id, answered) = (self.track.id, seconds(answered));
                 format!("object {id}: {change} was left unanswered until {answered}")
@@ -170,11 +171,12 @@ impl Judge<'_> {
         let end = time(self.terms.run.end);
         match quit.filter(|quit| *quit < end) {
             None => !self.excused.touches(end..end + 1),
-            Some(quit) => self.is_too_long(change.scheduled..quit),
+            Some(quit) => self.is_too_long(change, quit),
         }
     }
 
-    fn is_too_long(&self, wait: Span) -> bool {
+    fn is_too_long(&self, change: &Submission, until: Time) -> bool {
+        let wait = change.allowance.answer_owed_from(change.scheduled).min(until)..until;
         self.excused.outside(wait).any(|part| part.end - part.start > PATIENCE)
     }
 

@@ -10,6 +10,7 @@ use super::{
 };
 use crate::{
     Promise, Terms,
+    distance::Allowance,
     findings::Findings,
     normal::RECOVERY,
     spans::{DEADLINE, MS, NEVER, SECOND, Time, time},
@@ -33,6 +34,7 @@ pub(super) fn trace(
     let mut chain = Chain {
         track: Track::new(id),
         guesses: vec![Guess::default()],
+        allowances: Vec::new(),
         open,
         quits,
         terms,
@@ -56,7 +58,7 @@ pub(super) fn trace(
         Some(record) => chain.end_stored(record, most),
         None => chain.end_absent(stored),
     }
-    chain.track.seal();
+    chain.track.seal(&chain.allowances);
     chain.track
 }
 
@@ -79,6 +81,8 @@ struct Chain<'a> {
     track: Track,
     /// All that the last version may be. Never empty.
     guesses: Vec<Guess>,
+    /// The versions that get extra time because their writers are far away.
+    allowances: Vec<(usize, Allowance)>,
     open: Vec<(&'a Submission, [u64; 2])>,
     quits: &'a Quits,
     terms: &'a Terms<'a>,
@@ -92,6 +96,11 @@ impl Chain<'_> {
 
     fn last(&self) -> State {
         self.track.states[self.version() as usize]
+    }
+
+    /// The most extra time that the change behind the guesses may get.
+    fn allowance(&self) -> Allowance {
+        self.guesses.iter().map(|guess| guess.allowance).max().unwrap_or_default()
     }
 
     fn is_traced(&self) -> bool {
@@ -223,6 +232,10 @@ impl Chain<'_> {
 
     /// Adds what the guesses say as the next version. Only a change that was answered has a sure time.
     fn push(&mut self, is_answered: bool) {
+        let allowance = self.allowance();
+        if allowance != Allowance::default() {
+            self.allowances.push((self.track.states.len(), allowance));
+        }
         if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced()) {
             return self.track.states.push(only.state());
         }
@@ -279,7 +292,7 @@ impl Chain<'_> {
         // An unanswered change that was stored is owed on time, unless a fault may have held it up.
         let excused = self.terms.normal.excused(&[&self.track]);
         if self.guesses.iter().all(|guess| guess.scheduled == self.last().from)
-            && !excused.touches(state.from..state.from + DEADLINE)
+            && !excused.touches(state.from..self.allowance().owed_from(state.from) + DEADLINE)
         {
             self.track.states[version as usize] = state;
         }

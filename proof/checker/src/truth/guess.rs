@@ -9,7 +9,7 @@ use super::{
     Presence, State,
     ledger::{Submission, Verb, Writer},
 };
-use crate::{fingerprint, spans::Time};
+use crate::{distance::Allowance, fingerprint, spans::Time};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Guess {
@@ -19,6 +19,8 @@ pub(super) struct Guess {
     pub player: Option<Writer>,
     /// When the change that led here was scheduled.
     pub scheduled: Time,
+    /// The extra time that this change gets.
+    pub allowance: Allowance,
     /// When the last of all the changes that led here was scheduled.
     complete: Option<Time>,
     /// For each writer, the last of its unanswered changes that took effect.
@@ -53,7 +55,7 @@ impl Guess {
             Verb::Update => self.player,
             Verb::Create | Verb::Delete => None,
         };
-        self.scheduled = change.scheduled;
+        (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
         self.complete = self.complete.max(Some(change.scheduled));
         self.progress.retain(|(writer, _)| *writer != change.writer);
         if change.is_open() {
@@ -63,7 +65,8 @@ impl Guess {
     }
 
     pub fn expired(&self, earliest: Time) -> Self {
-        Self { body: None, player: None, scheduled: earliest, ..self.clone() }
+        let allowance = Allowance::default();
+        Self { body: None, player: None, scheduled: earliest, allowance, ..self.clone() }
     }
 
     /// Its state, from when a viewer could first be sent it.

@@ -11,6 +11,7 @@ use serde::{
 
 use crate::{
     HistoryError,
+    distance::{Allowance, RoundTrip},
     history::Log,
     line::{Line, Problem, UNKNOWN_WORD},
     spans::{NEVER, Time, seconds},
@@ -46,6 +47,7 @@ pub(super) struct Submission {
     pub writer: Writer,
     pub sequence: u32,
     pub scheduled: Time,
+    pub allowance: Allowance,
     pub verb: Verb,
     pub place: Option<Place>,
     pub size_mm: Option<u32>,
@@ -149,6 +151,8 @@ struct Reader {
 #[derive(Default)]
 struct Session {
     avatar: Option<ObjectId>,
+    login_at: Option<Time>,
+    round_trip: RoundTrip,
     /// For each sequence number, where in the ledger its submission is, if it is wanted.
     submissions: Vec<Option<(u32, u32)>>,
 }
@@ -175,6 +179,11 @@ impl Reader {
                 self.ledger.quits.entry(writer).or_insert(at);
                 return Ok(());
             }
+            b"round-trip" => {
+                let round_trip = RoundTrip { microseconds: line.number()? };
+                self.sessions.entry(writer.session).or_default().round_trip = round_trip;
+                return Ok(());
+            }
             b"turned-away" => {
                 self.turned_away.push((writer.session, at, line.remark()));
                 return Ok(());
@@ -188,6 +197,7 @@ impl Reader {
         }
         if verb == Verb::Login {
             session.avatar = Some(id);
+            session.login_at.get_or_insert(at);
         }
         if !wanted(id) {
             session.submissions.push(None);
@@ -200,6 +210,7 @@ impl Reader {
             writer,
             sequence,
             scheduled: at,
+            allowance: session.round_trip.allowance(session.login_at.map(|login| at - login)),
             verb,
             place: line.optional()?.map(|[x, y, z]| Place { x, y, z }),
             size_mm: line.optional()?.map(|[size_mm]| size_mm),

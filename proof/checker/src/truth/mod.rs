@@ -16,7 +16,7 @@ use crate::{
     findings::Findings,
     spans::{NEVER, time},
 };
-pub(crate) use track::{End, Presence, State, Track};
+pub(crate) use track::{End, Presence, Start, State, Track};
 
 /// Submissions take more memory than the tracks made of them. So long logs are read several
 /// times, each time for a share of the ids.

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use meridian_world::{Land, ObjectId, Place, RegionId};
 
 use crate::{
+    distance::Allowance,
     rule::{Rule, distance_squared},
     spans::{NEVER, Span, Time, seconds},
 };
@@ -73,6 +74,21 @@ pub(crate) enum End {
     Unknown,
 }
 
+/// When the clocks start for one version, or for a later one if that is sooner.
+#[derive(Clone, Copy)]
+pub(crate) struct Start {
+    /// When it counts as scheduled. Lags are measured from then.
+    pub counted: Time,
+    /// When the viewers' deadlines start to run.
+    pub owed: Time,
+}
+
+impl Start {
+    fn at(time: Time) -> Self {
+        Self { counted: time, owed: time }
+    }
+}
+
 pub(crate) struct Track {
     pub id: ObjectId,
     /// By version. Version 0 is the time before it was made.
@@ -86,6 +102,8 @@ pub(crate) struct Track {
     /// Nothing is known from this version on.
     pub untraced_from: u64,
     pub end: End,
+    /// By version, if any writer was far away. Otherwise each state's own time serves for both.
+    starts: Vec<Start>,
     whole: Bounds,
     legs: Vec<Bounds>,
 }
@@ -100,13 +118,17 @@ impl Track {
             logins: Vec::new(),
             untraced_from: u64::MAX,
             end: End::Unknown,
+            starts: Vec::new(),
             whole: Bounds::EMPTY,
             legs: Vec::new(),
         }
     }
 
     /// Called once all versions are in.
-    pub fn seal(&mut self) {
+    pub fn seal(&mut self, allowances: &[(usize, Allowance)]) {
+        if !allowances.is_empty() {
+            self.starts = starts(&self.states, allowances);
+        }
         // The truth is the last accepted change among those scheduled so far, so a version that
         // was scheduled after its successor is never the truth for any length of time.
         let mut next = NEVER;
@@ -122,6 +144,19 @@ impl Track {
     /// The version that is the truth at `time`.
     pub fn version_at(&self, time: Time) -> usize {
         self.states.partition_point(|state| state.from <= time).saturating_sub(1)
+    }
+
+    #[inline]
+    pub fn start(&self, version: usize) -> Start {
+        self.starts.get(version).copied().unwrap_or_else(|| Start::at(self.states[version].from))
+    }
+
+    /// The newest version whose deadlines had started to run by `time`.
+    pub fn version_owed_at(&self, time: Time) -> usize {
+        if self.starts.is_empty() {
+            return self.version_at(time);
+        }
+        self.starts.partition_point(|start| start.owed <= time).saturating_sub(1)
     }
 
     /// The state at the start of `span`, and every one that follows within it.
@@ -178,6 +213,21 @@ impl Track {
         }
         false
     }
+}
+
+fn starts(states: &[State], allowances: &[(usize, Allowance)]) -> Vec<Start> {
+    let mut starts: Vec<Start> = states.iter().map(|state| Start::at(state.from)).collect();
+    for &(version, allowance) in allowances {
+        let from = states[version].from;
+        starts[version] =
+            Start { counted: allowance.counted_from(from), owed: allowance.owed_from(from) };
+    }
+    let mut next = Start::at(NEVER);
+    for start in starts.iter_mut().rev() {
+        next = Start { counted: next.counted.min(start.counted), owed: next.owed.min(start.owed) };
+        *start = next;
+    }
+    starts
 }
 
 /// A box around some states, with the greatest of their sizes.

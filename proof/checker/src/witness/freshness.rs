@@ -28,25 +28,27 @@ impl Witness<'_> {
             entered = entered.min(from.max(time(self.terms.run.timed_from)));
             let (until, next) =
                 seen.events.get(index + 1).copied().unwrap_or((self.span.end, None));
-            let newer = pair.object.states.get(held as usize + 1..).unwrap_or_default();
+            let states = &pair.object.states;
+            let mut newer = (held as usize + 1..states.len()).filter(|&it| states[it].is_present());
 
-            let delivered = newer.iter().take(next.unwrap_or(0).saturating_sub(held) as usize);
-            for state in delivered.filter(|state| state.is_present() && state.from >= entered) {
-                findings.timelines.state_age.record(state.from..until);
-                if !excused.touches(state.from..until) {
-                    findings.state_age.record(until - state.from);
+            let delivered = newer.clone().take_while(|&it| it <= next.unwrap_or(0) as usize);
+            for version in delivered.filter(|&version| states[version].from >= entered) {
+                let counted = pair.object.start(version).counted;
+                findings.timelines.state_age.record(counted..until);
+                if !excused.touches(states[version].from..until) {
+                    findings.state_age.record(until - counted);
                 }
             }
 
             // Holding on to a deleted object is a leak, and is counted as that.
-            let Some(due) = newer.iter().find(|state| state.is_present()).map(|state| state.from)
-            else {
+            let Some(start) = newer.next().map(|version| pair.object.start(version)) else {
                 continue;
             };
+            let due = start.owed + self.sights.round_trip.excess() / 2;
             if until <= due + DEADLINE {
                 continue;
             }
-            let stretch = self.stretch(due..until);
+            let stretch = self.stretch(start.counted..until);
             let overdue = |span: Span| {
                 let mut parts = certain.inside(span);
                 parts.find_map(|part| first_overdue(due, part, stretch, crowd, near))
@@ -55,7 +57,7 @@ impl Witness<'_> {
             findings.paused(self.terms.normal.pause(&(first..until), &[pair.viewer, pair.object]));
             if let Some(at) = excused.outside(self.timed(&(first..until))).find_map(overdue) {
                 findings.broke(Promise::Stale, at, || {
-                    let (age_ms, until) = ((until - due) / MS, seconds(until));
+                    let (age_ms, until) = ((until - start.counted) / MS, seconds(until));
                     let crowded = if crowd.crowded.touches(at..at + 1) { "crowded " } else { "" };
                     let story = pair.describe(at);
                     format!("version {held} was kept {age_ms} ms past its time, until {until}; {crowded}{story}")

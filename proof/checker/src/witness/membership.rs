@@ -9,11 +9,9 @@ use crate::{
     Promise,
     findings::Findings,
     rule::distance_squared,
-    spans::{DEADLINE, MS, SECOND, Span, Spans, Time, seconds},
+    spans::{DEADLINE, MS, Span, Spans, Time, seconds},
 };
 
-/// How long a new login has to fill its set.
-const LOGIN_DEADLINE: Time = SECOND;
 /// A grazing miss that lasts longer is a violation after all.
 const GRAZING_LIMIT: Time = 500 * MS;
 /// A longer move in one change counts as a teleport.
@@ -28,32 +26,32 @@ impl Witness<'_> {
         findings: &mut Findings,
     ) {
         let login_at = self.sights.login_at;
+        let filled_at = login_at + self.sights.round_trip.login_deadline();
         let presence = self.sights.of(pair.object.id).map(Seen::presence).unwrap_or_default();
         let excused = self.terms.normal.excused(&[pair.viewer, pair.object]);
         let mut before = Verdict::Either;
         for (span, verdict) in stretches.iter().cloned() {
             let (misses, owed_from): (Vec<Span>, _) = match verdict {
-                Verdict::Visible => {
-                    (presence.outside(span.clone()).collect(), login_at + LOGIN_DEADLINE)
-                }
+                Verdict::Visible => (presence.outside(span.clone()).collect(), filled_at),
                 Verdict::Hidden => (presence.inside(span.clone()).collect(), login_at),
                 Verdict::Either => (Vec::new(), login_at),
             };
-            let owed_from = owed_from.max(span.start + DEADLINE);
+            let start = pair.start(span.start);
+            let owed_from = owed_from.max(start.owed + pair.deadline);
             for miss in misses.iter().filter(|miss| miss.end > owed_from) {
                 self.judge(pair, miss.start.max(owed_from)..miss.end, verdict, &excused, findings);
             }
 
-            let is_lasting = span.end - span.start >= DEADLINE;
+            let is_lasting = span.end - start.counted >= DEADLINE;
             let wait = misses.first().filter(|miss| is_lasting && miss.start == span.start);
             let wait = wait.filter(|wait| self.timed(wait) == **wait);
-            let is_flip = before != Verdict::Either && span.start >= login_at + LOGIN_DEADLINE;
+            let is_flip = before != Verdict::Either && span.start >= filled_at;
             if let Some(wait) = wait.filter(|_| is_flip) {
-                findings.timelines.sight_lag.record(wait.clone());
+                findings.timelines.sight_lag.record(start.counted..wait.end);
             }
             if let Some(wait) = wait.filter(|wait| !excused.touches((*wait).clone())) {
                 if is_flip {
-                    findings.sight_lag.record(wait.end - wait.start);
+                    findings.sight_lag.record(wait.end - start.counted);
                 }
                 if wait.start == login_at || is_flip && self.teleports_at(wait.start) {
                     let done = arrivals.entry(wait.start).or_insert(wait.end);

@@ -51,6 +51,11 @@ struct Witness<'a> {
 }
 
 impl Witness<'_> {
+    fn pair<'a>(&'a self, object: &'a Track) -> Pair<'a> {
+        let deadline = self.sights.round_trip.deadline();
+        Pair { viewer: self.viewer, object, rule: self.terms.rule, deadline }
+    }
+
     fn check_convergence(&self, truth: &Truth, findings: &mut Findings) {
         let eye = match self.viewer.end {
             End::Stored { state, .. } => Some(state),
@@ -73,8 +78,7 @@ impl Witness<'_> {
                     version.map_or("nothing".into(), |v| format!("version {v}"))
                 };
                 findings.broke(Promise::Diverged, NEVER, || {
-                    let pair = Pair { viewer: self.viewer, object, rule: self.terms.rule };
-                    let story = pair.describe(NEVER - 1);
+                    let story = self.pair(object).describe(NEVER - 1);
                     format!("the set has {}, and should have {}; {story}", name(held), name(due))
                 });
             }
@@ -87,7 +91,7 @@ impl Witness<'_> {
             .filter(|object| {
                 object.may_be_seen_by(self.viewer, &rule) || self.sights.of(object.id).is_some()
             })
-            .map(|object| Pair { viewer: self.viewer, object, rule })
+            .map(|object| self.pair(object))
             .collect();
 
         let mut census = Census::new(self.span.clone());
@@ -104,7 +108,8 @@ impl Witness<'_> {
         let crowd = census.finish(&pairs);
         findings.crowded_witnesses += u64::from(!crowd.crowded.is_empty());
         for (index, (pair, certain)) in pairs.iter().zip(&certain).enumerate() {
-            self.check_freshness(pair, certain, &crowd, &crowd.near(index), findings);
+            let near = crowd.near(index, self.sights.round_trip);
+            self.check_freshness(pair, certain, &crowd, &near, findings);
         }
     }
 

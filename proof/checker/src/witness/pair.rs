@@ -2,8 +2,8 @@
 
 use crate::{
     rule::{Rule, distance_squared},
-    spans::{DEADLINE, NEVER, Span, Time},
-    truth::{Presence, State, Track},
+    spans::{NEVER, Span, Time},
+    truth::{Presence, Start, State, Track},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub(super) struct Pair<'a> {
     pub viewer: &'a Track,
     pub object: &'a Track,
     pub rule: Rule,
+    /// The 250 ms, and what this viewer gets for being far away.
+    pub deadline: Time,
 }
 
 impl Pair<'_> {
@@ -77,23 +79,33 @@ impl Pair<'_> {
         stretches
     }
 
+    /// When the clocks start for a verdict that the pair came to have `at`.
+    pub fn start(&self, at: Time) -> Start {
+        let [eye, state] = [self.viewer, self.object].map(|it| it.start(it.version_at(at)));
+        Start {
+            counted: at.max(eye.counted).max(state.counted),
+            owed: at.max(eye.owed).max(state.owed),
+        }
+    }
+
     /// The first time in `span` at which `verdict` holds for *every* pairing of the viewer's places
-    /// and the object's states in the last 250 ms.
+    /// and the object's states whose successors are not yet overdue.
     pub fn first_beyond_doubt(&self, span: &Span, verdict: Verdict) -> Option<Time> {
         // That can start to be so only when an old state drops out of the window.
         let dropouts = [self.viewer, self.object].into_iter().flat_map(|track| {
-            let states = track.during(span.start - DEADLINE..span.end - DEADLINE);
-            states[1..]
-                .iter()
-                .map(|state| state.from + DEADLINE)
+            let [first, last] =
+                [span.start, span.end - 1].map(|at| track.version_owed_at(at - self.deadline));
+            (first + 1..=last)
+                .map(|version| track.start(version).owed + self.deadline)
                 .find(|at| self.is_beyond_doubt(*at, verdict))
         });
         self.is_beyond_doubt(span.start, verdict).then_some(span.start).or_else(|| dropouts.min())
     }
 
     fn is_beyond_doubt(&self, at: Time, verdict: Verdict) -> bool {
-        let [eyes, states] =
-            [self.viewer, self.object].map(|track| track.during(at - DEADLINE..at + 1));
+        let [eyes, states] = [self.viewer, self.object].map(|track| {
+            &track.states[track.version_owed_at(at - self.deadline)..=track.version_at(at)]
+        });
         // An avatar is always where its viewer is, whichever version that is.
         let is_own = self.viewer.id == self.object.id;
         eyes.iter().all(|eye| {

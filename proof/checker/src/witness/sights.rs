@@ -4,6 +4,7 @@ use meridian_world::{HashMap, ObjectId};
 
 use crate::{
     HistoryError, Promise, Terms,
+    distance::RoundTrip,
     findings::Findings,
     history::Log,
     line::{Line, Problem, UNKNOWN_WORD},
@@ -16,6 +17,7 @@ use crate::{
 pub(super) struct Sights<'a> {
     pub avatar: ObjectId,
     pub login_at: Time,
+    pub round_trip: RoundTrip,
     pub stopped_at: Option<Time>,
     /// When it asked for each budget.
     pub budgets: Vec<(Time, u32)>,
@@ -116,6 +118,7 @@ impl Reader<'_, '_> {
                 (self.sights.login_at, self.sights.avatar) =
                     (line.time()?, ObjectId(line.number()?))
             }
+            b"round-trip" => self.sights.round_trip = RoundTrip { microseconds: line.number()? },
             b"budget" => self.sights.budgets.push((line.time()?, line.number()?)),
             b"stop" => self.sights.stopped_at = Some(line.time()?),
             _ => return Err(UNKNOWN_WORD),

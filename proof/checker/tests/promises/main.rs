@@ -1,5 +1,6 @@
 //! The checker can fail: each test spoils a good history, and the checker must name the promise.
 
+mod distance;
 mod format;
 mod safety;
 mod story;

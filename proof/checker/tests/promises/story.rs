@@ -1,6 +1,6 @@
 //! A flawless cluster on paper, whose history a test can then corrupt.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_checker::{History, Promise, Recorder, Report, Run};
 use meridian_world::{
@@ -60,6 +60,8 @@ pub struct Story {
     pub quits: Vec<(u64, u64)>,
     pub turned_away: Vec<(u64, u64)>,
     pub budget: u32,
+    /// By session.
+    pub round_trips_ms: BTreeMap<u64, u64>,
     /// Each id's versions from 1, with the times at which they took effect.
     pub versions: BTreeMap<u64, Vec<(u64, Option<Object>)>>,
 }
@@ -76,6 +78,7 @@ impl Story {
             quits: Vec::new(),
             turned_away: Vec::new(),
             budget: 0,
+            round_trips_ms: BTreeMap::new(),
             versions: BTreeMap::new(),
         };
         story.write(1000, AVATAR, login(100_000));
@@ -164,6 +167,9 @@ impl Story {
 
     pub fn record(&self, recorder: &Recorder) {
         let mut log = recorder.changes();
+        for (&session, &round_trip_ms) in &self.round_trips_ms {
+            log.round_trip(session, ms(0), Duration::from_millis(round_trip_ms));
+        }
         let mut sequences = BTreeMap::new();
         for Entry { session, at_ms, change, answer } in &self.entries {
             let sequence = *sequences.entry(session).and_modify(|last| *last += 1).or_insert(1);
@@ -178,6 +184,9 @@ impl Story {
         self.quits.iter().for_each(|&(session, at_ms)| log.quit(session, ms(at_ms)));
 
         let mut witness = recorder.witness(ObjectId(AVATAR), ms(1000));
+        if let Some(&round_trip_ms) = self.round_trips_ms.get(&AVATAR) {
+            witness.round_trip(Duration::from_millis(round_trip_ms));
+        }
         witness.budget(ms(1000), self.budget);
         for frame in &self.frames {
             for event in &frame.events {
