@@ -17,6 +17,7 @@ use std::{
 };
 
 use meridian_checker::{History, Report};
+pub use meridian_workloads::Links;
 
 pub use crate::scenario::{Bug, FIRST_SEED_WITH_CROWDS, Scenario, Weather};
 use crate::simulation::Simulation;

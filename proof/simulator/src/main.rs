@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use indicatif::ProgressBar;
-use meridian_simulator::{Bug, Scenario, Verdict};
+use meridian_simulator::{Bug, Links, Scenario, Verdict};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -31,6 +31,9 @@ struct Args {
     /// How many cores to use. The default is all.
     #[arg(long, default_value_t = 0)]
     jobs: usize,
+    /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
+    #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
+    links: Links,
     /// Make the servers make this mistake. Needs `--features planted-bugs`.
     #[arg(long)]
     bug: Option<Bug>,
@@ -47,21 +50,21 @@ fn main() -> anyhow::Result<()> {
     );
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs).build_global()?;
     match args.count {
-        Some(count) => sweep(args.seed..args.seed + count, args.bug),
+        Some(count) => sweep(args.seed..args.seed + count, &args),
         None => show(&args),
     }
 }
 
-fn scenario(seed: u64, bug: Option<Bug>) -> Scenario {
+fn scenario(seed: u64, args: &Args) -> Scenario {
     let mut scenario = Scenario::new(seed);
-    scenario.bug = bug;
+    (scenario.bug, scenario.links) = (args.bug, args.links);
     scenario
 }
 
 fn show(args: &Args) -> anyhow::Result<()> {
     let filter = EnvFilter::from_env("MERIDIAN_LOG");
     tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).init();
-    let scenario = scenario(args.seed, args.bug);
+    let scenario = scenario(args.seed, args);
     println!("{scenario}");
     let verdict = scenario.run();
     print!("{verdict}");
@@ -72,7 +75,7 @@ fn show(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn sweep(seeds: Range<u64>, bug: Option<Bug>) -> anyhow::Result<()> {
+fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
     let (began, count) = (Instant::now(), seeds.end - seeds.start);
     let (next, totals, bar) =
         (AtomicU64::new(seeds.start), Mutex::new(Totals::default()), ProgressBar::new(count));
@@ -80,7 +83,7 @@ fn sweep(seeds: Range<u64>, bug: Option<Bug>) -> anyhow::Result<()> {
         while let seed = next.fetch_add(1, Relaxed)
             && seed < seeds.end
         {
-            let scenario = scenario(seed, bug);
+            let scenario = scenario(seed, args);
             let verdict = scenario.run();
             if !verdict.is_clean() {
                 bar.suspend(|| {
@@ -97,9 +100,13 @@ fn sweep(seeds: Range<u64>, bug: Option<Bug>) -> anyhow::Result<()> {
     });
     bar.finish_and_clear();
 
-    let Totals { failed, changes, paths, mut pauses } = totals.into_inner()?;
+    let Totals { failed, changes, paths, broken, mut pauses } = totals.into_inner()?;
     println!("\n{:45} {:>12} {:>10}", "path", "times", "in runs");
     paths.iter().for_each(|(path, (times, runs))| println!("{path:45} {times:12} {runs:10}"));
+    if !broken.is_empty() {
+        println!("\n{:45} {:>12} {:>10}", "broken promise", "times", "in runs");
+        broken.iter().for_each(|(key, (times, runs))| println!("{key:45} {times:12} {runs:10}"));
+    }
     println!("\n{count} seeds and {changes} changes in {:.0?}.", began.elapsed());
     pauses.sort_unstable();
     if let Some((longest_ms, _)) = pauses.last() {
@@ -122,6 +129,8 @@ struct Totals {
     pauses: Vec<(u64, u64)>,
     /// How often each path was taken, and in how many runs.
     paths: BTreeMap<&'static str, (u64, u64)>,
+    /// How often each promise was broken, and in how many runs.
+    broken: BTreeMap<&'static str, (u64, u64)>,
 }
 
 impl Totals {
@@ -129,6 +138,10 @@ impl Totals {
         self.failed += u64::from(!verdict.is_clean());
         if let (Some(history), Some(report)) = (&verdict.history, &verdict.report) {
             self.changes += report.changes_checked;
+            for promise in report.broken() {
+                let (total, runs) = self.broken.entry(promise.into()).or_default();
+                (*total, *runs) = (*total + report.violations[&promise], *runs + 1);
+            }
             if history.run.excuses.is_empty() && !history.run.faults.is_empty() {
                 self.pauses.push((report.longest_pause_ms as u64, seed));
             }

@@ -8,6 +8,7 @@ pub(crate) mod workload;
 
 use std::{fmt, ops::Range, time::Duration};
 
+use meridian_workloads::{Latency, Links};
 use meridian_world::{Land, Moment, World};
 
 use self::{faults::Fault, workload::Role};
@@ -26,6 +27,8 @@ pub struct Scenario {
     pub weather: Weather,
     /// A mistake for the servers to make. It has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,
+    /// How far away the clients with avatars are. No seed draws this, and it starts as `local`.
+    pub links: Links,
     pub(crate) world: World,
     /// Each server's machine, which is its failure domain.
     pub(crate) machines: Vec<usize>,
@@ -97,6 +100,7 @@ impl Scenario {
         let mut scenario = Self {
             weather,
             bug: None,
+            links: Links::Local,
             roles: workload::draw(&mut Dice::new(dice.any()), &world, OPENING..quiet),
             world,
             machines,
@@ -114,6 +118,12 @@ impl Scenario {
             scenario.comfortable_load_bytes = Some(dice.scale(10_000..=100_000).into());
         }
         scenario
+    }
+
+    /// The path between the servers and the client that plays the role at `client`, if any does.
+    pub(crate) fn latency(&self, client: usize) -> Latency {
+        let avatar = self.roles.get(client).and_then(|role| role.avatar);
+        avatar.map(|_| self.links.latency(self.luck, client as u64)).unwrap_or_default()
     }
 }
 
@@ -142,6 +152,11 @@ impl fmt::Display for Scenario {
             "{weather:?}: {columns}x{rows} regions of {region_side_mm} mm, threshold {threshold}, grace {avatar_grace_ms} ms"
         )?;
         writeln!(f, "{} clients; servers on machines {machines:?}", roles.len())?;
+        if self.links != Links::Local {
+            let round_trips: Vec<_> =
+                (0..roles.len()).map(|it| self.latency(it).round_trip()).collect();
+            writeln!(f, "The clients' round trips: {round_trips:?}")?;
+        }
         if let Some(bytes) = self.comfortable_load_bytes {
             writeln!(f, "A crowd, and servers that want help above a load of {bytes} bytes")?;
         }

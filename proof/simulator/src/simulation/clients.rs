@@ -81,6 +81,11 @@ impl Simulation<'_> {
         let config = Config { avatar, patience: Duration::from_secs(3600), ..Config::new(urls) };
         client.session = Some(Session::new(config, self.dice.any(), self.agenda.now));
         client.sights = avatar.map(|(id, _)| self.recorder.witness(id, self.agenda.now));
+        let latency = self.scenario.latency(index);
+        if !latency.is_local() {
+            client.sights.iter_mut().for_each(|sights| sights.round_trip(latency.round_trip()));
+            self.clients.log.round_trip(index as u64, self.agenda.now, latency.round_trip());
+        }
     }
 
     pub(super) fn take_cue(&mut self, index: usize) {
@@ -144,6 +149,7 @@ impl Simulation<'_> {
             return;
         };
         match segment {
+            Segment::Handshake => unreachable!("the pipe answers these itself"),
             Segment::Open => session.handle_opened(id),
             Segment::Close => session.handle_closed(now, id, "the connection broke"),
             Segment::Message(message) => {

@@ -33,7 +33,8 @@ impl Simulation<'_> {
         });
         // A lowered budget stretches the time that the last changes may take.
         let stretch = Run::DEFAULT_BUDGET_BYTES_PER_S.div_ceil(self.clients.lowest_budget());
-        self.play_until(self.agenda.now + (3 + stretch) * GLANCE);
+        let round_trip = self.scenario.links.longest_round_trip();
+        self.play_until(self.agenda.now + (3 + stretch) * GLANCE + round_trip);
     }
 
     pub(super) fn read_back(&mut self) {

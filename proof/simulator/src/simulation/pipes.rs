@@ -10,6 +10,7 @@ use std::{
 };
 
 use meridian_node::Outlet;
+use meridian_workloads::Latency;
 use meridian_world::Moment;
 
 use super::{Simulation, agenda::Event};
@@ -22,7 +23,9 @@ pub(super) enum Way {
 }
 
 pub(super) enum Segment {
-    /// A handshake, or its answer.
+    /// A distant client's handshake for TCP or for TLS, or its answer.
+    Handshake,
+    /// The WebSocket upgrade, or its answer.
     Open,
     Message(Vec<u8>),
     Close,
@@ -48,6 +51,10 @@ struct Pipe {
     server: usize,
     /// While the server has it open.
     at_server: Option<meridian_node::ConnectionId>,
+    latency: Latency,
+    /// How many round trips of handshakes must end before the one that the front hears of.
+    handshakes_left: u32,
+    is_closed_by_client: bool,
     /// For each way, what is in transit and when it is due.
     segments: [VecDeque<(Moment, Segment)>; 2],
     is_backed_up: Arc<AtomicBool>,
@@ -80,22 +87,42 @@ impl Simulation<'_> {
         at_client: meridian_client::ConnectionId,
         server: usize,
     ) -> usize {
+        let latency = self.scenario.latency(client);
         self.pipes.all.push(Pipe {
             client,
             at_client,
             server,
             at_server: None,
+            latency,
+            handshakes_left: if latency.is_local() { 0 } else { Latency::HANDSHAKES - 1 },
+            is_closed_by_client: false,
             segments: Default::default(),
             is_backed_up: Arc::default(),
         });
         let pipe = self.pipes.all.len() - 1;
-        self.transmit(pipe, Way::ToServer, Segment::Open);
+        self.shake_hands(pipe);
         pipe
     }
 
+    /// Begins the next round trip that opening a connection takes.
+    fn shake_hands(&mut self, index: usize) {
+        let pipe = &mut self.pipes.all[index];
+        if !pipe.is_closed_by_client {
+            let segment =
+                if pipe.handshakes_left == 0 { Segment::Open } else { Segment::Handshake };
+            pipe.handshakes_left = pipe.handshakes_left.saturating_sub(1);
+            self.transmit(index, Way::ToServer, segment);
+        }
+    }
+
     pub(super) fn transmit(&mut self, pipe: usize, way: Way, segment: Segment) {
-        let due = self.agenda.now + self.latency();
-        let segments = &mut self.pipes.all[pipe].segments[way as usize];
+        let latency = self.pipes.all[pipe].latency;
+        let delay =
+            if latency.is_local() { self.latency() } else { latency.one_way(self.dice.any()) };
+        let due = self.agenda.now + delay;
+        let Pipe { segments, is_closed_by_client, .. } = &mut self.pipes.all[pipe];
+        *is_closed_by_client |= way == Way::ToServer && matches!(segment, Segment::Close);
+        let segments = &mut segments[way as usize];
         if segments.is_empty() {
             self.agenda.at(due, Event::Pipe(pipe, way));
         }
@@ -123,9 +150,10 @@ impl Simulation<'_> {
         if let Segment::Message(message) = &segment {
             self.digest(message);
         }
-        match way {
-            Way::ToServer => self.reach_server(index, segment),
-            Way::ToClient => self.reach_client(client, at_client, segment),
+        match (way, segment) {
+            (Way::ToServer, segment) => self.reach_server(index, segment),
+            (Way::ToClient, Segment::Handshake) => self.shake_hands(index),
+            (Way::ToClient, segment) => self.reach_client(client, at_client, segment),
         }
     }
 
@@ -147,6 +175,7 @@ impl Simulation<'_> {
         };
         let now = process.clock(self.agenda.now);
         match (segment, pipe.at_server) {
+            (Segment::Handshake, _) => self.transmit(index, Way::ToClient, Segment::Handshake),
             (Segment::Open, _) => {
                 let spout =
                     Spout { pipe: index, written: self.pipes.written.0.clone(), is_backed_up };

@@ -1,6 +1,7 @@
 //! Scripted scenarios, for what random ones can't tell: whom a fault spares, and where it fell.
 
 mod bystanders;
+mod distance;
 mod handoff;
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use meridian_world::{
 
 use super::Simulation;
 use crate::{
-    Scenario, Weather,
+    Links, Scenario, Weather,
     scenario::{
         OPENING,
         faults::Fault,
@@ -47,6 +48,7 @@ impl Scenario {
         Self {
             weather: Weather::Showers,
             bug: None,
+            links: Links::Local,
             world,
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 14,
