@@ -7,6 +7,8 @@ use std::{
     fs,
     path::Path,
     process::{Command, Output, Stdio},
+    thread,
+    time::Duration,
 };
 
 use meridian_launcher::{ClusterPlan, LocalCluster, Port};
@@ -183,6 +185,33 @@ fn workers_from_elsewhere_play_against_a_running_cluster_and_send_their_logs() {
     let elsewhere = format!("--join {urls} --listen {address} --workers 3 --meters 1");
     check_in(folder.path(), &format!("city --side 2 --scale 0.02 --seconds 3 {elsewhere}"));
     assert!(workers.into_iter().all(|worker| worker.unwrap().wait().unwrap().success()));
+}
+
+#[test]
+fn a_run_is_invalid_if_its_workers_are_slow_to_read_though_no_change_left_late() {
+    let (folder, port) = (tempdir().unwrap(), Port::reserve().unwrap());
+    // The header, and one avatar that logs in before the script starts and then stands still.
+    write_script(folder.path(), &MOVES.lines().take(2).collect::<Vec<_>>().join("\n"));
+    let address = port.address();
+    let words = format!("bench --script . --servers 1 --listen {address} --workers 2");
+    let mut bench = meridian(folder.path(), &words);
+    let mut bench = bench.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut workers = [(); 2].map(|()| {
+        meridian(folder.path(), &format!("bots {address}")).stdin(Stdio::null()).spawn().unwrap()
+    });
+
+    while bench.try_wait().unwrap().is_none() {
+        for signal in ["-STOP", "-CONT"] {
+            let [first, second] = workers.each_ref().map(|worker| worker.id());
+            let kill = format!("kill {signal} {first} {second}");
+            Command::new("sh").args(["-c", &kill]).status().unwrap();
+            thread::sleep(Duration::from_millis(200));
+        }
+    }
+    workers.iter_mut().for_each(|worker| _ = worker.wait());
+    let output = bench.wait_with_output().unwrap();
+    let said = all_said(&output);
+    assert!(!output.status.success() && said.contains("messages unread"), "{said}");
 }
 
 #[test]

@@ -43,20 +43,7 @@ impl<'a> Casting<'a> {
             viewers.len() as f64 / VIEWERS_A_WORKER,
             witnesses.len() as f64 / WITNESSES_A_WORKER,
         ];
-        // There is always a writer, which reads the stored world back.
-        let [for_viewers, for_witnesses] =
-            [&viewers, &witnesses].map(|avatars| avatars.len().div_ceil(MAX_AVATARS_A_WORKER));
-        let mut counts = [1, for_viewers, for_witnesses];
-        let fewest = counts.iter().sum();
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let wanted = loads.iter().map(|load| load.ceil() as usize).sum::<usize>();
-        let workers = workers.unwrap_or(wanted.min(cores).max(fewest));
-        ensure!(workers >= fewest, "this script needs at least {fewest} workers");
-        for _ in fewest..workers {
-            let strain = |&role: &usize| loads[role] / counts[role].max(1) as f64;
-            let worst = (0..3).max_by(|a, b| strain(a).total_cmp(&strain(b))).unwrap_or(0);
-            counts[worst] += 1;
-        }
+        let counts = count_workers(loads, [viewers.len(), witnesses.len()], workers)?;
         let roles = [
             (Role::Writers, objects, counts[0]),
             (Role::Viewers, viewers, counts[1]),
@@ -109,6 +96,28 @@ impl<'a> Casting<'a> {
         }
         shares
     }
+}
+
+/// How many workers write, view and witness. `loads` is how many each role would keep busy, and
+/// `avatars` how many the last two play.
+///
+/// The machine's cores set no limit. Workers that share a core are no slower than one that does all
+/// their work, and with time slowed down a machine has more to give than its cores suggest.
+fn count_workers(loads: [f64; 3], avatars: [usize; 2], total: Option<usize>) -> Result<[usize; 3]> {
+    let [for_viewers, for_witnesses] = avatars.map(|count| count.div_ceil(MAX_AVATARS_A_WORKER));
+    // There is always a writer, which reads the stored world back.
+    let mut counts = [1, for_viewers, for_witnesses];
+    let Some(total) = total else {
+        return Ok([0, 1, 2].map(|role| counts[role].max(loads[role].ceil() as usize)));
+    };
+    let fewest = counts.iter().sum();
+    ensure!(total >= fewest, "this script needs at least {fewest} workers");
+    for _ in fewest..total {
+        let strain = |&role: &usize| loads[role] / counts[role].max(1) as f64;
+        let worst = (0..3).max_by(|a, b| strain(a).total_cmp(&strain(b))).unwrap_or(0);
+        counts[worst] += 1;
+    }
+    Ok(counts)
 }
 
 /// Enough connections to a server for the busiest server's load.
@@ -178,6 +187,12 @@ mod tests {
         }
         dealt.sort_by_key(|track| track.id);
         assert!(dealt == script.tracks);
+    }
+
+    #[test]
+    fn every_role_gets_the_workers_that_it_needs_in_the_whole_world() {
+        let counts = count_workers([28.3, 149.5, 8.5], [298_976, 1024], None).unwrap();
+        assert_eq!(counts, [29, 150, 9]);
     }
 
     #[test]

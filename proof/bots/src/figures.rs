@@ -6,10 +6,12 @@ use hdrhistogram::Histogram;
 use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
-use crate::{Tally, Usage, link::Totals};
+use crate::{Tally, Usage, link::Totals, worker::MAX_UNREAD};
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
 const MAX_LATENESS_MS: f64 = 20.0;
+/// Nor if any one worker was behind with its reading for more than this share of the timed part.
+const MAX_SHARE_BEHIND: f64 = 0.01;
 
 /// What was counted outside the history.
 pub(crate) struct Observed {
@@ -45,6 +47,8 @@ pub struct Figures {
     pub bytes_per_update: f64,
     pub viewer_bytes_per_s_max: f64,
     pub bot_lateness_ms: Percentiles,
+    pub bot_unread_ms_max: f64,
+    pub bot_share_behind: f64,
     pub clock_error_ms: f64,
     pub broken_sessions: BTreeMap<String, u64>,
     pub unsettled_changes: u64,
@@ -66,9 +70,13 @@ impl Figures {
         }
         let per_s = |count: u64| count as f64 / timed.as_secs_f64().max(0.001);
         let bot_lateness_ms = lateness(&totals);
+        let backlogs = || totals.iter().map(|worker| worker.backlog);
+        let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
+        let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();
+        let bot_share_behind = time_behind.as_secs_f64() / timed.as_secs_f64().max(0.001);
         let faults = run.faults.iter();
         Self {
-            valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS,
+            valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS && bot_share_behind <= MAX_SHARE_BEHIND,
             workload: run.world.name.clone(),
             seed,
             servers,
@@ -91,6 +99,8 @@ impl Figures {
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
             ),
             bot_lateness_ms,
+            bot_unread_ms_max: longest_wait.as_secs_f64() * 1000.0,
+            bot_share_behind,
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
             unsettled_changes,
@@ -112,11 +122,22 @@ impl Figures {
                 )
             }),
             (!self.broken_sessions.is_empty()).then(|| "sessions ended unasked".to_owned()),
-            (!self.valid).then(|| {
+            (self.bot_lateness_ms.p99 > MAX_LATENESS_MS).then(|| {
                 format!(
                     "the run is invalid, since the bots fell behind their schedule (p99 {:.0} ms, \
                      limit {MAX_LATENESS_MS}); lighten the load, or add --workers",
                     self.bot_lateness_ms.p99
+                )
+            }),
+            (self.bot_share_behind > MAX_SHARE_BEHIND).then(|| {
+                format!(
+                    "the run is invalid, since a worker left the servers' messages unread for over \
+                     {} ms during {:.1}% of the timed part (limit {}%), and for up to {:.0} ms; \
+                     lighten the load, or add --workers",
+                    MAX_UNREAD.as_millis(),
+                    self.bot_share_behind * 100.0,
+                    MAX_SHARE_BEHIND * 100.0,
+                    self.bot_unread_ms_max,
                 )
             }),
         ];
@@ -161,8 +182,9 @@ impl fmt::Display for Figures {
         }
         writeln!(
             f,
-            "  bots     {workers} workers, {:.1} ms behind schedule at p99; clocks agree within {:.2} ms",
-            self.bot_lateness_ms.p99, self.clock_error_ms,
+            "  bots     {workers} workers, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
+             reading; clocks agree within {:.2} ms",
+            self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
         for (why, count) in &self.broken_sessions {

@@ -12,7 +12,7 @@ use meridian_workloads::Script;
 use meridian_world::Moment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Usage, passes::Passes, tally::Tally};
+use crate::{Usage, passes::Passes, tally::Tally, worker::Backlog};
 
 /// Both ends must be the same release, since these messages have no versions of their own.
 pub const GREETING: &str = concat!("meridian bots ", env!("CARGO_PKG_VERSION"));
@@ -148,6 +148,7 @@ pub struct Totals {
     pub busiest_viewer_bytes: u64,
     /// How many changes left how many microseconds behind their schedule.
     pub lateness_us: Vec<(u64, u64)>,
+    pub backlog: Backlog,
     /// Why sessions ended that the script did not end, each with its count. Over the whole run.
     pub broken_sessions: BTreeMap<String, u64>,
     /// What a meter measured.

@@ -1,5 +1,6 @@
 //! A worker: one process, with one busy thread, that plays one share of a run.
 
+mod backlog;
 mod bot;
 mod eyes;
 mod lines;
@@ -21,6 +22,7 @@ use meridian_checker::Recorder;
 use meridian_protocol::frame::{Set, Skimmer};
 use meridian_world::Moment;
 
+pub(crate) use self::backlog::{Backlog, MAX_UNREAD};
 use self::troupe::Troupe;
 use crate::{
     clock::{Clock, after},

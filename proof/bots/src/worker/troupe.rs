@@ -1,6 +1,6 @@
 //! The bots of one worker, playing their tracks on time.
 
-use std::{collections::BTreeMap, io, mem, time::Duration};
+use std::{collections::BTreeMap, io, mem, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
@@ -10,6 +10,7 @@ use meridian_world::{Change, HashMap, Moment, Version};
 
 use super::{
     Work,
+    backlog::BacklogTimer,
     bot::{Books, Bot},
     eyes::Eyes,
     lines::Lines,
@@ -48,6 +49,7 @@ pub struct Troupe<E> {
     next_submit: Moment,
     next_timeouts: Moment,
     lateness_us: Histogram<u64>,
+    backlog: BacklogTimer,
     timed: Tally,
     tally_last_turn: Tally,
     has_begun_scan: bool,
@@ -73,6 +75,7 @@ impl<E: Eyes> Troupe<E> {
             next_submit: Moment(0),
             next_timeouts: Moment(0),
             lateness_us: Histogram::new(2)?,
+            backlog: BacklogTimer::default(),
             timed: Tally::default(),
             tally_last_turn: Tally::default(),
             has_begun_scan: false,
@@ -97,8 +100,8 @@ impl<E: Eyes> Troupe<E> {
         }
         let mut unsent = mem::take(&mut self.unsent);
         unsent.iter().for_each(|&(bot, _)| self.attend(bot, now));
-        let sent = self.clock.now();
-        for (_, scheduled) in unsent.drain(..).filter(|_| self.books.is_timed) {
+        let (sent, timed) = (self.clock.now(), self.timed_part());
+        for (_, scheduled) in unsent.drain(..).filter(|(_, at)| timed.contains(at)) {
             // The histogram grows to take any value.
             _ = self.lateness_us.record((sent - scheduled).as_micros() as u64);
         }
@@ -196,9 +199,14 @@ impl<E: Eyes> Troupe<E> {
         if self.books.is_timed {
             self.timed += since;
         }
+        self.books.is_timed = self.timed_part().contains(&now);
+    }
+
+    /// Empty until the script has been given its start.
+    fn timed_part(&self) -> Range<Moment> {
         let script = &self.share.script;
         let timed = |start| after(start, script.warmup_ms)..after(start, script.duration_ms);
-        self.books.is_timed = self.start.is_some_and(|start| timed(start).contains(&now));
+        self.start.map(timed).unwrap_or_default()
     }
 
     fn scan(&mut self) {
@@ -241,7 +249,9 @@ impl<E: Eyes> Work for Troupe<E> {
     fn turn(&mut self, now: Moment) -> Result<Moment> {
         self.keep_time(now);
         self.submit_due(now);
-        if self.read()? {
+        let has_more = self.read()?;
+        self.backlog.record(now..self.clock.now(), !has_more, &self.timed_part());
+        if has_more {
             return Ok(now);
         }
         // Only once all is read, or a worker that was held up would take servers for silent.
@@ -278,6 +288,7 @@ impl<E: Eyes> Work for Troupe<E> {
             tally: self.timed,
             busiest_viewer_bytes: self.bots.iter().map(|bot| bot.timed_bytes).max().unwrap_or(0),
             lateness_us: lateness.map(|it| (it.value_iterated_to(), it.count_at_value())).collect(),
+            backlog: self.backlog.finish(),
             broken_sessions: self.books.broken_sessions,
             usage: None,
         }
