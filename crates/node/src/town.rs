@@ -8,7 +8,7 @@ use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{self as client, Action, Session};
 use meridian_placement::{Map, Member, Standing};
 use meridian_protocol::{split_message, wire::Notice};
-use meridian_replication::Stored;
+use meridian_replication::{MemoryDisk, Stored};
 use meridian_world::{
     Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
 };
@@ -59,6 +59,7 @@ pub struct Town {
     /// The time from one step to the next.
     pub stride: Duration,
     pub hosts: [Host; 2],
+    disks: [MemoryDisk; 2],
     pub fronts: [Front<Pipe>; 2],
     /// The service that drives the carts, and then the player.
     pub guests: Vec<Guest>,
@@ -140,6 +141,7 @@ impl Town {
             now,
             stride: STEP,
             hosts,
+            disks: Default::default(),
             fronts,
             guests: Vec::new(),
             farewells: Vec::new(),
@@ -205,7 +207,7 @@ impl Town {
             std::iter::from_fn(|| front.poll_host()).for_each(|it| host.handle_front(now, it));
             host.handle_timeout(now, Stamp(now.0));
             while let Some(write) = host.poll_write() {
-                host.handle_saved(now, write.id());
+                host.handle_saved(now, self.disks[at].write(&[write]));
             }
             let packets = std::iter::from_fn(|| host.poll_packet());
             self.packets.extend(packets.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));

@@ -105,10 +105,10 @@ fn settle(servers: &mut [Server], now: Moment, state: &Bytes) -> Result<Duration
                 }
             }
             if let Some(write) = replicas.poll_write() {
-                let (id, began) = (write.id(), Instant::now());
-                disk.write(&[write])?;
+                let began = Instant::now();
+                let saved = disk.write(&[write])?;
                 saving += began.elapsed();
-                replicas.handle_saved(id);
+                replicas.handle_saved(saved);
             }
             while let Some((to, message)) = replicas.poll_message() {
                 wire.push((me, to, postcard::to_stdvec(&message)?));

@@ -5,7 +5,10 @@ use std::{collections::VecDeque, mem, time::Duration};
 use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
-use crate::{Config, Counters, Event, Message, Write, WriteId, record::Record};
+use crate::{
+    Config, Counters, Event, Message, Write,
+    record::{Record, WriteId},
+};
 
 pub(crate) struct Context {
     pub config: Config,

@@ -18,7 +18,7 @@ use raft::eraftpb;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 
 use crate::{
-    Stored, Write,
+    Saved, Stored, Write,
     record::{Base, Record},
 };
 
@@ -110,7 +110,7 @@ impl Disk {
     }
 
     /// Saves `writes`, all or none, with one fsync.
-    pub fn write(&mut self, writes: &[Write]) -> Result<(), DiskError> {
+    pub fn write(&mut self, writes: &[Write]) -> Result<Saved, DiskError> {
         if self.upkeep.as_ref().is_none_or(|upkeep| upkeep.thread.is_finished()) {
             let cause = self.stop_upkeep();
             return Err(failed(&self.path, cause));
@@ -121,7 +121,8 @@ impl Disk {
                 failed(&self.path, format!("{}: {cause}", cause.kind()))
             }
             other => failed(&self.path, other),
-        })
+        })?;
+        Ok(Saved::after(writes))
     }
 
     fn write_batch(&mut self, writes: &[Write]) -> raft_engine::Result<()> {

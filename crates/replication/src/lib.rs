@@ -35,6 +35,6 @@ pub use config::{Bug, Config};
 pub use counters::Counters;
 pub use disk::{Disk, DiskError, OnDamage};
 pub use message::Message;
-pub use record::{MemoryDisk, Stored, Write, WriteId};
+pub use record::{MemoryDisk, Saved, Stored, Write};
 pub use replicas::{Event, ProposeError, Replicas};
 pub use status::{ForceError, Obstacle, Role, Status};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     entry::{Entry, Position, Snapshot},
+    replica::AfterSave,
     survey::{Fence, Report},
     voters::ReplicaId,
 };
@@ -30,7 +31,7 @@ pub(crate) enum Body {
     /// "Retire, and follow my log under a new id."
     Fence(Fence),
     /// "I have. This message comes from the new id."
-    Promise,
+    Promise(AfterSave),
     Refusal,
     /// "As of this committed position your server isn't needed: delete your copy."
     Dismissal(Position),

@@ -12,7 +12,31 @@ use crate::{
 
 /// Numbers a process's writes, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WriteId(pub u64);
+pub(crate) struct WriteId(pub u64);
+
+/// Proof that a write, and every write before it, is on the disk.
+///
+/// [`Replicas::handle_saved`](crate::Replicas::handle_saved) takes nothing else, and only a disk
+/// gives one out. So a shell can't report a write as saved before it has made it:
+///
+/// ```compile_fail
+/// fn too_soon(write: meridian_replication::Write) -> meridian_replication::Saved {
+///     meridian_replication::Saved::after(&[write])
+/// }
+/// ```
+#[derive(Debug)]
+pub struct Saved(WriteId);
+
+impl Saved {
+    /// For a disk to call once `writes` are durable.
+    pub(crate) fn after(writes: &[Write]) -> Self {
+        Self(writes.last().map(|write| write.id).unwrap_or_default())
+    }
+
+    pub(crate) fn last_write(&self) -> WriteId {
+        self.0
+    }
+}
 
 /// Changes to any number of regions, to be saved in order and with one fsync.
 #[derive(Clone, Debug)]
@@ -23,11 +47,6 @@ pub struct Write {
 }
 
 impl Write {
-    /// What to pass to [`Replicas::handle_saved`](crate::Replicas::handle_saved) afterwards.
-    pub fn id(&self) -> WriteId {
-        self.id
-    }
-
     /// About how much it adds to the disk.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
@@ -117,10 +136,11 @@ pub struct MemoryDisk(pub(crate) Stored);
 
 impl MemoryDisk {
     /// Saves `writes`, which must come in the order they were polled.
-    pub fn write(&mut self, writes: &[Write]) {
+    pub fn write(&mut self, writes: &[Write]) -> Saved {
         for record in writes.iter().flat_map(|write| &write.records) {
             self.0.replay(record.clone()).expect("writes reach a disk in order");
         }
+        Saved::after(writes)
     }
 
     /// What a process starting now would find.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Message, Status, Stored, Write, WriteId,
+    Config, Counters, ForceError, Message, Saved, Status, Stored, Write,
     context::{Context, Quota},
     log::Log,
     message::Body,
@@ -166,8 +166,9 @@ impl Replicas {
         }
     }
 
-    /// Learns that `write` and all before it are fsynced, and sends what waited for that.
-    pub fn handle_saved(&mut self, write: WriteId) {
+    /// Learns that a write and all before it are fsynced, and sends what waited for that.
+    pub fn handle_saved(&mut self, saved: Saved) {
+        let write = saved.last_write();
         while let Some(region) = self.context.writes.pop_saved(write) {
             if let Some(replica) = self.replicas.get_mut(&region) {
                 replica.handle_saved(&mut self.context, write);

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use meridian_node::{Front, Host, ToFront, ToHost};
 use meridian_placement::Map;
-use meridian_replication::{Disk, DiskError, Write, WriteId};
+use meridian_replication::{Disk, DiskError, Saved, Write};
 use meridian_world::{Moment, Timings};
 use mio::{Events, Poll, Token, Waker};
 
@@ -110,16 +110,16 @@ impl Shared {
 pub struct DiskThread {
     pub disk: Disk,
     pub writes: Receiver<Write>,
-    pub saved: SyncSender<WriteId>,
+    pub saved: SyncSender<Saved>,
 }
 
 impl DiskThread {
     /// Never retries: after a failed fsync the kernel may call lost pages clean.
     pub fn run(mut self, shared: &Shared) -> Result<()> {
         for write in self.writes {
-            let (id, began) = (write.id(), shared.clock.now());
-            self.disk.write(&[write]).context(CANNOT_SAVE)?;
-            _ = self.saved.send(id);
+            let began = shared.clock.now();
+            let saved = self.disk.write(&[write]).context(CANNOT_SAVE)?;
+            _ = self.saved.send(saved);
             shared.wake_host()?;
             shared.end_round(began, |rounds| &mut rounds.save);
         }
@@ -142,7 +142,7 @@ pub struct HostThread {
     pub peers: Peers,
     pub poll: Poll,
     pub to_disk: SyncSender<Write>,
-    pub from_disk: Receiver<WriteId>,
+    pub from_disk: Receiver<Saved>,
     pub to_front: SyncSender<Vec<ToFront>>,
     pub from_front: Receiver<Vec<ToHost>>,
     pub calls: Receiver<Call<Host>>,
@@ -183,9 +183,9 @@ impl HostThread {
     }
 
     fn take_input(&mut self, now: Moment) {
-        if let Ok(write) = self.from_disk.try_recv() {
+        if let Ok(saved) = self.from_disk.try_recv() {
             self.is_saving = false;
-            self.host.handle_saved(now, write);
+            self.host.handle_saved(now, saved);
         }
         self.peers.receive(now, |from, packet| self.host.handle_packet(now, from, packet));
         for message in self.from_front.try_iter().flatten() {

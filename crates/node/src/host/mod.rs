@@ -16,7 +16,7 @@ use bytes::Bytes;
 use meridian_feed::{Publisher, ToPublisher};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
-use meridian_replication::{Replicas, Stored, Write, WriteId};
+use meridian_replication::{Replicas, Saved, Stored, Write};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings};
 
 use self::{ownership::Ownership, succession::Kept, understudy::Arrears};
@@ -178,9 +178,9 @@ impl Host {
     }
 
     /// This write and all earlier ones are safely on disk.
-    pub fn handle_saved(&mut self, now: Moment, write: WriteId) {
+    pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
         self.now = now;
-        self.replicas.handle_saved(write);
+        self.replicas.handle_saved(saved);
     }
 
     /// This server's front has something to say.

@@ -23,6 +23,7 @@ use raft::{
 };
 use smallvec::SmallVec;
 
+pub(crate) use self::progress::AfterSave;
 use self::{
     election::Vigil,
     office::Office,
@@ -134,7 +135,7 @@ impl Replica {
                     self.handle_raft(cx, message);
                 }
             }
-            Body::Promise => self.handle_promise(cx, from),
+            Body::Promise(_) => self.handle_promise(cx, from),
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
         }

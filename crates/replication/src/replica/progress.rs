@@ -5,15 +5,16 @@ use std::mem;
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use super::{Replica, set_voters, transfer::is_successors_request};
 use crate::{
-    Bug, Event, Message, WriteId,
+    Bug, Event, Message,
     context::Context,
     entry::{Entry, Payload, Position, Snapshot},
     log::Log,
     message::Body,
-    record::{Base, Record},
+    record::{Base, Record, WriteId},
     voters::{ReplicaId, Voters},
 };
 
@@ -30,6 +31,11 @@ pub(super) struct Unsaved {
     commit: u64,
     held: Vec<Message>,
 }
+
+/// Marks a message that vouches for its sender's disk. Only [`Replica::send_when_saved`] makes one,
+/// so such a message can't be sent any sooner. It takes no bytes on the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AfterSave(());
 
 /// When to take the next snapshot.
 #[derive(Default)]
@@ -111,8 +117,13 @@ impl Replica {
     }
 
     /// Sends a message that vouches for the disk, once the disk has all that this replica knows.
-    pub(super) fn send_when_saved(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
-        let message = self.address(to, body);
+    pub(super) fn send_when_saved(
+        &mut self,
+        cx: &mut Context,
+        to: ReplicaId,
+        body: impl FnOnce(AfterSave) -> Body,
+    ) {
+        let message = self.address(to, body(AfterSave(())));
         match self.unsaved.back_mut() {
             None => cx.messages.push_back(message),
             Some(unsaved) if unsaved.held.len() < MAX_HELD_MESSAGES => unsaved.held.push(message),
@@ -206,7 +217,7 @@ impl Replica {
                 }
                 MessageType::MsgAppendResponse
                 | MessageType::MsgRequestVote
-                | MessageType::MsgRequestVoteResponse => self.send_when_saved(cx, to, body),
+                | MessageType::MsgRequestVoteResponse => self.send_when_saved(cx, to, |_| body),
                 MessageType::MsgSnapshot => {
                     if self.may_send_snapshot(to)
                         && self.office.as_mut().is_none_or(|it| it.take_turn_for_snapshot(to))

@@ -284,8 +284,7 @@ impl Cluster {
 
     fn drive(&mut self, server: usize, process: &mut Process) {
         if let Some((write, _)) = process.writing.take_if(|(_, due_ms)| *due_ms <= self.now_ms) {
-            process.replicas.handle_saved(write.id());
-            self.servers[server].disk.write(&[write]);
+            process.replicas.handle_saved(self.servers[server].disk.write(&[write]));
         }
         if (self.now_ms + server as u64 * 7).is_multiple_of(TICK_MS) {
             process.replicas.handle_timeout(self.now());

@@ -65,8 +65,7 @@ impl Server {
                 }
             }
             let Some(write) = self.replicas.poll_write() else { return };
-            self.disk.write(std::slice::from_ref(&write)).unwrap();
-            self.replicas.handle_saved(write.id());
+            self.replicas.handle_saved(self.disk.write(&[write]).unwrap());
         }
     }
 }

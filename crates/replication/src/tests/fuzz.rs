@@ -27,7 +27,7 @@ fn traffic() -> (Vec<Message>, Vec<Record>) {
                 all.iter_mut().for_each(|it| _ = it.propose(region, Bytes::from("entry")));
             }
             while let Some(write) = all[at].poll_write() {
-                all[at].handle_saved(write.id());
+                all[at].handle_saved(crate::Saved::after(std::slice::from_ref(&write)));
                 records[at].extend(write.records);
             }
             while let Some((to, message)) = all[at].poll_message() {

@@ -92,7 +92,7 @@ impl Simulation<'_> {
         self.tally(server);
         let Some(process) = self.servers[server].process.take() else { return };
         match process.saving {
-            Some(write) if self.dice.chance(30) => self.servers[server].disk.write(&[write]),
+            Some(write) if self.dice.chance(30) => _ = self.servers[server].disk.write(&[write]),
             Some(_) => self.count("disks: unsynced writes dropped", 1),
             None => {}
         }
@@ -141,8 +141,7 @@ impl Simulation<'_> {
             }
             Input::Saved => {
                 let write = process.saving.take().expect("a write was under way");
-                process.host.handle_saved(now, write.id());
-                disk.write(&[write]);
+                process.host.handle_saved(now, disk.write(&[write]));
             }
             Input::Step => self.step_front(server),
         }
