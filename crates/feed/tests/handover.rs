@@ -89,3 +89,19 @@ fn so_does_one_whose_newest_interest_never_reached_the_old_owner() {
     stage.subscribe(&[NEW]);
     assert_eq!(stage.hand_over(true), (Some(OLD), 1));
 }
+
+#[test]
+fn a_deposed_owners_late_snapshot_is_ignored() {
+    let mut stage = Stage::new();
+    // The old owner has been cut off, and still takes the region for its own.
+    stage.region.apply(&Entry::encode(Stamp(5), &[]), &mut Unheard);
+    stage.publishers[0].open(&stage.region);
+    stage.region.apply(&Entry::encode(Stamp(6), &[]), &mut Unheard);
+    stage.publishers[1].open(&stage.region);
+
+    stage.deliver(NEW);
+    stage.deliver(OLD);
+    let (mirror, region) = (&stage.mirror, RegionId(0));
+    assert_eq!((mirror.owner(region), mirror.passed(region)), (Some(NEW), Stamp(6)));
+    assert_eq!(mirror.gaps(), 0);
+}

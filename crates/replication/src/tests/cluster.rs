@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use super::ledger::{Chain, Ledger};
 use crate::{
     Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Status, Write, entry::Payload,
+    message::Body, voters::ReplicaId,
 };
 
 const TICK_MS: u64 = 20;
@@ -39,6 +40,8 @@ pub struct Cluster {
     /// The counters of all processes so far, by name.
     totals: BTreeMap<&'static str, u64>,
     committed_at_ms: Vec<u64>,
+    /// The term of the fence that each bidder has sent. A bidder takes a new id for each bid.
+    fence_terms: BTreeMap<(RegionId, u64), u64>,
     tune: Tune,
     proposals: u64,
 }
@@ -91,6 +94,7 @@ impl Cluster {
             longest_pause_ms: 0,
             totals: BTreeMap::new(),
             committed_at_ms: vec![0; placement.len()],
+            fence_terms: BTreeMap::new(),
             tune,
             proposals: 0,
         };
@@ -350,7 +354,22 @@ impl Cluster {
         self.servers.iter().filter(holds).count()
     }
 
+    /// A server that forgot its promise in a crash could go on to help an older leader.
+    fn check_promise_is_saved(&mut self, sender: usize, message: &Message) {
+        let Message { region, from: ReplicaId(from), to: ReplicaId(to), .. } = *message;
+        match message.body {
+            Body::Fence(fence) => _ = self.fence_terms.insert((region, from), fence.term),
+            Body::Promise(_) => {
+                let saved = self.servers[sender].disk.0.regions.get(&region);
+                let is_saved = saved.is_some_and(|it| it.0.term >= self.fence_terms[&(region, to)]);
+                assert!(is_saved, "a fence was promised before its term was saved");
+            }
+            _ => {}
+        }
+    }
+
     fn send(&mut self, from: usize, to: usize, message: Message) {
+        self.check_promise_is_saved(from, &message);
         let (network, rng) = (&mut self.network, &mut self.rng);
         if network.cuts.contains(&(from, to)) || rng.random_bool(network.mishaps) {
             return;
