@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use meridian_client::{Client, Config};
+use meridian_client::{Client, Config, Error};
 
 use crate::directory::Location;
 
@@ -46,7 +46,21 @@ impl Connection {
         config.token.clone_from(&self.token);
         config.patience = Duration::from_secs(10);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async { work(Client::connect(config).await?).await })
+        runtime.block_on(async { work(Client::connect(config).await.map_err(advise)?).await })
+    }
+}
+
+/// Names the flag that mends an error, which the SDK can't know of.
+fn advise(error: Error) -> anyhow::Error {
+    match &error {
+        Error::Unreachable { last_problem } if last_problem.contains("UnknownIssuer") => {
+            anyhow::anyhow!(
+                "the server's certificate comes from an authority that isn't trusted \
+                 ({last_problem}); give --trust with that authority's certificate, such as the \
+                 authority.pem that `meridian keys` writes"
+            )
+        }
+        _ => error.into(),
     }
 }
 

@@ -53,7 +53,8 @@ pub struct Args {
     /// The address to give clients, if they come another way [default: ws[s]://HOST:PORT]
     #[arg(long, env = "MERIDIAN_CLIENT_URL", value_name = "URL")]
     client_url: Option<String>,
-    /// Dial this peer at this address, and not at its own. It can be repeated.
+    /// Dial one peer at this address, and not at its own. ID is that peer's number in the first
+    /// column of `meridian status`, and not its name. It can be repeated.
     #[arg(long, value_name = "ID=HOST:PORT", value_parser = parse_route)]
     route: Vec<(ServerId, String)>,
     /// How many threads may write frames at once. 0 means one for each core.

@@ -10,7 +10,7 @@ use std::{
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{Client, CloseReason, Config, Error, ObjectId, Place, Pose, World};
 use meridian_directory::{Order, Phase};
-use meridian_launcher::{ClusterPlan, LocalCluster, ServerPlan};
+use meridian_launcher::{ClusterPlan, LocalCluster, Port, ServerPlan};
 use tempfile::TempDir;
 
 const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
@@ -90,6 +90,39 @@ fn the_directory_serves_only_those_who_hold_the_secret() {
     check_refused(&folder, &status, "give --secret-file");
     check_refused(&folder, &format!("{status} --secret-file other/secret"), "certificate");
     check_refused(&folder, &status.replace("tls://", ""), "directory");
+}
+
+#[test]
+fn a_command_that_does_not_trust_the_server_names_the_flag_for_that() {
+    let folder = TempDir::new().unwrap();
+    let cluster = secure_town(&folder, &[]);
+    let output = Command::new(MERIDIAN)
+        .args(["object", "1", "--server", &cluster.urls()[0]])
+        .env("SSL_CERT_FILE", stranger(&folder))
+        .output();
+    let complaint = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(complaint.contains("UnknownIssuer") && complaint.contains("--trust"), "{complaint}");
+}
+
+/// The certificate of an authority with another name than the cluster's.
+fn stranger(folder: &TempDir) -> std::path::PathBuf {
+    let path = folder.path().join("stranger.pem");
+    let authority = meridian_socket::Authority::derive(&[1; 32], "strangers").unwrap();
+    fs::write(&path, authority.to_pem()).unwrap();
+    path
+}
+
+#[test]
+fn an_etcd_that_turns_a_client_away_is_not_taken_for_one_that_is_down() {
+    let folder = TempDir::new().unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let status = |address| format!("status --directory etcd://{address}");
+    let (up, down) = (status(listener.local_addr().unwrap()), Port::reserve().unwrap());
+    thread::spawn(move || listener.incoming().for_each(drop));
+    stranger(&folder);
+    check_refused(&folder, &up, "--etcd-authority");
+    check_refused(&folder, &format!("{up} --etcd-authority stranger.pem"), "--etcd-identity");
+    check_refused(&folder, &status(down.address()), "is it running?");
 }
 
 /// The options with which a bearer goes through a server's admin port, with no other credentials.

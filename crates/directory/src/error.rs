@@ -14,8 +14,8 @@ pub enum Error {
     BadAddress(String),
     #[error("a directory at tls:// asks for the cluster's secret; give --secret-file")]
     NeedsSecret,
-    #[error("can't reach the directory at {address} ({problem}); is it running?")]
-    Unreachable { address: String, problem: String },
+    #[error("can't reach the directory at {address} ({problem}); {advice}")]
+    Unreachable { address: String, problem: String, advice: &'static str },
     #[error("can't serve the directory at {address} ({problem}); is another cluster running?")]
     CannotListen { address: String, problem: io::Error },
     #[error("can't use {path}: {problem}")]
@@ -52,6 +52,8 @@ pub enum Error {
     )]
     TooFewDomains { name: String, domains: usize, copies: usize },
 }
+
+pub(crate) const IS_IT_RUNNING: &str = "is it running?";
 
 impl Error {
     pub(crate) fn file(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {

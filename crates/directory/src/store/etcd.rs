@@ -1,7 +1,7 @@
 //! The store in etcd, through the JSON gateway that every etcd from 3.4 on serves.
 
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, ErrorKind},
     path::PathBuf,
     sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::Duration,
@@ -15,7 +15,10 @@ use ureq::{
 };
 
 use super::{Commit, Entry, PATIENCE, Revision, Store, WAIT};
-use crate::Error;
+use crate::{Error, error::IS_IT_RUNNING};
+
+const CHECK_CERTIFICATES: &str = "it accepts connections, so check the certificates: an etcd with \
+    TLS needs --etcd-authority, and one that asks clients for a certificate --etcd-identity too";
 
 /// The PEM files for an etcd that is reached over TLS.
 #[derive(Clone, Debug)]
@@ -64,17 +67,22 @@ impl Etcd {
 
     /// Tries each member once. Every request here is a read, is guarded, or may be made twice.
     fn post(&self, path: &str, request: &Value, timeout: Duration) -> Result<Body, Error> {
-        let mut problem = String::new();
+        let (mut problem, mut advice) = (String::new(), IS_IT_RUNNING);
         for _ in &self.urls {
             let turn = self.turn.load(Relaxed);
             let post = self.agent.post(format!("{}/{path}", self.urls[turn % self.urls.len()]));
             match post.config().timeout_global(Some(timeout)).build().send_json(request) {
                 Ok(response) => return Ok(response.into_body()),
-                Err(error) => problem = error.to_string(),
+                // A member that turns us away says more than one that is down.
+                Err(error) if is_turned_away(&error) => {
+                    (problem, advice) = (error.to_string(), CHECK_CERTIFICATES);
+                }
+                Err(error) if advice == IS_IT_RUNNING => problem = error.to_string(),
+                Err(_) => {}
             }
             self.turn.store(turn + 1, Relaxed);
         }
-        Err(self.unreachable(problem))
+        Err(Error::Unreachable { address: self.urls.join(", "), problem, advice })
     }
 
     fn ask(&self, path: &str, request: &Value) -> Result<Value, Error> {
@@ -82,7 +90,8 @@ impl Etcd {
     }
 
     fn unreachable(&self, problem: impl ToString) -> Error {
-        Error::Unreachable { address: self.urls.join(", "), problem: problem.to_string() }
+        let (address, problem) = (self.urls.join(", "), problem.to_string());
+        Error::Unreachable { address, problem, advice: IS_IT_RUNNING }
     }
 }
 
@@ -130,6 +139,18 @@ impl Store for Etcd {
             0 => Ok(()),
             earlier => self.ask("kv/compaction", &json!({"revision": earlier})).map(drop),
         }
+    }
+}
+
+/// Whether a member took the connection and then ended it. An end that refuses a certificate says
+/// so and closes at once, and the other end may see either of the two first.
+fn is_turned_away(error: &ureq::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, InvalidData, UnexpectedEof};
+    match error {
+        ureq::Error::Io(cause) => {
+            matches!(cause.kind(), InvalidData | ConnectionReset | BrokenPipe | UnexpectedEof)
+        }
+        other => matches!(other, ureq::Error::Rustls(_) | ureq::Error::Tls(_)),
     }
 }
 

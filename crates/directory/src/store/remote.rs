@@ -174,7 +174,8 @@ impl Remote {
         };
         exchange().map_err(|problem| {
             self.idle.lock().clear();
-            Error::Unreachable { address: self.address.clone(), problem: problem.to_string() }
+            let (address, advice) = (self.address.clone(), crate::error::IS_IT_RUNNING);
+            Error::Unreachable { address, problem: problem.to_string(), advice }
         })
     }
 }
