@@ -6,13 +6,21 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod accounts;
+mod authenticator;
 mod caps;
+mod denial;
 #[cfg(test)]
 mod fuzz;
 mod grant;
+mod identity;
 mod signature;
 mod token;
 
+pub use accounts::Accounts;
+pub use authenticator::Authenticator;
 pub use caps::Caps;
+pub use denial::Denial;
 pub use grant::{Grant, Role};
+pub use identity::Identity;
 pub use token::{Claims, KeyError, Rejection, TokenKey};

@@ -2,12 +2,13 @@
 
 use std::ops::{Index, IndexMut};
 
+use meridian_access::Identity;
 use meridian_protocol::wire::{self, Notice, close::Reason};
 use meridian_region::{Answer, Contents, Errand};
 use meridian_view::{Viewer, prefetch};
 use meridian_world::{Edit, Moment, Object, ObjectId, Outcome, Place, Refusal, RegionId};
 
-use super::{seal::Ticket, track::Pending, warden::Badge};
+use super::{seal::Ticket, track::Pending};
 use crate::message::Work;
 
 /// The way to one client.
@@ -63,7 +64,7 @@ pub(super) struct Connection<O> {
 
 pub(super) struct Session {
     pub ticket: Ticket,
-    pub badge: Badge,
+    pub identity: Identity,
     pub watching_since: Option<Moment>,
     /// Changes below this sequence have been on another connection.
     pub resent_below: u64,

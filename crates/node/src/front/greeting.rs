@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_access::Identity;
 use meridian_protocol::{
     PROTOCOL,
     wire::{self, close::Reason},
@@ -15,7 +16,6 @@ use super::{
     requests::malformed,
     seal::{Floor, Ticket},
     seating::DETOURS_A_SERVER,
-    warden::Badge,
 };
 
 const MAX_HELD: usize = 250_000;
@@ -38,8 +38,11 @@ impl<O: Outlet> Front<O> {
             let problem = format!("this server speaks protocol {PROTOCOL}, not {}", hello.protocol);
             return Err(Farewell(Reason::WrongProtocol, problem));
         }
-        let badge = self.warden.inspect(now, hello, &self.map.world)?;
-        let ticket = self.ticket_for(hello, &badge)?;
+        let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
+        let identity =
+            self.authenticator.authenticate((now, self.wall_clock), &hello.token, avatar)?;
+        self.accounts.charge_hello(now, &identity)?;
+        let ticket = self.ticket_for(hello, &identity)?;
         let near = hello.near.map(Place::from).filter(|_| ticket.avatar.is_some());
         let near = near.filter(|&place| self.map.world.land.contains(place));
         let lot = ticket.lot(hello.detours.into());
@@ -78,7 +81,7 @@ impl<O: Outlet> Front<O> {
         connection.notice.welcome = Some(wire::Welcome {
             ticket: self.seal.close(&ticket),
             world: Some((&self.map.world).into()),
-            window: badge.window(),
+            window: identity.window(),
             copies: self.map.copies() as u32,
         });
         let stays_until = match hello.detours {
@@ -86,20 +89,20 @@ impl<O: Outlet> Front<O> {
             DETOURS_A_SERVER.. => now + PEACE,
             _ => now + BREATHER,
         };
-        self.warden.enter(&badge);
+        self.accounts.connect(&identity);
         connection.session =
-            Some(Session::new(now, ticket, badge, near, hello.next_sequence, stays_until));
+            Some(Session::new(now, ticket, identity, near, hello.next_sequence, stays_until));
         connection.speak(now, &mut Vec::new());
         Ok(())
     }
 
     /// The ticket that the client brought, or a new one.
-    fn ticket_for(&mut self, hello: &wire::Hello, badge: &Badge) -> Result<Ticket, Farewell> {
+    fn ticket_for(&mut self, hello: &wire::Hello, identity: &Identity) -> Result<Ticket, Farewell> {
         if hello.avatar > ObjectId::MAX.0 {
             return Err(malformed(&format!("the avatar's id is bad: {}", Refusal::BadId)));
         }
         let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
-        let bearer = badge.fingerprint();
+        let bearer = identity.fingerprint();
         if hello.ticket.is_empty() {
             // An odd stride from a random start: no repeat here, and almost surely none elsewhere.
             self.last_writer = self.last_writer.wrapping_add(0x9E37_79B9_7F4A_7C15);
@@ -172,7 +175,7 @@ impl Session {
     fn new(
         now: Moment,
         ticket: Ticket,
-        badge: Badge,
+        identity: Identity,
         near: Option<Place>,
         resent_below: u64,
         stays_until: Moment,
@@ -188,7 +191,7 @@ impl Session {
         });
         Self {
             ticket,
-            badge,
+            identity,
             watching_since: None,
             resent_below,
             last_sequence: 0,

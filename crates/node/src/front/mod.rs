@@ -1,5 +1,6 @@
 //! The half of a server that faces clients.
 
+mod access;
 mod arrival;
 mod connection;
 mod counters;
@@ -24,11 +25,11 @@ mod team;
 #[cfg(test)]
 mod tests;
 mod track;
-mod warden;
 mod writers;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use meridian_access::{Accounts, Authenticator};
 use meridian_feed::{Delivery, Mirror};
 use meridian_placement::Map;
 use meridian_view::{Key, View};
@@ -44,7 +45,6 @@ use self::{
     seal::Seal,
     seating::Seating,
     strain::Strain,
-    warden::Warden,
 };
 pub use self::{
     connection::{ConnectionId, Outlet},
@@ -70,7 +70,10 @@ pub struct Front<O> {
     /// When the front last ran, and its clock then.
     last_awake: (Moment, Stamp),
     seal: Seal,
-    warden: Warden,
+    /// It matters only to tokens and caps, and may jump.
+    wall_clock: Stamp,
+    authenticator: Authenticator,
+    accounts: Accounts,
     last_writer: u64,
     connections: Connections<O>,
     /// Viewers that may hold objects of which the mirror has yet to hear.
@@ -111,7 +114,9 @@ impl<O: Outlet> Front<O> {
             least_floor: Stamp(0),
             last_awake: (now, Stamp(0)),
             seal: Seal::new(&settings.secret, map.cluster),
-            warden: Warden::new(settings),
+            wall_clock: Stamp(0),
+            authenticator: Authenticator::new(settings.token_keys.clone(), &map.world.name),
+            accounts: Accounts::new(settings.caps),
             last_writer: settings.incarnation,
             connections: Connections::new(),
             arrivals: Vec::new(),
@@ -152,7 +157,7 @@ impl<O: Outlet> Front<O> {
         self.clock = self.clock.max(clock);
         match news {
             News::Message(from, sent, ForFront::Feed(delivery)) => {
-                let lag_us = self.clock.max(self.warden.wall_clock).0.saturating_sub(sent.0);
+                let lag_us = self.clock.max(self.wall_clock).0.saturating_sub(sent.0);
                 self.counters.feed_lag.record(Duration::from_micros(lag_us));
                 self.deliveries.push((from, delivery));
             }
@@ -192,7 +197,7 @@ impl<O: Outlet> Front<O> {
 
     /// What the wall clock reads, which matters only to tokens and caps. It may jump.
     pub fn handle_wall_clock(&mut self, wall_clock: Stamp) {
-        self.warden.wall_clock = wall_clock;
+        self.wall_clock = wall_clock;
     }
 
     /// A client has connected.

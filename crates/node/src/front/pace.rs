@@ -26,7 +26,8 @@ impl<O: Outlet> Front<O> {
         let has_room = (self.gateway.waiting < room && self.spare_intake > 0)
             || self.gateway.waiting_for(id) < LIGHT_WRITER_ERRANDS;
         has_room
-            && !session.is_some_and(|it| self.warden.is_ahead_of_rate(self.next_step, &it.badge))
+            && !session
+                .is_some_and(|it| self.accounts.is_ahead_of_rate(self.next_step, &it.identity))
     }
 
     /// How long the last step took, with the reading before it.

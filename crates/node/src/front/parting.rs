@@ -22,7 +22,7 @@ impl<O: Outlet> Front<O> {
         let was_throttled = connection.session.as_ref().is_some_and(|it| it.is_throttled);
         self.counters.throttled_viewers -= usize::from(was_throttled);
         self.gateway.writers.close(self.next_step, id);
-        connection.session.iter().for_each(|session| self.warden.leave(&session.badge));
+        connection.session.iter().for_each(|session| self.accounts.disconnect(&session.identity));
         self.counters.viewers -= usize::from(connection.viewer.is_some());
         connection.viewer.into_iter().for_each(|viewer| self.view.remove_viewer(viewer));
         Some(connection.outlet)

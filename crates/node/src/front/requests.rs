@@ -10,6 +10,7 @@ use prost::Message;
 
 use super::{
     ConnectionId, Front, Outlet,
+    access::pace,
     connection::{Connection, Farewell, Session},
     recipients::locate,
     track::{Pending, Subject},
@@ -35,7 +36,7 @@ struct OnlyWatch {
 /// Nothing that a player sends may be long, but for its one Watch.
 fn decode(bytes: &[u8], session: Option<&Session>) -> Result<Option<Kind>, Farewell> {
     let Some(player) =
-        session.filter(|it| it.badge.is_player() && bytes.len() > MAX_PLAYER_REQUEST_BYTES)
+        session.filter(|it| it.identity.is_player() && bytes.len() > MAX_PLAYER_REQUEST_BYTES)
     else {
         return Ok(wire::Request::decode(bytes).map_err(Malformed::from)?.kind);
     };
@@ -67,7 +68,7 @@ impl<O: Outlet> Front<O> {
         let stage = session.map(|session| session.watching_since.is_some());
         let kind = decode(bytes, session)?;
         if let Some(session) = session {
-            self.warden.charge(now, &session.badge, weight(kind.as_ref()))?;
+            self.accounts.charge(now, &session.identity, weight(kind.as_ref()))?;
         }
         match (kind, stage) {
             (Some(Kind::Hello(hello)), None) => self.greet(now, id, &hello),
@@ -96,7 +97,7 @@ impl<O: Outlet> Front<O> {
             return Err(malformed("a Submit counts more answers than were sent"));
         }
         session.changes_taken += submit.changes.len() as u64;
-        let window = session.badge.window();
+        let window = session.identity.window();
         if session.changes_taken - submit.answers_read > window.into() {
             let problem =
                 format!("more than {window} changes await their answers; read those first");
@@ -128,7 +129,7 @@ impl<O: Outlet> Front<O> {
         let session = connection.session.as_mut().expect("a Submit follows a Hello");
         let is_in_doubt = sequence < session.resent_below;
         let permit =
-            self.warden.permit(&session.badge, session.ticket.avatar, &change, is_in_doubt);
+            self.accounts.permit(&session.identity, session.ticket.avatar, &change, is_in_doubt);
         let avatar = session.avatar.as_mut().filter(|avatar| avatar.id == change.id);
         let as_avatar = avatar.is_some();
         let verdict = change.validate(land).and(match change.edit {
@@ -145,7 +146,9 @@ impl<O: Outlet> Front<O> {
         }
         let born = if is_in_doubt { session.ticket.started } else { self.clock };
         let subject = Subject::Object(change.id);
-        let pace = self.warden.pace(&session.badge).filter(|_| as_avatar).map(Box::new);
+        let pace = pace(&self.settings.caps, &session.identity, self.wall_clock)
+            .filter(|_| as_avatar)
+            .map(Box::new);
         let errand =
             Errand::Change { change, sequence, retry_depth: 0, age_ms: 0, as_avatar, pace };
         let pending = Pending { errand, number: sequence, born, is_in_doubt };
@@ -171,7 +174,7 @@ impl<O: Outlet> Front<O> {
             return Err(malformed("a Scan names a region that is not on the land"));
         }
         let connection = &mut self.connections[id];
-        if connection.begin_read()?.badge.grant.may_scan() {
+        if connection.begin_read()?.identity.grant().may_scan() {
             self.ask(now, (id, Subject::Region(RegionId(scan.region))), scan.request, Errand::Scan);
         } else {
             connection.give_scan(scan.request, Err(Refusal::Forbidden));

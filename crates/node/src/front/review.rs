@@ -47,7 +47,7 @@ impl<O: Outlet> Front<O> {
         }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
             self.gateway.writers.tidy(now);
-            self.warden.tidy(now);
+            self.accounts.tidy(now);
             self.tell_host(Instruction::Owners { owners: self.owners().collect(), are_new: false });
         }
         self.spare_redirects = match self.seating.is_leaving() {
@@ -76,7 +76,7 @@ impl<O: Outlet> Front<O> {
             return Err(Farewell(Reason::TooSlow, problem.to_owned()));
         }
         let Some(session) = &mut connection.session else { return Ok(()) };
-        session.badge.check_expiry(now)?;
+        session.identity.check_expiry(now)?;
         if session.watching_since.is_none() {
             let problem = "no Watch followed the Welcome; connect again";
             let is_late = now - connection.spoke_at > HANDSHAKE;
@@ -90,7 +90,7 @@ impl<O: Outlet> Front<O> {
             connection.notice.pushed_back = Some(is_pushed_back);
         }
         session.warned_of.retain(|&region| self.mirror.owner(region).is_none());
-        if session.badge.take_renewal(now) {
+        if session.identity.take_renewal(now) {
             self.redirect(now, id, self.settings.me);
         }
         self.mind_avatar(now, id)?;

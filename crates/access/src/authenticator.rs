@@ -1,0 +1,61 @@
+//! Turns the token in a client's Hello into an identity.
+
+use std::time::Duration;
+
+use meridian_world::{Moment, ObjectId, Stamp};
+
+use crate::{Claims, Denial, Identity, TokenKey};
+
+/// Checks login tokens for one world.
+pub struct Authenticator {
+    keys: Vec<TokenKey>,
+    world: String,
+}
+
+impl Authenticator {
+    /// Trusts tokens that one of `keys` signed for `world`. With no keys, everyone is a service.
+    pub fn new(keys: Vec<TokenKey>, world: &str) -> Self {
+        Self { keys, world: world.to_owned() }
+    }
+
+    /// Who bears `token`, if they may view from `avatar`.
+    pub fn authenticate(
+        &self,
+        (now, wall_clock): (Moment, Stamp),
+        token: &str,
+        avatar: Option<ObjectId>,
+    ) -> Result<Identity, Denial> {
+        if self.keys.is_empty() {
+            return Ok(Identity::anonymous_service());
+        }
+        let since_1970 = Duration::from_micros(wall_clock.0);
+        let Claims { grant, expires_s, .. } =
+            Claims::verify(token, &self.keys, &self.world, since_1970)?;
+        if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
+            return Err(Denial::OtherAvatar);
+        }
+        Ok(Identity::new(grant, now, Duration::from_secs(expires_s).saturating_sub(since_1970)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Grant, Rejection, Role};
+
+    #[test]
+    fn a_login_is_renewed_once_and_then_ends_with_its_token() {
+        let key = TokenKey::parse(&[b'k'; 32]).unwrap();
+        let grant = Grant { avatar: Some(ObjectId(7)), ..Grant::new("ada", Role::Player) };
+        let token = key.mint("town", &Claims { grant, expires_s: 1060, starts_s: 0 }).unwrap();
+        let authenticator = Authenticator::new(vec![key], "town");
+        let clocks = (Moment(0), Stamp(1_000_000_000));
+        let log_in = |avatar| authenticator.authenticate(clocks, &token, Some(ObjectId(avatar)));
+        assert_eq!(log_in(8).err(), Some(Denial::OtherAvatar));
+
+        let (mut ada, second) = (log_in(7).unwrap(), |s: u64| Moment(s * 1_000_000));
+        assert_eq!([54, 55, 56].map(|s| ada.take_renewal(second(s))), [false, true, false]);
+        assert_eq!(ada.check_expiry(second(59)), Ok(()));
+        assert_eq!(ada.check_expiry(second(60)), Err(Rejection::Expired.into()));
+    }
+}

@@ -1,0 +1,80 @@
+//! What one connection was let in as, and until when.
+
+use std::time::Duration;
+
+use meridian_world::Moment;
+use ring::digest;
+
+use crate::{Denial, Grant, Rejection, Role, accounts::AccountId};
+
+/// Enough for 30,000 changes a second to ride out a failover. Regions keep a receipt for each
+/// unread answer, so a longer backlog is better left with the client.
+const SERVICE_WINDOW: u32 = 1 << 15;
+const PLAYER_WINDOW: u32 = 1 << 10;
+/// This long before its token expires, a client is asked to connect again with whatever token it
+/// has by then. That is a change of server like any other, so it misses nothing.
+const RENEWAL: Duration = Duration::from_secs(5);
+/// Keeps a token's `exp` from overflowing a moment.
+const LONGEST_LOGIN: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// A client whose token has been checked.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    grant: Grant,
+    /// Only players have one.
+    account: Option<AccountId>,
+    /// On the steady clock, so that a wall clock that jumps throws nobody out.
+    expires_at: Moment,
+    renew_at: Option<Moment>,
+}
+
+impl Identity {
+    pub(crate) fn new(grant: Grant, now: Moment, life: Duration) -> Self {
+        let life = life.min(LONGEST_LOGIN);
+        let renew_at = (life > 2 * RENEWAL).then(|| now + (life - RENEWAL));
+        let account = (grant.role == Role::Player).then(|| AccountId::of(&grant.subject));
+        Self { grant, account, expires_at: now + life, renew_at }
+    }
+
+    pub(crate) fn anonymous_service() -> Self {
+        let grant = Grant::new("", Role::Service);
+        Self { grant, account: None, expires_at: Moment(u64::MAX), renew_at: None }
+    }
+
+    pub(crate) fn account(&self) -> Option<AccountId> {
+        self.account
+    }
+
+    /// What it may do.
+    pub fn grant(&self) -> &Grant {
+        &self.grant
+    }
+
+    /// Whether it is a player, who is not trusted and has caps.
+    pub fn is_player(&self) -> bool {
+        self.account.is_some()
+    }
+
+    /// The most changes that may be waiting for the client to read their answers.
+    pub fn window(&self) -> u32 {
+        if self.is_player() { PLAYER_WINDOW } else { SERVICE_WINDOW }
+    }
+
+    /// Ties a ticket to the grant under which it was issued.
+    pub fn fingerprint(&self) -> [u8; 16] {
+        let Grant { subject, role, avatar, objects } = &self.grant;
+        let grant = postcard::to_stdvec(&(subject, role, avatar, objects)).expect("plain data");
+        let digest = digest::digest(&digest::SHA256, &grant);
+        *digest.as_ref().first_chunk().expect("SHA-256 is longer")
+    }
+
+    /// True once, shortly before the token expires.
+    pub fn take_renewal(&mut self, now: Moment) -> bool {
+        self.renew_at.take_if(|at| now >= *at).is_some()
+    }
+
+    /// Fails once the token has expired.
+    pub fn check_expiry(&self, now: Moment) -> Result<(), Denial> {
+        if now < self.expires_at { Ok(()) } else { Err(Rejection::Expired.into()) }
+    }
+}
