@@ -174,6 +174,6 @@ fn region_snapshots() {
     let regions = hosts.iter().flat_map(|host| host.owned_regions());
     let valid: Vec<_> = regions.map(Region::snapshot).collect();
     fuzz_decoder("region snapshots", Grammar::Varints, &valid, |input| {
-        postcard::from_bytes::<Region>(input).is_ok()
+        Region::decode(input).is_some()
     });
 }

@@ -5,13 +5,17 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Pace, Shipment, handoff::MAX_PARCELS};
+use crate::{
+    Pace, Shipment,
+    format::{MARK, Stored},
+    handoff::MAX_PARCELS,
+};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterId(pub u64);
 
-/// One log entry: a stamp, and all the commands of one slot.
+/// One log entry: a stamp, the mark of its format, and all the commands of one slot.
 ///
 /// Commands stay as their senders encoded them.
 #[derive(Debug)]
@@ -22,21 +26,26 @@ impl Entry {
     ///
     /// `stamp` must be above the clock of every server that sent one of them.
     pub fn encode(stamp: Stamp, commands: &[u8]) -> Vec<u8> {
-        [&stamp.0.to_le_bytes(), commands].concat()
+        [&stamp.0.to_le_bytes(), &MARK[..], commands].concat()
     }
 
     /// Panics on anything else than an entry: a broken log must stop the process.
-    pub(crate) fn decode(entry: &[u8]) -> (Stamp, impl Iterator<Item = Command>) {
-        let (stamp, mut rest) = entry.split_first_chunk().expect("an entry starts with its stamp");
-        let commands = std::iter::from_fn(move || {
+    pub(crate) fn open(entry: &[u8]) -> (Stamp, Stored<'_>) {
+        let (stamp, rest) = entry.split_first_chunk().expect("an entry starts with its stamp");
+        let commands = Stored::of(rest).expect("an entry is in a known format");
+        (Stamp(u64::from_le_bytes(*stamp)), commands)
+    }
+
+    /// Decodes the commands of an entry in the current format.
+    pub(crate) fn commands(mut rest: &[u8]) -> impl Iterator<Item = Command> {
+        std::iter::from_fn(move || {
             if rest.is_empty() {
                 return None;
             }
             let command;
             (command, rest) = postcard::take_from_bytes(rest).expect("an entry holds commands");
             Some(command)
-        });
-        (Stamp(u64::from_le_bytes(*stamp)), commands)
+        })
     }
 }
 

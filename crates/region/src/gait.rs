@@ -8,6 +8,8 @@ use std::num::NonZeroU32;
 use meridian_world::{Place, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::format1;
+
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
 
@@ -56,6 +58,12 @@ impl Gait {
         }
         self.place = to;
         true
+    }
+}
+
+impl From<format1::Gait> for Gait {
+    fn from(format1::Gait { place, walked_until, teleported_at }: format1::Gait) -> Self {
+        Self { place, walked_until, teleported_at }
     }
 }
 

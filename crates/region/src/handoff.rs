@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use meridian_world::{Land, ObjectId, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, record::Record, whereabouts::Hint};
+use crate::{Departure, format1, record::Record, whereabouts::Hint};
 
 /// Keeps a backlog from becoming one huge log entry at the target.
 const MAX_SHIPMENT_PARCELS: usize = 4096;
@@ -152,5 +152,33 @@ impl Inbox {
         self.0
             .entry(shipment.source)
             .and_modify(|admitted| *admitted = shipment.first.min(*admitted));
+    }
+}
+
+impl From<format1::Parcel> for Parcel {
+    fn from(old: format1::Parcel) -> Self {
+        match old {
+            format1::Parcel::Record { id, record, departed } => {
+                Self::Record { id, record: Box::new((*record).into()), departed }
+            }
+            format1::Parcel::Hints(hints) => {
+                Self::Hints(hints.into_iter().map(|(id, hint)| (id, hint.into())).collect())
+            }
+        }
+    }
+}
+
+impl From<format1::Outbox> for Outbox {
+    fn from(format1::Outbox { confirmed, waiting }: format1::Outbox) -> Self {
+        let upgrade = |queue: VecDeque<_>| queue.into_iter().map(Parcel::from).collect();
+        let waiting = waiting.into_iter().map(|(target, queue)| (target, upgrade(queue))).collect();
+        Self { confirmed, waiting }
+    }
+}
+
+impl From<BTreeMap<RegionId, u64>> for Inbox {
+    /// From format 1, which had how many parcels had been admitted from each source.
+    fn from(admitted: BTreeMap<RegionId, u64>) -> Self {
+        Self(admitted)
     }
 }

@@ -13,6 +13,8 @@
 mod command;
 mod effects;
 mod encoding;
+mod format;
+mod format1;
 mod gait;
 mod handoff;
 mod packing;

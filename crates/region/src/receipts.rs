@@ -4,7 +4,7 @@ use meridian_world::{Outcome, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::WriterId;
+use crate::{WriterId, format1};
 
 /// Past this many writers, an object forgets those that have been quiet for [`QUIET_US`].
 const USUAL_WRITERS: usize = 8;
@@ -115,6 +115,16 @@ impl Receipts {
             self.forgotten = self.forgotten.max(Some(newest.stamp));
             self.kept.retain(|kept| kept.writer != newest.writer);
         }
+    }
+}
+
+impl From<format1::Receipts> for Receipts {
+    fn from(old: format1::Receipts) -> Self {
+        let kept = old.kept.into_iter().map(|it| Receipt {
+            streak: it.streak,
+            ..Receipt::new(it.writer, it.sequence, it.outcome, it.stamp)
+        });
+        Self { kept: kept.collect(), forgotten: old.forgotten }
     }
 }
 

@@ -6,7 +6,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, Pace, Transition, WriterId, gait::Gait, receipts::Receipts};
+use crate::{Departure, Pace, Transition, WriterId, format1, gait::Gait, receipts::Receipts};
 
 /// An id's object, or what remains of it after a deletion.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,5 +123,16 @@ impl Record {
         let login = self.body.as_mut()?.login.as_mut()?;
         login.silent_sweeps = login.silent_sweeps.saturating_add(1);
         Some(login.silent_sweeps)
+    }
+}
+
+impl From<format1::Record> for Record {
+    fn from(old: format1::Record) -> Self {
+        let body = old.body.map(|format1::Body { pose, data, login }| {
+            let login = login.map(|(writer, silent_sweeps)| Login { writer, silent_sweeps });
+            Body { pose, data, login }
+        });
+        let gait = old.gait.map(|gait| Box::new(gait.into()));
+        Self { version: old.version, body, receipts: old.receipts.into(), gait }
     }
 }

@@ -11,6 +11,8 @@ pub use self::snapshot::SnapshotPart;
 use crate::{
     Answer, Batch, Command, Contents, Departure, Effects, Entry, Errand, Request, Shipment,
     Transition,
+    format::Stored,
+    format1,
     handoff::{Inbox, Outbox, Parcel},
     receipts::Receipt,
     record::Record,
@@ -33,6 +35,9 @@ pub struct Region {
     outbox: Outbox,
     inbox: Inbox,
     whereabouts: Whereabouts,
+    /// The real state, for as long as the log has had no entry in the current format.
+    #[serde(skip)]
+    format1: Option<Box<format1::Region>>,
     #[cfg(feature = "planted-bugs")]
     #[serde(skip)]
     admits_twice: bool,
@@ -56,6 +61,7 @@ impl Region {
             outbox: Outbox::default(),
             inbox: Inbox::default(),
             whereabouts: Whereabouts::default(),
+            format1: None,
             #[cfg(feature = "planted-bugs")]
             admits_twice: false,
         }
@@ -63,9 +69,19 @@ impl Region {
 
     /// Applies one committed [`Entry`].
     pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
-        let (proposed, commands) = Entry::decode(entry);
+        let (proposed, commands) = Entry::open(entry);
         self.stamp = proposed.max(self.stamp.next());
-        for command in commands {
+        let commands = match commands {
+            Stored::Current(commands) => commands,
+            Stored::Format1(commands) => {
+                let old = self.format1.as_mut().expect("formats only rise along a log");
+                return old.apply(proposed, commands);
+            }
+        };
+        if let Some(old) = self.format1.take() {
+            self.upgrade(*old);
+        }
+        for command in Entry::commands(commands) {
             match command {
                 Command::Serve(batch) => self.serve(batch, effects),
                 Command::Admit(shipment) => self.admit(shipment, effects),

@@ -134,10 +134,11 @@ impl Model for Handoff {
 }
 
 /// Stamps count commits, repeats included, so they would make the states endless. They decide
-/// nothing here. A snapshot starts with the region's id and land, and then its stamp.
+/// nothing here. A snapshot starts with its format's three bytes, the region's id and land, and
+/// then its stamp.
 fn stop_the_clock(region: &mut Region) {
     let mut snapshot = region.snapshot();
-    snapshot[postcard::to_stdvec(&(region.id(), LAND)).unwrap().len()] = 0;
+    snapshot[3 + postcard::to_stdvec(&(region.id(), LAND)).unwrap().len()] = 0;
     *region = Region::restore(&snapshot);
     assert_eq!(region.stamp().0, 0);
 }

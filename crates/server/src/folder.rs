@@ -12,7 +12,9 @@ use meridian_world::ServerId;
 use serde::Deserialize;
 
 /// The version of everything in a data folder. Raise it when a stored type changes.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// A folder in this format or a later one is taken over as it is.
+const OLDEST_FORMAT: u32 = 1;
 const LABEL: &str = "identity.toml";
 
 /// Holds the folder's lock for as long as it lives.
@@ -48,6 +50,10 @@ impl Folder {
         };
         if let Ok(found) = toml::from_slice(&text) {
             check(&found, &cluster, server)?;
+            if found.format < FORMAT {
+                // The release that wrote it must refuse it from now on.
+                folder.label(&cluster, server)?;
+            }
         } else {
             folder.set_log_aside(on_damage)?;
             folder.label(&cluster, server)?;
@@ -91,8 +97,9 @@ impl Folder {
 
 fn check(found: &Label, cluster: &str, server: ServerId) -> Result<()> {
     ensure!(
-        found.format == FORMAT,
-        "it is in format {}, and this program knows only {FORMAT}; run the release that wrote it",
+        (OLDEST_FORMAT..=FORMAT).contains(&found.format),
+        "it is in format {}, and this program knows only {OLDEST_FORMAT} to {FORMAT}; \
+         run the release that wrote it",
         found.format
     );
     ensure!(

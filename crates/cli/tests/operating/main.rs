@@ -6,3 +6,4 @@ mod lifetime;
 mod monitoring;
 mod stage;
 mod up;
+mod upgrade;

@@ -5,7 +5,12 @@ use std::hint::black_box;
 use meridian_world::ObjectId;
 
 use super::Region;
-use crate::{append, record::Record};
+use crate::{
+    append,
+    format::{MARK, Stored},
+    format1,
+    record::Record,
+};
 
 /// A few milliseconds of work. An ordinary region is one part.
 const PART_RECORDS: usize = 8192;
@@ -37,6 +42,9 @@ impl Region {
 
     /// The same, where `share_out` sees to it that each part is encoded once.
     pub fn snapshot_with(&self, share_out: impl FnOnce(&mut [SnapshotPart<'_>])) -> Vec<u8> {
+        if let Some(old) = &self.format1 {
+            return postcard::to_extend(old, Vec::new()).expect("a Vec has room for anything");
+        }
         let records = Vec::from_iter(&self.records);
         let parts =
             records.chunks(PART_RECORDS).map(|records| SnapshotPart { records, bytes: Vec::new() });
@@ -45,6 +53,7 @@ impl Region {
 
         // The fields in order, as `Deserialize` expects them. A map is its length and its pairs.
         let mut snapshot = Vec::with_capacity(records.len() * USUAL_RECORD_BYTES);
+        snapshot.extend_from_slice(&MARK);
         append(&(self.id, self.land, self.stamp, records.len()), &mut snapshot);
         parts.iter().for_each(|part| snapshot.extend_from_slice(&part.bytes));
         append(&(&self.outbox, &self.inbox, &self.whereabouts), &mut snapshot);
@@ -53,7 +62,27 @@ impl Region {
 
     /// Panics on anything else than a snapshot: broken storage must stop the process.
     pub fn restore(snapshot: &[u8]) -> Self {
-        postcard::from_bytes(snapshot).expect("a snapshot holds a region")
+        Self::decode(snapshot).expect("a snapshot holds a region, in a known format")
+    }
+
+    /// The region in a snapshot of any known format, if that is what `snapshot` is.
+    pub fn decode(snapshot: &[u8]) -> Option<Self> {
+        match Stored::of(snapshot)? {
+            Stored::Current(state) => postcard::from_bytes(state).ok(),
+            Stored::Format1(state) => {
+                let old: Box<format1::Region> = postcard::from_bytes(state).ok()?;
+                let empty = Self { stamp: old.stamp, ..Self::new(old.id, old.land) };
+                Some(Self { format1: Some(old), ..empty })
+            }
+        }
+    }
+
+    /// Takes over a state of format 1. Fields that it lacks stay as in a new region.
+    pub(super) fn upgrade(&mut self, old: format1::Region) {
+        self.records = old.records.into_iter().map(|(id, record)| (id, record.into())).collect();
+        self.outbox = old.outbox.into();
+        self.inbox = old.inbox.into();
+        self.whereabouts = old.whereabouts.into();
     }
 }
 

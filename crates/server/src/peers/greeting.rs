@@ -4,7 +4,7 @@ use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
 /// The version of everything that servers say to each other. Raise it when a message changes.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Greeting {

@@ -1,0 +1,94 @@
+//! The commands in a log entry of format 1.
+
+use std::num::NonZeroU32;
+
+use meridian_world::{Change, Edit, ObjectId, Patch, Place, RegionId, Rotation, ServerId, Stamp};
+use serde::Deserialize;
+
+use super::Parcel;
+use crate::WriterId;
+
+#[derive(Deserialize)]
+pub(super) enum Command {
+    Serve(Batch),
+    Admit(Shipment),
+    Confirm { target: RegionId, admitted: u64 },
+    Report,
+    Sweep,
+    Pursue { batch: Batch, hops_left: u8 },
+}
+
+#[derive(Deserialize)]
+pub(super) struct Shipment {
+    pub source: RegionId,
+    pub confirmed: u64,
+    pub first: u64,
+    pub parcels: Vec<Parcel>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Batch {
+    _gateway: ServerId,
+    _number: u64,
+    sent: Stamp,
+    items: Vec<Item>,
+}
+
+#[derive(Deserialize)]
+enum Item {
+    Writer(WriterId),
+    Move(ObjectId, Place, Option<u32>, Option<Rotation>, Retry),
+    Other(Errand),
+}
+
+#[derive(Deserialize)]
+pub(super) enum Errand {
+    Change(Change, Retry, Option<Pace>),
+    Touch(ObjectId),
+    Read(ObjectId),
+    Scan,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct Retry {
+    pub sequence: u64,
+    pub retry_depth: u64,
+    pub age_ms: u64,
+    pub as_avatar: bool,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct Pace {
+    pub at: Stamp,
+    pub speed_mm_per_s: NonZeroU32,
+    pub teleport_gap_s: u32,
+}
+
+impl Batch {
+    /// When it was sent, and each errand with its writer.
+    pub fn unpack(self) -> (Stamp, Vec<(WriterId, Errand)>) {
+        let (mut requests, mut writer) = (Vec::new(), WriterId(0));
+        for item in self.items {
+            match item {
+                Item::Writer(next) => writer = next,
+                Item::Move(id, place, size_mm, rotation, retry) => {
+                    let patch = Patch { place: Some(place), size_mm, rotation, data: None };
+                    let change = Change { id, edit: Edit::Update(patch), expected: None };
+                    requests.push((writer, Errand::Change(change, retry, None)));
+                }
+                Item::Other(errand) => requests.push((writer, errand)),
+            }
+        }
+        (self.sent, requests)
+    }
+}
+
+impl Errand {
+    pub fn object(&self) -> Option<ObjectId> {
+        match self {
+            Self::Change(change, ..) => Some(change.id),
+            Self::Touch(id) | Self::Read(id) => Some(*id),
+            Self::Scan => None,
+        }
+    }
+}

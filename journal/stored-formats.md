@@ -1,0 +1,25 @@
+# Reading what an older release stored
+
+## Problem
+
+A region's snapshots and log entries were plain postcard, with no format number. Adding one field would have made
+every stored world unreadable, and two fixes needed new fields at once. Changing a *rule* is as dangerous as changing a field:
+a server replays its log at every start, and a change that was refused under the old rule might be made under the new one.
+
+## Options
+
+These were weighed on paper.
+
+| design | cost |
+| --- | --- |
+| Export with the old release, and import with the new | Versions start afresh, and avatars and the records of deleted ids are lost. |
+| One state machine, with a branch wherever the formats differ | The least code today. But each later change to a rule must remember the old entries, and nothing makes it. |
+| **A frozen copy of the old types and rules** | About 480 lines that are never edited. They give no answers and publish nothing. |
+
+## Choice
+
+The frozen copy, in `region/src/format1`. New snapshots and entries start with a mark that the old format could never
+have written. A region that was restored from an old snapshot stays in the old form, and even takes its snapshots in it, until
+its first marked entry. That is the same point in the log for every replica, wherever each took its last snapshot.
+
+`cargo test -p meridian-cli --test operating upgrade` opens a world that 50ae1f8 wrote, on real processes.
