@@ -5,12 +5,15 @@ use std::{
     net::SocketAddr,
     ops::Range,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
-use meridian_bots::{Bench, Credentials, FaultPlan, Hiring, LocalVenue, Page, Venue, Witnesses};
-use meridian_workloads::{Recipe, Script, Workload};
+use meridian_bots::{
+    Bench, Credentials, Distances, FaultPlan, Hiring, LocalVenue, Page, Venue, Witnesses,
+};
+use meridian_workloads::{Links, Recipe, Script, Workload};
 use tempfile::TempDir;
 
 use crate::{directory::Location, progress::ProgressLine};
@@ -39,6 +42,10 @@ pub struct Args {
     /// The avatars in a concert or crowd [default: 20,000 times the scale]
     #[arg(long, value_name = "N")]
     fans: Option<u32>,
+    /// Delay every avatar's connection: `local` for not at all, a round trip in milliseconds, or
+    /// `internet` for a mix from 20 to 200.
+    #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
+    links: Links,
     /// How many avatars to check in full [default: 200, and at least four a server]
     #[arg(long, value_name = "N|all")]
     witnesses: Option<Witnesses>,
@@ -99,6 +106,10 @@ struct Elsewhere {
     /// A log of the faults that are injected into that cluster. It is read after the run.
     #[arg(long, value_name = "FILE", conflicts_with = "servers")]
     fault_log: Option<PathBuf>,
+    /// The round trip that the real network has between the avatars' workers and the servers. It
+    /// is not added, but the checker allows for it.
+    #[arg(long, value_name = "MS", default_value_t = 0, conflicts_with = "servers")]
+    real_round_trip: u16,
     /// Start no workers, and wait here for those of `meridian bots`.
     #[arg(long, value_name = "ADDRESS", requires = "workers")]
     listen: Option<SocketAddr>,
@@ -116,11 +127,13 @@ pub fn run(args: Args) -> Result<()> {
     let (script, overload_ms) = args.script(seed)?;
     let history = Folder::new(args.record.as_deref(), meridian_bots::history_folder)?;
     let data = Folder::new(args.local.data.as_deref(), folder_on_a_real_disk)?;
-    let Elsewhere { listen, workers, meters, .. } = args.elsewhere;
+    let Elsewhere { listen, workers, meters, real_round_trip, .. } = args.elsewhere;
+    let real_round_trip = Duration::from_millis(real_round_trip.into());
     let bench = Bench {
         binary: env::current_exe()?,
         venue: args.venue(&data.path)?,
         hiring: Hiring { listen, workers, meters },
+        distances: Distances { links: args.links, seed, real_round_trip },
         witnesses: args.witnesses,
         seed,
         overload_ms,

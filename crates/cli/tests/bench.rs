@@ -12,7 +12,7 @@ use std::{
 };
 
 use meridian_launcher::{ClusterPlan, LocalCluster, Port};
-use meridian_workloads::{Recipe, Workload};
+use meridian_workloads::{Recipe, Script, Workload};
 use serde_json::Value;
 use tempfile::tempdir;
 
@@ -169,6 +169,38 @@ fn a_script_is_played_on_one_server_and_its_record_can_be_checked_again() {
 
     let again = all_said(&meridian(folder.path(), "check history").output().unwrap());
     assert!(again.contains("Checked 44 changes"), "{again}");
+}
+
+#[test]
+fn links_delay_the_avatars_and_the_history_says_by_how_much() {
+    let folder = tempdir().unwrap();
+    write_script(folder.path(), MOVES);
+    let figures = check_in(folder.path(), "--script . --servers 1 --tls --links 150 --record run");
+    let figure = |key: &str, rank: &str| figures[key][rank].as_f64().unwrap();
+    // Three round trips open the guest's connection, and a fourth brings its first frame.
+    assert!(figure("login_ms", "max") >= 600.0 && figure("ack_ms", "max") >= 150.0, "{figures}");
+    assert!((2.0..=4.0).contains(&figure("mirrored_objects", "max")), "{figures}");
+    // Each avatar says so once as a writer and once as a witness, and no service does.
+    assert_eq!(round_trips_us(&folder.path().join("run")), ["150000"; 4]);
+}
+
+fn round_trips_us(history: &Path) -> Vec<String> {
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let logs = entries(history).flat_map(|part| entries(&part.path()).collect::<Vec<_>>());
+    let text: String = logs.map(|log| fs::read_to_string(log.path()).unwrap()).collect();
+    let lines = text.lines().filter(|line| line.starts_with("round-trip"));
+    lines.filter_map(|line| Some(line.rsplit_once(' ')?.1.to_owned())).collect()
+}
+
+#[test]
+fn a_real_round_trip_is_told_to_the_checker_with_the_links_on_a_running_cluster() {
+    let folder = tempdir().unwrap();
+    write_script(folder.path(), MOVES);
+    let world = Script::read(folder.path()).unwrap().world;
+    let cluster = LocalCluster::start(ClusterPlan::new(MERIDIAN, folder.path(), world, 1)).unwrap();
+    let words = "--script . --meters 1 --links 20 --real-round-trip 80 --record run --join";
+    check_in(folder.path(), &format!("{words} {}", cluster.urls()[0]));
+    assert_eq!(round_trips_us(&folder.path().join("run")), ["100000"; 4]);
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub struct Socket {
     upgrade: Option<Box<Upgrade>>,
     decoder: Decoder,
     is_closed: bool,
+    leaves_pings: bool,
 }
 
 impl Socket {
@@ -62,7 +63,13 @@ impl Socket {
     }
 
     fn new(stream: Stream, upgrade: Upgrade, decoder: Decoder) -> Self {
-        Self { stream, upgrade: Some(Box::new(upgrade)), decoder, is_closed: false }
+        Self {
+            stream,
+            upgrade: Some(Box::new(upgrade)),
+            decoder,
+            is_closed: false,
+            leaves_pings: false,
+        }
     }
 
     /// Has `registry` report this socket's events, each of which goes to [`Self::handle_event`].
@@ -121,12 +128,29 @@ impl Socket {
             read = &mut [];
         }
         let decoded = self.decoder.decode(read, &mut inbox.messages);
-        if let Some(ping) = self.decoder.ping.take()
-            && self.backlog_bytes() < MAX_PONG_BACKLOG_BYTES
+        if !self.leaves_pings
+            && let Some(ping) = self.take_ping()
         {
-            self.send_fragment(OpCode::Control(Control::Pong), &ping);
+            self.send_pong(&ping);
         }
         decoded
+    }
+
+    /// Leaves pings for the caller to answer, as a test that imitates a distant client must.
+    pub fn leave_pings(&mut self) {
+        self.leaves_pings = true;
+    }
+
+    /// The payload of the latest ping that has been received and not answered.
+    pub fn take_ping(&mut self) -> Option<Vec<u8>> {
+        self.decoder.ping.take()
+    }
+
+    /// Answers a ping, unless there is a long backlog.
+    pub fn send_pong(&mut self, payload: &[u8]) {
+        if self.backlog_bytes() < MAX_PONG_BACKLOG_BYTES {
+            self.send_fragment(OpCode::Control(Control::Pong), payload);
+        }
     }
 
     /// Sends one message, or keeps it until it can be sent. A failure shows at the next receive.

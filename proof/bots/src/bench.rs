@@ -13,7 +13,7 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment};
 
 use crate::{
-    Credentials, Figures, Hiring, Progress, Stage, Venue, Watcher, Witnesses,
+    Credentials, Distances, Figures, Hiring, Progress, Stage, Venue, Watcher, Witnesses,
     casting::busiest_region,
     clock::{Clock, after},
     conductor::Conductor,
@@ -21,6 +21,7 @@ use crate::{
     faults::{Injected, Saboteur},
     figures::Observed,
     meter::Meter,
+    mirrors::MirrorMeter,
 };
 
 /// One measurement, ready to be made.
@@ -31,6 +32,8 @@ pub struct Bench {
     pub venue: Venue,
     /// The workers.
     pub hiring: Hiring,
+    /// How far the avatars are from the servers.
+    pub distances: Distances,
     /// How many avatars to check in full. Without this, the usual number.
     pub witnesses: Option<Witnesses>,
     /// Draws the witnesses, and the targets of faults.
@@ -79,6 +82,8 @@ impl Bench {
             credentials,
             saboteur,
             meter,
+            mirrors: MirrorMeter::default(),
+            distances: self.distances,
         };
 
         let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
@@ -102,7 +107,7 @@ impl Bench {
         conductor.play(start, timed_ms)?;
         let (end, unsettled_changes) = conductor.settle()?;
 
-        let Conductor { crew, saboteur, meter, .. } = conductor;
+        let Conductor { crew, saboteur, meter, mirrors, .. } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let (totals, clock_error_us) = crew.finish()?;
         let Injected { faults, excuses } = self.injected(saboteur, &clock, start)?;
@@ -115,7 +120,17 @@ impl Bench {
         let (servers, timed) = (urls.len(), timed.end - timed.start);
         Ok((
             run,
-            Observed { seed: self.seed, servers, viewers, timed, totals, usage, unsettled_changes },
+            Observed {
+                seed: self.seed,
+                servers,
+                viewers,
+                timed,
+                totals,
+                usage,
+                unsettled_changes,
+                distances: self.distances,
+                mirrors: mirrors.finish(),
+            },
         ))
     }
 
@@ -144,8 +159,18 @@ pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Resu
     let (clock, map) = (Clock::start(), Some(map.clone()));
     let (crew, meter) = (Crew::new(clock, None), Meter::default());
     let credentials = Credentials::default();
-    let mut conductor =
-        Conductor { clock, crew, watcher, cluster: None, map, credentials, saboteur: None, meter };
+    let mut conductor = Conductor {
+        clock,
+        crew,
+        watcher,
+        cluster: None,
+        map,
+        credentials,
+        saboteur: None,
+        meter,
+        mirrors: MirrorMeter::default(),
+        distances: Distances::default(),
+    };
     conductor.set_up(binary, &Hiring::default(), script, &HashSet::default(), &urls)?;
     let start = conductor.start()?;
     conductor.play(start, 0..script.duration_ms)

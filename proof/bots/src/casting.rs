@@ -91,6 +91,7 @@ impl<'a> Casting<'a> {
                 urls: urls.to_vec(),
                 part: None,
                 passes: Default::default(),
+                distances: Default::default(),
                 role,
             }));
         }

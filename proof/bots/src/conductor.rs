@@ -9,13 +9,14 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment, ObjectId, RegionId};
 
 use crate::{
-    Credentials, Hiring,
+    Credentials, Distances, Hiring,
     casting::Casting,
     clock::{Clock, after},
     crew::Crew,
     faults::Saboteur,
     link::{Order, Phase, Pulse},
     meter::Meter,
+    mirrors::MirrorMeter,
 };
 
 const TURN: Duration = Duration::from_millis(100);
@@ -83,6 +84,8 @@ pub struct Conductor<'a> {
     pub credentials: Credentials,
     pub saboteur: Option<Saboteur>,
     pub meter: Meter,
+    pub mirrors: MirrorMeter,
+    pub distances: Distances,
 }
 
 impl Conductor<'_> {
@@ -112,6 +115,7 @@ impl Conductor<'_> {
         let mut shares = casting.shares(urls, |region| entries[region.index()]);
         for share in &mut shares {
             share.passes = self.credentials.passes(&share.script)?;
+            share.distances = self.distances;
         }
         self.crew.deal(shares)?;
 
@@ -219,6 +223,7 @@ impl Conductor<'_> {
     fn sample(&mut self) {
         if let Some(cluster) = &self.cluster {
             self.meter.record_cluster(self.clock.now(), cluster);
+            self.mirrors.sample_if_due(self.clock.now(), cluster);
         }
     }
 }

@@ -6,7 +6,7 @@ use hdrhistogram::Histogram;
 use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
-use crate::{Tally, Usage, link::Totals, worker::MAX_UNREAD};
+use crate::{Distances, MirrorSizes, Tally, Usage, link::Totals, worker::MAX_UNREAD};
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
 const MAX_LATENESS_MS: f64 = 20.0;
@@ -22,6 +22,8 @@ pub(crate) struct Observed {
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
+    pub distances: Distances,
+    pub mirrors: Option<MirrorSizes>,
 }
 
 /// A run's figures. docs/benchmarking.md defines each; rates are means over the timed part.
@@ -32,6 +34,8 @@ pub struct Figures {
     pub workload: String,
     pub seed: u64,
     pub servers: usize,
+    pub links: String,
+    pub real_round_trip_ms: f64,
     pub workers: usize,
     pub timed_s: f64,
     pub viewers: u64,
@@ -44,6 +48,7 @@ pub struct Figures {
     pub server_cores: Option<f64>,
     pub busiest_server_cores: Option<f64>,
     pub server_rss_mb: Option<f64>,
+    pub mirrored_objects: Option<MirrorSizes>,
     pub bytes_per_update: f64,
     pub viewer_bytes_per_s_max: f64,
     pub bot_lateness_ms: Percentiles,
@@ -60,7 +65,17 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(run: &Run, observed: Observed, report: Report) -> Self {
-        let Observed { seed, servers, viewers, timed, totals, usage, unsettled_changes } = observed;
+        let Observed {
+            seed,
+            servers,
+            viewers,
+            timed,
+            totals,
+            usage,
+            unsettled_changes,
+            distances,
+            mirrors,
+        } = observed;
         let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
         for worker in &totals {
             tally += worker.tally;
@@ -80,6 +95,8 @@ impl Figures {
             workload: run.world.name.clone(),
             seed,
             servers,
+            links: distances.links.to_string(),
+            real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
             workers: totals.len(),
             timed_s: timed.as_secs_f64(),
             viewers,
@@ -94,6 +111,7 @@ impl Figures {
             server_cores: usage.map(|usage| usage.cores),
             busiest_server_cores: usage.map(|usage| usage.busiest_cores),
             server_rss_mb: usage.map(|usage| usage.rss_bytes as f64 / 1e6),
+            mirrored_objects: mirrors,
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
@@ -156,8 +174,11 @@ fn lateness(totals: &[Totals]) -> Percentiles {
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { workload, servers, seed, timed_s, viewers, workers, .. } = self;
-        writeln!(f, "{workload} on {servers} servers, seed {seed}, timed for {timed_s:.0} s\n")?;
+        let Self { workload, servers, seed, timed_s, viewers, workers, links, .. } = self;
+        writeln!(
+            f,
+            "{workload} on {servers} servers, seed {seed}, links {links}, timed for {timed_s:.0} s\n"
+        )?;
         writeln!(
             f,
             "  load     {viewers} viewers; {} changes, {} handoffs and {} changes of server a second",
@@ -179,6 +200,9 @@ impl fmt::Display for Figures {
                 *viewers as f64 / cores,
             )?,
             _ => writeln!(f, "  servers  not measured: see --meters")?,
+        }
+        if let Some(MirrorSizes { mean, max }) = self.mirrored_objects {
+            writeln!(f, "  mirrors  {mean:.0} objects on average, and {max} at most")?;
         }
         writeln!(
             f,

@@ -12,7 +12,7 @@ use meridian_workloads::Script;
 use meridian_world::Moment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Usage, passes::Passes, tally::Tally, worker::Backlog};
+use crate::{Distances, Usage, passes::Passes, tally::Tally, worker::Backlog};
 
 /// Both ends must be the same release, since these messages have no versions of their own.
 pub const GREETING: &str = concat!("meridian bots ", env!("CARGO_PKG_VERSION"));
@@ -67,6 +67,7 @@ pub struct Share {
     /// The name of this worker's part of the history. Without one, nothing is recorded.
     pub part: Option<String>,
     pub passes: Passes,
+    pub distances: Distances,
 }
 
 impl Share {
@@ -81,6 +82,7 @@ impl Share {
             lanes: 1,
             part: None,
             passes: Passes::default(),
+            distances: Distances::default(),
         }
     }
 }

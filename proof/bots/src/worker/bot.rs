@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_checker::{ChangeLog, Recorder, SightLog};
 use meridian_client::{CloseReason, Config, ConnectionId, Error, Event, Session, Status};
+use meridian_workloads::Latency;
 use meridian_world::{Change, Edit, HashMap, Moment, ObjectId, Outcome, Place, RegionId, Version};
 
 use super::{eyes::Eyes, lines::News};
-use crate::{passes::Passes, tally::Tally};
+use crate::{link::Share, tally::Tally};
 
 /// Longer than any outage that a fault plan would sit through.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -35,6 +36,10 @@ pub struct Bot<E> {
     pub avatar: Option<ObjectId>,
     /// What it was sent during the timed part.
     pub timed_bytes: u64,
+    /// What the worker adds to its connections.
+    pub latency: Latency,
+    /// What the checker is told, unless it is in the datacentre.
+    round_trip: Option<Duration>,
     number: u64,
     sights: Option<SightLog>,
     has_connected: bool,
@@ -47,15 +52,18 @@ impl<E: Eyes> Bot<E> {
         number: usize,
         urls: Vec<String>,
         avatar: Option<(ObjectId, Place)>,
-        passes: &Passes,
+        share: &Share,
         now: Moment,
     ) -> Self {
-        let token = passes.token(avatar.map(|(id, _)| id));
+        let id = avatar.map(|(id, _)| id);
+        let token = share.passes.token(id);
         let config = Config { avatar, token, patience: PATIENCE, ..Config::new(urls) };
         Self {
             session: Session::new(config, rand::random(), now),
-            avatar: avatar.map(|(id, _)| id),
+            avatar: id,
             timed_bytes: 0,
+            latency: share.distances.latency(id),
+            round_trip: share.distances.round_trip(id),
             number: number as u64,
             sights: None,
             has_connected: false,
@@ -71,12 +79,18 @@ impl<E: Eyes> Bot<E> {
             Err(_) => return,
         };
         if let Some(log) = &mut books.changes {
+            if let (1, Some(round_trip)) = (sequence, self.round_trip) {
+                log.round_trip(self.number, scheduled, round_trip);
+            }
             log.submit(self.number, sequence, scheduled, change);
         }
         if let Edit::Login(..) = change.edit {
             *books.logins.entry(change.id).or_default() += 1;
             let recorder = books.recorder.as_ref().filter(|_| E::CAN_WITNESS);
             self.sights = recorder.map(|recorder| recorder.witness(change.id, scheduled));
+            if let (Some(sights), Some(round_trip)) = (&mut self.sights, self.round_trip) {
+                sights.round_trip(round_trip);
+            }
         }
         self.is_leaving |= change.edit == Edit::Delete && self.avatar.is_some();
     }
@@ -91,9 +105,10 @@ impl<E: Eyes> Bot<E> {
     }
 
     pub fn handle_news(&mut self, now: Moment, id: ConnectionId, news: News, books: &mut Books) {
-        let message = match news {
+        let message = match &news {
             News::Opened => return self.session.handle_opened(id),
-            News::Closed(problem) => return self.session.handle_closed(now, id, &problem),
+            News::Closed(problem) => return self.session.handle_closed(now, id, problem),
+            News::Ping(_) => return,
             News::Message(message) => message,
         };
         let look = |eyes: &mut E, frame: &[u8]| eyes.look(now, frame, self.sights.as_mut());

@@ -1,11 +1,11 @@
 //! All of one worker's sockets.
 
-use std::{io, mem, time::Duration};
+use std::{borrow::Cow, io, mem, time::Duration};
 
-use meridian_client::{Action, ConnectionId};
+use meridian_client::ConnectionId;
 use meridian_socket::{ClientTls, Inbox, Socket};
 use meridian_world::HashMap;
-use mio::{Events, Poll, Token};
+use mio::{Events, Poll, Registry, Token};
 
 const EVENTS_A_POLL: usize = 1024;
 
@@ -26,20 +26,68 @@ impl LineId {
     }
 }
 
+/// What to do with a line.
+pub enum Command {
+    /// A distant line only opens its TCP connection, and doesn't answer pings by itself.
+    Dial {
+        url: String,
+        is_distant: bool,
+    },
+    /// Lets a distant line go on to TLS and the WebSocket upgrade.
+    Upgrade,
+    Send(Vec<u8>),
+    Pong(Vec<u8>),
+    Close,
+}
+
 /// What happened on a line.
 pub enum News<'a> {
     Opened,
-    Message(&'a [u8]),
+    Message(Cow<'a, [u8]>),
+    /// Only on a distant line.
+    Ping(Vec<u8>),
     Closed(String),
+}
+
+impl News<'_> {
+    pub fn into_owned(self) -> News<'static> {
+        match self {
+            Self::Opened => News::Opened,
+            Self::Message(message) => News::Message(message.into_owned().into()),
+            Self::Ping(payload) => News::Ping(payload),
+            Self::Closed(problem) => News::Closed(problem),
+        }
+    }
 }
 
 struct Line {
     url: String,
     /// None until it is dialled.
     socket: Option<Socket>,
+    is_distant: bool,
+    /// Its socket isn't told that it can write, and so sends nothing.
+    is_held: bool,
 }
 
-/// Does what sessions ask, and can make servers seem to be behind a broken network.
+impl Line {
+    fn dial(&mut self, tls: Option<&ClientTls>, registry: &Registry, id: LineId) -> io::Result<()> {
+        let socket = self.socket.insert(Socket::connect(&self.url, tls)?);
+        if self.is_distant {
+            socket.leave_pings();
+        }
+        socket.register(registry, id.token())
+    }
+
+    /// Registering the socket anew makes the kernel repeat the events that were ignored.
+    fn release(&mut self, registry: &Registry, id: LineId) -> io::Result<()> {
+        self.is_held = false;
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        socket.deregister(registry)?;
+        socket.register(registry, id.token())
+    }
+}
+
+/// Does what it is told at once, and can make servers seem to be behind a broken network.
 pub struct Lines {
     poll: Poll,
     events: Events,
@@ -51,7 +99,7 @@ pub struct Lines {
     failed: HashMap<LineId, String>,
     cut_off: Vec<String>,
     /// What is stuck on its way to a server that is cut off. Like TCP, it arrives late, not never.
-    stuck: Vec<(usize, Action)>,
+    stuck: Vec<(LineId, Command)>,
 }
 
 impl Lines {
@@ -72,34 +120,37 @@ impl Lines {
     /// Lets nothing pass to or from exactly these servers, in either direction.
     pub fn cut_off(&mut self, urls: Vec<String>) {
         self.cut_off = urls;
-        for (bot, action) in mem::take(&mut self.stuck) {
-            self.act(bot, action);
+        for (id, command) in mem::take(&mut self.stuck) {
+            self.obey(id, command);
         }
         self.ready.extend(self.lines.keys());
     }
 
-    pub fn act(&mut self, bot: usize, action: Action) {
-        let (Action::Open(connection, _) | Action::Send(connection, _) | Action::Close(connection)) =
-            action;
-        let id = LineId { bot, connection };
-        if let Action::Open(_, url) = &action {
-            self.lines.insert(id, Line { url: url.clone(), socket: None });
+    pub fn obey(&mut self, id: LineId, command: Command) {
+        if let Command::Dial { url, is_distant } = &command {
+            let (is_distant, is_held) = (*is_distant, *is_distant);
+            self.lines.insert(id, Line { url: url.clone(), socket: None, is_distant, is_held });
         }
         let Some(line) = self.lines.get_mut(&id) else { return };
         if self.cut_off.contains(&line.url) {
-            return self.stuck.push((bot, action));
+            return self.stuck.push((id, command));
         }
-        match action {
-            Action::Open(_, url) => match dial(&url, self.tls.as_ref(), &self.poll, id) {
-                Ok(socket) => line.socket = Some(socket),
-                Err(error) => {
-                    self.failed.insert(id, error.to_string());
-                    self.ready.push(id);
-                }
-            },
-            Action::Send(_, message) => line.socket.iter_mut().for_each(|it| it.send(&message)),
-            Action::Close(_) => drop(self.lines.remove(&id)),
+        let outcome = match (command, &mut line.socket) {
+            (Command::Dial { .. }, _) => line.dial(self.tls.as_ref(), self.poll.registry(), id),
+            (Command::Upgrade, _) => line.release(self.poll.registry(), id),
+            (Command::Close, _) => return drop(self.lines.remove(&id)),
+            (Command::Send(message), Some(socket)) => return socket.send(&message),
+            (Command::Pong(payload), Some(socket)) => return socket.send_pong(&payload),
+            (_, None) => return,
+        };
+        if let Err(error) = outcome {
+            self.failed.insert(id, error.to_string());
+            self.ready.push(id);
         }
+    }
+
+    pub fn is_distant(&self, id: LineId) -> bool {
+        self.lines.get(&id).is_some_and(|line| line.is_distant)
     }
 
     /// Finds the lines that have news, without waiting. Says whether there may be more of them.
@@ -110,7 +161,9 @@ impl Lines {
         }
         for event in &self.events {
             let id = LineId::of(event.token());
-            if let Some(Line { socket: Some(socket), .. }) = self.lines.get_mut(&id) {
+            if let Some(Line { socket: Some(socket), is_held, .. }) = self.lines.get_mut(&id)
+                && (!*is_held || event.is_error() || event.is_read_closed())
+            {
                 socket.handle_event(event);
                 self.ready.push(id);
             }
@@ -128,7 +181,7 @@ impl Lines {
             self.lines.remove(&id);
             return tell(News::Closed(problem));
         }
-        let Some(Line { url, socket: Some(socket) }) = self.lines.get_mut(&id) else { return };
+        let Some(Line { url, socket: Some(socket), .. }) = self.lines.get_mut(&id) else { return };
         if !socket.is_readable() || self.cut_off.contains(url) {
             return;
         }
@@ -137,7 +190,8 @@ impl Lines {
         if socket.is_open() && !was_open {
             tell(News::Opened);
         }
-        self.inbox.messages().for_each(|message| tell(News::Message(message)));
+        self.inbox.messages().for_each(|message| tell(News::Message(message.into())));
+        socket.take_ping().into_iter().for_each(|payload| tell(News::Ping(payload)));
         if let Err(ended) = received {
             self.lines.remove(&id);
             tell(News::Closed(ended.to_string()));
@@ -145,10 +199,4 @@ impl Lines {
             self.ready.push(id);
         }
     }
-}
-
-fn dial(url: &str, tls: Option<&ClientTls>, poll: &Poll, id: LineId) -> io::Result<Socket> {
-    let mut socket = Socket::connect(url, tls)?;
-    socket.register(poll.registry(), id.token())?;
-    Ok(socket)
 }

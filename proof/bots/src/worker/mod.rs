@@ -4,6 +4,7 @@ mod backlog;
 mod bot;
 mod eyes;
 mod lines;
+mod network;
 mod troupe;
 
 use std::{

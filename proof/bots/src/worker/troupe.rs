@@ -13,7 +13,7 @@ use super::{
     backlog::BacklogTimer,
     bot::{Books, Bot},
     eyes::Eyes,
-    lines::Lines,
+    network::Network,
 };
 use crate::{
     clock::{Clock, after},
@@ -27,6 +27,8 @@ const TIMEOUTS_EVERY: Duration = Duration::from_millis(20);
 /// Set-up is the only part that waits for answers: a worker keeps this many spawns under way.
 const OPEN_CREATES: u64 = 8192;
 const OPEN_LOGINS: u64 = 64;
+/// A distant login takes several round trips, so more are under way for each millisecond of one.
+const MORE_LOGINS_A_MS: u64 = 2;
 /// A bot is told this many servers, as a game would be. They name the others.
 const KNOWN_SERVERS: usize = 4;
 /// One connection would take over a minute to read four million objects back.
@@ -42,7 +44,7 @@ pub struct Troupe<E> {
     bots: Vec<Bot<E>>,
     /// The bots that drive objects, by their first server and their lane.
     shared: HashMap<(usize, usize), usize>,
-    lines: Lines,
+    network: Network,
     books: Books,
     /// The bot and the scheduled time of each change that has not yet been put on its socket.
     unsent: Vec<(usize, Moment)>,
@@ -69,7 +71,7 @@ impl<E: Eyes> Troupe<E> {
             players: vec![None; tracks.len()],
             bots: Vec::new(),
             shared: HashMap::default(),
-            lines: Lines::new(share.passes.trusted_pem.as_deref())?,
+            network: Network::new(share.passes.trusted_pem.as_deref(), clock)?,
             books: Books { recorder, changes, newest, ..Books::default() },
             unsent: Vec::new(),
             next_submit: Moment(0),
@@ -109,7 +111,9 @@ impl<E: Eyes> Troupe<E> {
     }
 
     fn set_up(&mut self, now: Moment) {
-        let limit = if self.share.role == Role::Writers { OPEN_CREATES } else { OPEN_LOGINS };
+        let round_trip_ms = self.share.distances.links.longest_round_trip().as_millis() as u64;
+        let logins = OPEN_LOGINS + MORE_LOGINS_A_MS * round_trip_ms;
+        let limit = if self.share.role == Role::Writers { OPEN_CREATES } else { logins };
         for _ in self.unanswered()..limit {
             let Some((track, timed)) = self.schedule.pop_due(0) else { return };
             self.submit(track, now, timed.change);
@@ -141,7 +145,7 @@ impl<E: Eyes> Troupe<E> {
                 new,
                 self.urls_from(entry),
                 avatar,
-                &self.share.passes,
+                &self.share,
                 self.clock.now(),
             ));
         }
@@ -159,21 +163,19 @@ impl<E: Eyes> Troupe<E> {
         let bot = &mut self.bots[number];
         bot.take_events(now, &mut self.books);
         while let Some(action) = bot.session.poll_action() {
-            self.lines.act(number, action);
+            self.network.act(number, bot.latency, action);
         }
     }
 
     /// Reads the lines that have news, and looks at the schedule between any two.
     fn read(&mut self) -> io::Result<bool> {
-        let has_more = self.lines.poll()?;
-        while let Some(line) = self.lines.next_ready() {
-            let (bot, books, clock) = (&mut self.bots[line.bot], &mut self.books, &self.clock);
-            let mut now = clock.now();
-            self.lines.read(line, |news| {
-                // Taken after the read, so that nothing seems to have arrived before it did.
-                now = clock.now();
-                bot.handle_news(now, line.connection, news, books);
-            });
+        let has_more = self.network.poll()?;
+        while let Some(line) = self.network.advance(|line, news| {
+            // Taken after the read, so that nothing seems to have arrived before it did.
+            let now = self.clock.now();
+            self.bots[line.bot].handle_news(now, line.connection, news, &mut self.books);
+        }) {
+            let now = self.clock.now();
             self.attend(line.bot, now);
             self.submit_due(now);
         }
@@ -213,7 +215,7 @@ impl<E: Eyes> Troupe<E> {
         self.books.unscanned.extend(self.share.script.world.land.regions());
         for entry in 0..SCANNERS {
             let (number, now) = (self.bots.len(), self.clock.now());
-            let mut bot = Bot::new(number, self.urls_from(entry), None, &self.share.passes, now);
+            let mut bot = Bot::new(number, self.urls_from(entry), None, &self.share, now);
             bot.scan_next(&mut self.books);
             self.bots.push(bot);
             self.attend(number, now);
@@ -240,7 +242,7 @@ impl<E: Eyes> Work for Troupe<E> {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Start(start) => self.start = Some(start),
-            Order::CutOff(urls) => self.lines.cut_off(urls),
+            Order::CutOff(urls) => self.network.cut_off(urls),
             Order::Scan => self.scan(),
             Order::Ping | Order::Take { .. } | Order::Finish => {}
         }
@@ -256,7 +258,7 @@ impl<E: Eyes> Work for Troupe<E> {
         }
         // Only once all is read, or a worker that was held up would take servers for silent.
         self.handle_timeouts(now);
-        Ok(self.next_submit)
+        Ok(self.network.next_due().map_or(self.next_submit, |due| due.min(self.next_submit)))
     }
 
     fn pulse(&self) -> Result<Pulse> {

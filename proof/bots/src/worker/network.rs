@@ -1,0 +1,225 @@
+//! The network between one worker's bots and their sockets, which puts distant bots far away.
+//!
+//! The sockets themselves have no delay. What a distant bot does reaches its socket half a round
+//! trip later, and what is read from the socket reaches the bot half a round trip after that.
+
+use std::{collections::BTreeMap, io, time::Duration};
+
+use meridian_client::Action;
+use meridian_workloads::Latency;
+use meridian_world::{HashMap, Moment};
+
+use super::lines::{Command, LineId, Lines, News};
+use crate::clock::Clock;
+
+/// The worker sleeps at least this long, so that what falls due close together shares a wake-up.
+const GRAIN: Duration = Duration::from_micros(400);
+
+/// Carries each connection's traffic, in order, with the latency of its bot.
+pub struct Network {
+    lines: Lines,
+    clock: Clock,
+    /// The connections of distant bots, until those bots are done with them.
+    paths: HashMap<LineId, Path>,
+    in_flight: InFlight,
+}
+
+struct Path {
+    latency: Latency,
+    /// When the last thing that was sent each way is due, so that the next can't overtake it.
+    last_outbound: Moment,
+    last_inbound: Moment,
+}
+
+enum Transit {
+    Outbound(Command),
+    Inbound(News<'static>),
+}
+
+/// By when each is due, and then in the order sent.
+#[derive(Default)]
+struct InFlight {
+    transits: BTreeMap<(Moment, u64), (LineId, Transit)>,
+    sent: u64,
+}
+
+impl InFlight {
+    fn send(&mut self, now: Moment, id: LineId, path: &mut Path, transit: Transit) {
+        let last = match transit {
+            Transit::Outbound(_) => &mut path.last_outbound,
+            Transit::Inbound(_) => &mut path.last_inbound,
+        };
+        *last = (now + path.latency.one_way(rand::random())).max(*last);
+        self.add(*last, id, transit);
+    }
+
+    fn add(&mut self, due: Moment, id: LineId, transit: Transit) {
+        self.sent += 1;
+        self.transits.insert((due, self.sent), (id, transit));
+    }
+}
+
+impl Network {
+    pub fn new(trusted_pem: Option<&str>, clock: Clock) -> anyhow::Result<Self> {
+        let lines = Lines::new(trusted_pem)?;
+        Ok(Self { lines, clock, paths: HashMap::default(), in_flight: InFlight::default() })
+    }
+
+    /// Lets nothing pass to or from exactly these servers, but for what is already on its way back.
+    pub fn cut_off(&mut self, urls: Vec<String>) {
+        self.lines.cut_off(urls);
+    }
+
+    /// Does what a bot's session asks, once that has crossed the bot's `latency`.
+    pub fn act(&mut self, bot: usize, latency: Latency, action: Action) {
+        let (connection, command) = match action {
+            Action::Open(it, url) => (it, Command::Dial { url, is_distant: !latency.is_local() }),
+            Action::Send(it, message) => (it, Command::Send(message)),
+            Action::Close(it) => (it, Command::Close),
+        };
+        let id = LineId { bot, connection };
+        if latency.is_local() {
+            return self.lines.obey(id, command);
+        }
+        let now = self.clock.now();
+        if let Command::Dial { .. } = command {
+            self.paths.insert(id, Path { latency, last_outbound: now, last_inbound: now });
+            // The real handshakes take no time. So they wait until the last of them would reach
+            // the server, and its answer completes the three round trips.
+            let legs = (1..2 * Latency::HANDSHAKES).map(|_| latency.one_way(rand::random()));
+            self.in_flight.add(now + legs.sum(), id, Transit::Outbound(Command::Upgrade));
+        }
+        let is_last = matches!(command, Command::Close);
+        if let Some(path) = self.paths.get_mut(&id) {
+            self.in_flight.send(now, id, path, Transit::Outbound(command));
+        }
+        if is_last {
+            self.paths.remove(&id);
+        }
+    }
+
+    /// Finds the sockets that have news, without waiting. Says whether there may be more of them.
+    pub fn poll(&mut self) -> io::Result<bool> {
+        self.lines.poll()
+    }
+
+    /// Does the next thing that is due, or else reads one socket that [`Self::poll`] found.
+    /// Returns whose connection that was, or `None` if there is nothing left to do.
+    pub fn advance(&mut self, mut tell: impl FnMut(LineId, News<'_>)) -> Option<LineId> {
+        let first = self.in_flight.transits.first_entry();
+        if let Some(due) = first.filter(|first| first.key().0 <= self.clock.now()) {
+            let (id, transit) = due.remove();
+            self.arrive(id, transit, tell);
+            return Some(id);
+        }
+        let id = self.lines.next_ready()?;
+        if !self.lines.is_distant(id) {
+            self.lines.read(id, |news| tell(id, news));
+            return Some(id);
+        }
+        let mut path = self.paths.get_mut(&id);
+        self.lines.read(id, |news| {
+            if let Some(path) = &mut path {
+                let transit = Transit::Inbound(news.into_owned());
+                self.in_flight.send(self.clock.now(), id, path, transit);
+            }
+        });
+        Some(id)
+    }
+
+    fn arrive(&mut self, id: LineId, transit: Transit, mut tell: impl FnMut(LineId, News<'_>)) {
+        match (transit, self.paths.get_mut(&id)) {
+            (Transit::Outbound(command), _) => self.lines.obey(id, command),
+            (Transit::Inbound(_), None) => {}
+            (Transit::Inbound(News::Ping(payload)), Some(path)) => {
+                let pong = Transit::Outbound(Command::Pong(payload));
+                self.in_flight.send(self.clock.now(), id, path, pong);
+            }
+            (Transit::Inbound(news), Some(_)) => {
+                if let News::Closed(_) = news {
+                    self.paths.remove(&id);
+                }
+                tell(id, news);
+            }
+        }
+    }
+
+    /// When [`Self::advance`] should next be called for the sake of what is in flight.
+    pub fn next_due(&self) -> Option<Moment> {
+        let (&(due, _), _) = self.in_flight.transits.first_key_value()?;
+        Some(due.max(self.clock.now() + GRAIN))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::TcpListener, thread};
+
+    use meridian_client::ConnectionId;
+    use meridian_workloads::Links;
+    use tungstenite::Message;
+
+    use super::*;
+
+    const HALF_TRIP: Duration = Duration::from_millis(30);
+    const CONNECTION: ConnectionId = ConnectionId(1);
+
+    /// Plays a bot that dials `listener`'s address and says 1 and 2 as soon as it can. Returns when
+    /// it heard each piece of news, up to the end of the connection.
+    fn play(url: String, clock: Clock) -> Vec<Moment> {
+        let latency = Links::Fixed(2 * HALF_TRIP.as_millis() as u16).latency(0, 0);
+        let mut network = Network::new(None, clock).unwrap();
+        network.act(0, latency, Action::Open(CONNECTION, url));
+        let mut heard = Vec::new();
+        loop {
+            network.poll().unwrap();
+            let mut news = None;
+            if network.advance(|_, it| news = Some(it.into_owned())).is_none() {
+                thread::sleep(GRAIN);
+            }
+            heard.extend(news.as_ref().map(|_| clock.now()));
+            match news {
+                Some(News::Opened) => [1, 2].into_iter().for_each(|number| {
+                    network.act(0, latency, Action::Send(CONNECTION, vec![number]));
+                }),
+                Some(News::Closed(_)) => return heard,
+                _ => {}
+            }
+        }
+    }
+
+    #[test]
+    fn handshakes_messages_and_pongs_all_take_their_time() {
+        let (listener, clock) = (TcpListener::bind("127.0.0.1:0").unwrap(), Clock::start());
+        let url = format!("ws://{}", listener.local_addr().unwrap());
+        let bot = thread::spawn(move || play(url, clock));
+
+        let tcp = listener.accept().unwrap().0;
+        assert!(clock.now() - Moment(0) >= HALF_TRIP);
+        let mut socket = tungstenite::accept(tcp).unwrap();
+        assert!(clock.now() - Moment(0) >= 5 * HALF_TRIP);
+        for number in [1, 2] {
+            assert_eq!(socket.read().unwrap(), Message::binary(vec![number]));
+            assert!(clock.now() - Moment(0) >= 7 * HALF_TRIP);
+        }
+        let pinged = clock.now();
+        socket.send(Message::Ping("there?".into())).unwrap();
+        assert_eq!(socket.read().unwrap(), Message::Pong("there?".into()));
+        assert!(clock.now() - pinged >= 2 * HALF_TRIP);
+        let sent = clock.now();
+        socket.send(Message::binary(vec![3])).unwrap();
+        drop(socket);
+
+        let [opened, message, closed] = bot.join().unwrap()[..] else {
+            panic!("news went missing")
+        };
+        assert!(opened - Moment(0) >= 6 * HALF_TRIP);
+        assert!(message - sent >= HALF_TRIP && closed >= message);
+    }
+
+    #[test]
+    fn a_refusal_takes_a_round_trip() {
+        let heard = play("ws://127.0.0.1:1".to_owned(), Clock::start());
+        assert!(matches!(heard[..], [closed] if closed - Moment(0) >= 2 * HALF_TRIP));
+    }
+}
