@@ -21,7 +21,7 @@ use meridian_world::ServerId;
 use serde_json::json;
 use tokio::sync::watch;
 
-use crate::{Vitals, metrics};
+use crate::{Vitals, connections, metrics};
 
 /// A server that hasn't been examined for this long is stuck.
 const FRESH_FOR: Duration = Duration::from_secs(5);
@@ -66,7 +66,7 @@ impl Admin {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        let serve = move || runtime.block_on(async { axum::serve(listener, routes).await });
+        let serve = move || runtime.block_on(connections::serve(listener, routes));
         thread::Builder::new().name("admin".to_owned()).spawn(serve)?;
         Ok(Self { latest: sender })
     }

@@ -1,6 +1,7 @@
 //! One server's admin port: its health and metrics, and an operator's way to the directory.
 
 mod cluster;
+mod connections;
 mod door;
 mod http;
 mod metrics;

@@ -1,6 +1,6 @@
 //! What Prometheus and a log collector see.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, net::TcpStream};
 
 use meridian_launcher::ServerPlan;
 use meridian_world::ObjectId;
@@ -89,4 +89,15 @@ fn a_json_log_has_one_object_to_a_line() {
     let lines: Vec<serde_json::Value> =
         log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["id"] == "1" && line["level"] == "INFO"), "{log}");
+}
+
+#[test]
+fn idle_connections_to_the_admin_port_take_few_files_and_keep_nobody_out() {
+    let stage = Stage::new(1);
+    let folder = format!("/proc/{}/fd", stage.cluster.pids()[0].unwrap());
+    let files = || fs::read_dir(&folder).unwrap().count();
+    let (before, address) = (files(), stage.cluster.admin_url(0).replace("http://", ""));
+    let _idle: Vec<_> = (0..300).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    assert_eq!(get(&stage, 0, "/health").unwrap(), "alive\n");
+    assert!(files() < before + 100, "it had {before} files open, and now has {}", files());
 }
