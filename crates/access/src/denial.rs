@@ -14,6 +14,8 @@ pub enum Denial {
     OtherAvatar,
     #[error("a player may have {MAX_CONNECTIONS} connections here; close some")]
     TooManyConnections,
+    #[error("the player has lately sent too much, or connected too often; wait, and try again")]
+    AheadOfRate,
     #[error("a player may send {0} messages or changes a second; send fewer")]
     Flood(NonZeroU32),
 }

@@ -67,23 +67,22 @@ impl Grant {
             Role::Player => {}
         }
         let is_creation = matches!(change.edit, Edit::Create(..));
-        if self.avatar == Some(change.id) {
+        let size_mm = change.edit.size_mm();
+        let is_within_caps = if self.avatar == Some(change.id) {
             // As anything but this session's avatar, it would escape the caps on speed.
             if is_creation || avatar != self.avatar {
                 return Err(Refusal::Forbidden);
             }
+            size_mm.is_none_or(|size_mm| caps.allows_avatar(size_mm))
         } else {
             let rank = self.rank_of(change.id).ok_or(Refusal::Forbidden)?;
             if matches!(change.edit, Edit::Login(..)) {
                 return Err(Refusal::Forbidden);
-            } else if is_creation && caps.objects.is_some_and(|most| rank >= most) {
-                return Err(Refusal::OverLimit);
             }
-        }
-        match (change.edit.size_mm(), caps.size_mm) {
-            (Some(size_mm), Some(most)) if size_mm > most => Err(Refusal::OverLimit),
-            _ => Ok(()),
-        }
+            (!is_creation || caps.objects.is_none_or(|most| rank < most))
+                && size_mm.is_none_or(|size_mm| caps.allows_object(rank, size_mm))
+        };
+        if is_within_caps { Ok(()) } else { Err(Refusal::OverLimit) }
     }
 
     /// How many of the player's ids come before `id`, if it is one of them.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_world::Moment;
 use ring::digest;
 
-use crate::{Denial, Grant, Rejection, Role, accounts::AccountId};
+use crate::{Denial, Grant, Rejection, Role, totals::AccountId};
 
 /// Enough for 30,000 changes a second to ride out a failover. Regions keep a receipt for each
 /// unread answer, so a longer backlog is better left with the client.

@@ -16,6 +16,7 @@ mod grant;
 mod identity;
 mod signature;
 mod token;
+mod totals;
 
 pub use accounts::Accounts;
 pub use authenticator::Authenticator;
@@ -24,3 +25,4 @@ pub use denial::Denial;
 pub use grant::{Grant, Role};
 pub use identity::Identity;
 pub use token::{Claims, KeyError, Rejection, TokenKey};
+pub use totals::Usage;

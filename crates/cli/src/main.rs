@@ -2,6 +2,7 @@
 
 mod bench;
 mod bots;
+mod caps;
 mod check;
 mod config;
 mod connection;

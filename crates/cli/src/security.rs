@@ -3,7 +3,6 @@
 use std::{
     fs,
     net::TcpListener,
-    num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
@@ -11,6 +10,8 @@ use anyhow::{Context, Result, ensure};
 use meridian_access::{Caps, TokenKey};
 use meridian_launcher::client_authority;
 use meridian_server::ServerTls;
+
+use crate::caps::CapFlags;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
@@ -36,27 +37,6 @@ pub struct Security {
     insecure: bool,
     #[command(flatten)]
     caps: CapFlags,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Caps on players")]
-#[group(requires = "token_key")]
-struct CapFlags {
-    /// An avatar's top speed, in metres a second. Any faster move is a teleport.
-    #[arg(long, value_name = "M/S", value_parser = millimetres)]
-    max_speed: Option<NonZeroU32>,
-    /// The least time between two teleports.
-    #[arg(long, value_name = "SECONDS", default_value_t = 10, requires = "max_speed")]
-    teleport_gap: u32,
-    /// The largest size of an avatar or an object.
-    #[arg(long, value_name = "METRES", value_parser = millimetres)]
-    max_size: Option<NonZeroU32>,
-    /// How many objects a player may have.
-    #[arg(long, value_name = "N")]
-    max_objects: Option<u64>,
-    /// How many messages a player may send a second. One with several changes counts for each.
-    #[arg(long, value_name = "N")]
-    max_rate: Option<NonZeroU32>,
 }
 
 impl Security {
@@ -92,14 +72,7 @@ impl Security {
     }
 
     pub fn caps(&self) -> Caps {
-        let CapFlags { max_speed, teleport_gap, max_size, max_objects, max_rate } = self.caps;
-        Caps {
-            speed_mm_per_s: max_speed,
-            teleport_gap_s: teleport_gap,
-            size_mm: max_size.map(NonZeroU32::get),
-            objects: max_objects,
-            messages_per_s: max_rate,
-        }
+        self.caps.caps()
     }
 }
 
@@ -109,8 +82,4 @@ pub fn read_token_key(file: &Path) -> Result<TokenKey> {
 
 pub fn read(file: &Path) -> Result<Vec<u8>> {
     fs::read(file).with_context(|| format!("can't read {}", file.display()))
-}
-
-fn millimetres(metres: &str) -> Result<NonZeroU32> {
-    NonZeroU32::new((metres.parse::<f64>()? * 1000.0).round() as u32).context("the least is 0.001")
 }

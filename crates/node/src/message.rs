@@ -1,6 +1,7 @@
 //! What servers, and the two halves of one server, say to each other.
 
 use bytes::Bytes;
+use meridian_access::Usage;
 use meridian_feed::{Delivery, ToPublisher};
 use meridian_region::{Answer, Command};
 use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, Version};
@@ -32,7 +33,9 @@ impl Message {
             Self::Front(ForFront::Answers { answers, .. }) => {
                 answers.iter().all(|it| it.fits(land))
             }
-            Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_)) => true,
+            Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_) | ForFront::Usage(_)) => {
+                true
+            }
         }
     }
 }
@@ -54,6 +57,7 @@ pub(crate) enum ForHost {
 pub(crate) enum ForFront {
     Answers { batch: u64, answers: Vec<Answer> },
     Feed(Delivery),
+    Usage(Usage),
 }
 
 /// What one server's front tells all the others, with every heartbeat.
@@ -93,6 +97,8 @@ pub struct ToHost {
 #[derive(Debug)]
 pub(crate) enum Instruction {
     Send(ServerId, ForHost),
+    /// For the accounts of players in that server's front.
+    ShareUsage(ServerId, Usage),
     /// Feeds show who owns each region, and handoffs need to know.
     Owners {
         owners: Vec<(RegionId, ServerId)>,

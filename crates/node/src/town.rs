@@ -78,9 +78,13 @@ pub fn pose(x_m: u64, y_m: u64, size_mm: u32) -> Pose {
     Pose { place: Place::new(x, y, 0), size_mm, ..Pose::default() }
 }
 
+pub fn token(grant: Grant) -> String {
+    key().mint("town", &Claims { grant, expires_s: 9999, starts_s: 0 }).unwrap()
+}
+
 fn session(grant: Grant, now: Moment) -> Session {
     let avatar = grant.avatar.map(|id| (id, pose(90, 90, 1).place));
-    let token = key().mint("town", &Claims { grant, expires_s: 9999, starts_s: 0 }).unwrap();
+    let token = token(grant);
     Session::new(client::Config { token, avatar, ..client::Config::new(["0"]) }, 1, now)
 }
 

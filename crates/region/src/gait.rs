@@ -21,8 +21,10 @@ pub struct Pace {
     pub at: Stamp,
     /// Any faster move is a teleport.
     pub speed_mm_per_s: NonZeroU32,
-    /// The least time between two teleports.
+    /// The time in which an avatar earns one teleport.
     pub teleport_gap_s: u32,
+    /// How many teleports it may save up.
+    pub teleport_burst: NonZeroU32,
 }
 
 /// What an avatar has used of its caps. It outlives a logout, or that would be a free teleport.
@@ -31,6 +33,7 @@ pub(crate) struct Gait {
     pub place: Place,
     /// When it would have got here, at full speed.
     walked_until: Stamp,
+    /// When it earned the last teleport that it has used.
     teleported_at: Stamp,
 }
 
@@ -49,10 +52,13 @@ impl Gait {
         let set_out = self.walked_until.0.max(now.saturating_sub(SAVED_UP_US));
         let distance_mm = self.place.distance_squared(to).isqrt();
         let walk_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
+        let gap_us = u64::from(pace.teleport_gap_s) * 1_000_000;
         if walk_us <= now - set_out {
             self.walked_until = Stamp(set_out + walk_us);
-        } else if now - self.teleported_at.0 >= u64::from(pace.teleport_gap_s) * 1_000_000 {
-            self.teleported_at = pace.at;
+        } else if now - self.teleported_at.0 >= gap_us {
+            let spare_us = gap_us.saturating_mul(u64::from(pace.teleport_burst.get() - 1));
+            self.teleported_at =
+                Stamp((self.teleported_at.0 + gap_us).max(now.saturating_sub(spare_us)));
         } else {
             return false;
         }
@@ -73,10 +79,15 @@ mod tests {
 
     /// At 10 m/s and a teleport a minute, from 0 m: each move's second, its metre, and if it may.
     fn check(moves: &[(u64, u32, bool)]) {
+        check_with_burst(1, moves);
+    }
+
+    fn check_with_burst(burst: u32, moves: &[(u64, u32, bool)]) {
+        let [speed_mm_per_s, teleport_burst] = [10_000, burst].map(|n| n.try_into().unwrap());
         let mut gait = Gait::new(Place::new(0, 0, 0));
         for &(second, x_m, is_allowed) in moves {
             let at = Stamp((1000 + second) * 1_000_000);
-            let pace = Pace { at, speed_mm_per_s: 10_000.try_into().unwrap(), teleport_gap_s: 60 };
+            let pace = Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
             assert_eq!(gait.try_move(Place::new(x_m * 1000, 0, 0), pace), is_allowed, "{second} s");
         }
     }
@@ -95,6 +106,13 @@ mod tests {
     #[test]
     fn teleports_are_a_gap_apart() {
         check(&[(0, 900, true), (59, 0, false), (60, 0, true), (61, 900, false)]);
+    }
+
+    #[test]
+    fn teleports_are_saved_up_to_the_burst_and_no_further() {
+        let at_once = [(0, 900, true), (0, 0, true), (0, 900, true), (0, 0, false)];
+        let later = [(59, 0, false), (60, 0, true), (61, 900, false)];
+        check_with_burst(3, &[&at_once[..], &later].concat());
     }
 
     #[test]

@@ -11,7 +11,8 @@ use super::connection::{Connection, Farewell};
 /// What the region is to hold a move of this client's avatar to.
 pub(super) fn pace(caps: &Caps, who: &Identity, wall_clock: Stamp) -> Option<Pace> {
     let speed_mm_per_s = caps.speed_mm_per_s.filter(|_| who.is_player())?;
-    Some(Pace { at: wall_clock, speed_mm_per_s, teleport_gap_s: caps.teleport_gap_s })
+    let Caps { teleport_gap_s, teleport_burst, .. } = *caps;
+    Some(Pace { at: wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst })
 }
 
 impl<O> Connection<O> {
@@ -29,7 +30,7 @@ impl From<Denial> for Farewell {
             Denial::Token(Rejection::Expired) => Reason::TokenExpired,
             Denial::Token(_) => Reason::Unauthenticated,
             Denial::OtherAvatar => Reason::Forbidden,
-            Denial::TooManyConnections => Reason::Busy,
+            Denial::TooManyConnections | Denial::AheadOfRate => Reason::Busy,
             Denial::Flood(_) => Reason::OverLimit,
         };
         Self(reason, denial.to_string())

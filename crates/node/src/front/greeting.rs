@@ -56,7 +56,10 @@ impl<O: Outlet> Front<O> {
             .or(mirrored.map(|avatar| avatar.pose.place).filter(is_here))
             .or(near);
         let better = self.seating.better_server(near, lot);
-        if let Some(server) = better.and_then(|it| self.seating.detour(it, near, hello.detours)) {
+        // A player's word for its detours counts only where keeping it takes no wider mirror.
+        let is_believed = !identity.is_player() || near.is_none_or(|it| self.seating.mirrors(it));
+        let detours = if is_believed { hello.detours } else { 0 };
+        if let Some(server) = better.and_then(|it| self.seating.detour(it, near, detours)) {
             self.redirect(now, id, server);
             self.end(now, id, None);
             return Ok(());
@@ -86,7 +89,7 @@ impl<O: Outlet> Front<O> {
         });
         let stays_until = match hello.detours {
             0 | 1 => now,
-            DETOURS_A_SERVER.. => now + PEACE,
+            DETOURS_A_SERVER.. if !identity.is_player() => now + PEACE,
             _ => now + BREATHER,
         };
         self.accounts.connect(&identity);
@@ -125,6 +128,8 @@ impl<O: Outlet> Front<O> {
         id: ConnectionId,
         watch: wire::Watch,
     ) -> Result<(), Farewell> {
+        let session = self.connections[id].session.as_ref().expect("a Watch follows a Hello");
+        self.accounts.charge_watch(now, &session.identity)?;
         if watch.held_ids.len() != watch.held_versions.len() {
             return Err(malformed("a Watch has a different number of ids and versions"));
         }

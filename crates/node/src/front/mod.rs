@@ -11,6 +11,8 @@ mod frames;
 mod gateway;
 mod greeting;
 mod ground;
+#[cfg(test)]
+mod hostile_tests;
 mod inspection;
 mod load;
 mod pace;
@@ -171,6 +173,11 @@ impl<O: Outlet> Front<O> {
                     adrift: &mut self.adrift,
                 };
                 self.gateway.handle_answers(now, batch, answers, &mut clients);
+            }
+            News::Message(from, _, ForFront::Usage(usage)) => {
+                if let Some(answer) = self.accounts.handle_usage(now, usage) {
+                    self.tell_host(Instruction::ShareUsage(from, answer));
+                }
             }
             News::Loss(server) => self.mend_loss(now, server),
             News::Peers(peers) => self.handle_peers(now, peers),

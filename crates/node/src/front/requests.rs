@@ -18,8 +18,6 @@ use super::{
 
 /// A request can take fifty times as much memory once it is decoded.
 const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
-/// Listing this many held objects counts as one message.
-const HELD_A_MESSAGE: usize = 10_000;
 const MAX_READS_WAITING: usize = 256;
 
 pub(super) fn malformed(problem: &str) -> Farewell {
@@ -48,15 +46,6 @@ fn decode(bytes: &[u8], session: Option<&Session>) -> Result<Option<Kind>, Farew
     Ok(OnlyWatch::decode(bytes).map_err(Malformed::from)?.watch.map(Kind::Watch))
 }
 
-/// How many messages a request counts as.
-fn weight(kind: Option<&Kind>) -> usize {
-    match kind {
-        Some(Kind::Submit(submit)) => submit.changes.len().max(1),
-        Some(Kind::Watch(watch)) => 1 + watch.held_ids.len() / HELD_A_MESSAGE,
-        _ => 1,
-    }
-}
-
 impl<O: Outlet> Front<O> {
     pub(super) fn serve(
         &mut self,
@@ -66,11 +55,10 @@ impl<O: Outlet> Front<O> {
     ) -> Result<(), Farewell> {
         let session = self.connections[id].session.as_ref();
         let stage = session.map(|session| session.watching_since.is_some());
-        let kind = decode(bytes, session)?;
         if let Some(session) = session {
-            self.accounts.charge(now, &session.identity, weight(kind.as_ref()))?;
+            self.accounts.charge_message(now, &session.identity, bytes.len())?;
         }
-        match (kind, stage) {
+        match (decode(bytes, session)?, stage) {
             (Some(Kind::Hello(hello)), None) => self.greet(now, id, &hello),
             (Some(Kind::Watch(watch)), Some(false)) => self.watch(now, id, watch),
             (Some(Kind::Submit(submit)), Some(true)) => self.submit(now, id, submit),
@@ -111,6 +99,7 @@ impl<O: Outlet> Front<O> {
             }
             changes.push((change.sequence, Change::try_from(change)?));
         }
+        self.accounts.charge_changes(now, &session.identity, changes.iter().map(|it| &it.1))?;
         self.spare_intake = self.spare_intake.saturating_sub(changes.len());
         let writers = &mut self.gateway.writers;
         writers.get_mut(id).expect("a Submit follows a Watch").answers_read = submit.answers_read;

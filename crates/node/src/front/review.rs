@@ -45,9 +45,12 @@ impl<O: Outlet> Front<O> {
             let presence = Presence { is_behind, ..self.seating.presence() };
             self.tell_host(Instruction::Announce(presence));
         }
+        let servers = self.seating.peers().chain([self.settings.me]);
+        for (server, usage) in self.accounts.poll_usage(now, servers) {
+            self.tell_host(Instruction::ShareUsage(server, usage));
+        }
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
             self.gateway.writers.tidy(now);
-            self.accounts.tidy(now);
             self.tell_host(Instruction::Owners { owners: self.owners().collect(), are_new: false });
         }
         self.spare_redirects = match self.seating.is_leaving() {
@@ -176,7 +179,8 @@ impl<O: Outlet> Front<O> {
             session.redirected_at = None;
         }
         let has_stayed = session.redirected_at.is_some_and(|then| now - then > REDIRECT_GRACE);
-        let insist = match can_spare_ground {
+        // A player's place may yet be refused, and it can ignore redirects from every server at once.
+        let insist = match can_spare_ground && !session.identity.is_player() {
             true => better.is_none() || has_stayed,
             false => self.seating.better_server(place, lot).is_none(),
         };

@@ -100,6 +100,9 @@ impl Seating {
             self.peers.iter().filter(|(_, (since, _))| is_proven(since)).map(|(id, _)| *id);
         self.trusted = proven.filter(|&id| self.is_serving(id)).collect();
 
+        let mut open = self.trusted.clone();
+        open.extend(self.is_open.then_some(self.me));
+        open.sort_unstable();
         for region in self.land().regions() {
             let placed = self.map_in_force().servers_of(region).iter().copied();
             let is_trusted = |id: &ServerId| self.trusted.binary_search(id).is_ok();
@@ -107,7 +110,7 @@ impl Seating {
                 placed.clone().find(|id| is_trusted(id) || (*id == self.me && is_willing));
             let stand_in = || placed.clone().find(is_trusted).or(self.any_trusted(region.0.into()));
             let seat = if self.is_open { claimant } else { stand_in() };
-            let seat = seat.or_else(|| self.any_trusted(region.0.into()).filter(|_| !self.is_open));
+            let seat = seat.or_else(|| pick(&open, region.0.into()));
             self.seats[region.index()] = seat.unwrap_or(self.me);
             if claimant == Some(self.me) {
                 self.ground.cover(now, region);
@@ -266,6 +269,11 @@ impl Seating {
         is_accommodated
     }
 
+    /// Whether the mirror is already wide enough for a viewer at `place`.
+    pub fn mirrors(&self, place: Place) -> bool {
+        self.ground.has(self.region_for(place))
+    }
+
     /// The first revision of the interest that was wide enough for a viewer at `place`.
     pub fn revision_covering(&self, place: Place) -> Option<u64> {
         self.regions_near(place).filter_map(|region| self.ground.revision(region)).min()
@@ -416,6 +424,18 @@ mod tests {
             review(&mut seating, at_ms);
             assert_eq!(seating.is_open(), is_open, "at {at_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_region_whose_own_servers_are_all_closed_goes_to_just_one_of_the_others() {
+        let seats = [2, 3, 4].map(|me| {
+            let mut seating = Seating::new(ServerId(me), map(5, 0), 1 << 20);
+            let presence = |id| (ServerId(id), Presence { is_open: id > 1, ..Presence::default() });
+            seating.set_peers(Moment(0), (0..5).filter(|&id| id != me).map(presence).collect());
+            seating.review(Moment(0) + PROBATION, true, None);
+            seating.seats()[0]
+        });
+        assert_eq!(seats, [ServerId(2); 3]);
     }
 
     #[test]

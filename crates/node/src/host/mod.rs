@@ -189,6 +189,9 @@ impl Host {
         self.clock = self.clock.max(clock);
         match instruction {
             Instruction::Send(to, message) => self.send(to, Message::Host(message)),
+            Instruction::ShareUsage(to, usage) => {
+                self.send(to, Message::Front(ForFront::Usage(usage)))
+            }
             Instruction::Announce(presence) => (self.presence, self.announced_at) = (presence, now),
             Instruction::Owners { owners, are_new } => {
                 for (region, owner) in owners {

@@ -1,10 +1,13 @@
 //! Each thing that `docs/security.md` forbids a client, tried and refused.
 
-use std::time::SystemTime;
+use std::{
+    thread,
+    time::{Duration, SystemTime},
+};
 
 use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
 use meridian_protocol::wire::{self, close::Reason, request::Kind};
-use meridian_world::{Change, Edit, ObjectId, Patch, Refusal, Version};
+use meridian_world::{Change, Edit, ObjectId, Patch, Pose, Refusal, Version};
 
 use crate::kit::*;
 
@@ -153,6 +156,32 @@ fn a_player_reads_only_what_it_sees_or_owns() {
     assert_eq!((scanned.refusal(), scanned.owned.len()), (wire::Refusal::Forbidden, 0));
 }
 
+/// A read is let through while the server's mirror still has the object in sight. By then its
+/// region may have moved it, and the answer would say where to.
+#[test]
+fn a_read_that_races_an_object_out_of_sight_does_not_say_where_it_went() {
+    const READS: usize = 30;
+    let (cluster, mut ada) = town(Caps::NONE);
+    let mut service = cluster.join(staff(Role::Service));
+    for _ in 0..8 {
+        service.submit([go(NEAR, 900)]);
+        for _ in 0..READS {
+            ada.say(Kind::Read(wire::Read { request: 1, id: NEAR }));
+            thread::sleep(Duration::from_millis(2));
+        }
+        let mut readings = Vec::new();
+        while readings.len() < READS {
+            readings.extend(ada.expect(|notice| Some(notice.readings)));
+        }
+        for object in readings.into_iter().filter_map(|reading| reading.object) {
+            assert_eq!(object.place, Some(pose(10).place.into()));
+        }
+        ada.see(&[ADA]);
+        service.submit([go(NEAR, 10)]);
+        ada.see(&[ADA, NEAR]);
+    }
+}
+
 #[test]
 fn claiming_to_hold_an_unseen_object_is_like_claiming_one_that_never_was() {
     let (cluster, _ada) = town(Caps::default());
@@ -197,9 +226,30 @@ fn a_player_keeps_to_the_caps_on_size_and_count() {
 }
 
 #[test]
+fn by_default_no_avatar_is_too_small_to_be_seen_and_a_player_has_one_giant() {
+    let (_cluster, mut ada) = town(Caps::default());
+    let speck = Edit::Login(Pose { size_mm: 1, ..pose(0) }, Default::default());
+    let second_cup = ADAS_CUP + 1;
+    for id in [ADAS_CUP, second_cup] {
+        ada.write(create(id, 1)).unwrap();
+        assert!(ada.write(resize(id, 1)).is_ok() && ada.write(resize(id, 5000)).is_ok());
+    }
+    assert!(ada.write(resize(ADAS_CUP, 20_000)).is_ok());
+    for change in [
+        resize(ADA, 999),
+        change(ADA, speck),
+        resize(ADA, 5001),
+        resize(second_cup, 5001),
+        resize(ADAS_CUP, 20_001),
+    ] {
+        assert_eq!(ada.write(change), Err(Refusal::OverLimit));
+    }
+}
+
+#[test]
 fn no_new_session_or_login_gets_round_the_caps_on_speed_and_teleports() {
     let speed_mm_per_s = 2000.try_into().ok();
-    let (cluster, mut ada) = town(Caps { speed_mm_per_s, teleport_gap_s: 3600, ..Caps::default() });
+    let (cluster, mut ada) = town(Caps { speed_mm_per_s, teleport_gap_s: 3600, ..Caps::NONE });
     assert!(ada.write(go(ADA, 500)).is_ok(), "the one teleport");
     assert!(ada.write(go(ADA, 505)).is_ok(), "a walk");
     assert_eq!(ada.write(go(ADA, 600)), Err(Refusal::OverLimit));

@@ -1,0 +1,106 @@
+use meridian_world::{Edit, Patch};
+
+use super::*;
+use crate::{Grant, Role};
+
+const START: Moment = Moment(100_000_000);
+
+fn client(name: &str, role: Role) -> Identity {
+    Identity::new(Grant::new(name, role), START, Duration::from_secs(9999))
+}
+
+/// How many times ada can do something at once before she is pushed back.
+fn burst_of(act: impl Fn(&mut Accounts, &Identity) -> Result<(), Denial>) -> usize {
+    let (mut accounts, ada) = (Accounts::new(Caps::default()), client("ada", Role::Player));
+    let try_once =
+        |_: &_| act(&mut accounts, &ada).is_ok() && !accounts.is_ahead_of_rate(START, &ada);
+    (0..1000).take_while(try_once).count()
+}
+
+fn burst_of_updates(patch: Patch) -> usize {
+    let change = Change { id: ObjectId(1), edit: Edit::Update(patch), expected: None };
+    burst_of(|accounts, ada| {
+        accounts.charge_message(START, ada, 20)?;
+        accounts.charge_changes(START, ada, [&change])
+    })
+}
+
+/// Has ada try to send so many messages to each of 16 servers, ten times a second for a minute.
+/// Returns how many were read.
+fn read_in_a_minute(messages: impl Fn(usize, u64) -> usize) -> usize {
+    let mut servers: Vec<_> = (0..16).map(|_| Accounts::new(Caps::default())).collect();
+    let (ada, mut read) = (client("ada", Role::Player), 0);
+    for tick in 0..600 {
+        let now = START + Duration::from_millis(100 * tick);
+        for at in 0..servers.len() {
+            for _ in 0..messages(at, tick) {
+                if !servers[at].is_ahead_of_rate(now, &ada) {
+                    servers[at].charge_message(now, &ada, 20).unwrap();
+                    read += 1;
+                }
+            }
+            for (to, usage) in servers[at].poll_usage(now, (0..16).map(ServerId)) {
+                let answer = servers[to.0 as usize].handle_usage(now, usage);
+                answer.into_iter().for_each(|answer| _ = servers[at].handle_usage(now, answer));
+            }
+        }
+    }
+    read
+}
+
+#[test]
+fn what_makes_more_work_uses_more_of_the_rate() {
+    assert_eq!(burst_of_updates(Patch { size_mm: Some(5000), ..Patch::default() }), 200);
+    assert_eq!(burst_of_updates(Patch { size_mm: Some(5001), ..Patch::default() }), 10);
+    assert_eq!(burst_of_updates(Patch { data: Some([0; 1024][..].into()), ..<_>::default() }), 11);
+    assert_eq!(burst_of(|accounts, ada| accounts.charge_hello(START, ada)), 40);
+    assert_eq!(burst_of(|accounts, ada| accounts.charge_watch(START, ada)), 50);
+    assert_eq!(burst_of(|accounts, ada| accounts.charge_message(START, ada, 1 << 20)), 1);
+}
+
+#[test]
+fn a_flood_is_paid_for_before_the_player_is_let_in_again() {
+    let (mut accounts, ada) = (Accounts::new(Caps::default()), client("ada", Role::Player));
+    assert!(matches!(accounts.charge(START, &ada, 7000), Err(Denial::Flood(_))));
+    for (after_s, verdict) in
+        [(0, Err(Denial::AheadOfRate)), (57, Err(Denial::AheadOfRate)), (59, Ok(()))]
+    {
+        let now = START + Duration::from_secs(after_s);
+        accounts.poll_usage(now, [ServerId(0)]);
+        assert_eq!(accounts.charge_hello(now, &ada), verdict);
+    }
+}
+
+#[test]
+fn one_player_costs_another_nothing_and_a_service_has_no_caps() {
+    let mut accounts = Accounts::new(Caps::default());
+    _ = accounts.charge(START, &client("ada", Role::Player), 7000);
+    assert_eq!(accounts.charge_hello(START, &client("bob", Role::Player)), Ok(()));
+    assert_eq!(accounts.charge(START, &client("ada", Role::Service), 7000), Ok(()));
+}
+
+#[test]
+fn connections_are_counted_until_they_close_and_then_the_account_is_forgotten() {
+    let (mut accounts, ada) = (Accounts::new(Caps::default()), client("ada", Role::Player));
+    (0..8).for_each(|_| accounts.connect(&ada));
+    accounts.poll_usage(START, [ServerId(0)]);
+    assert_eq!(accounts.charge_hello(START, &ada), Err(Denial::TooManyConnections));
+    (0..8).for_each(|_| accounts.disconnect(&ada));
+    accounts.poll_usage(START + REPORT_INTERVAL, [ServerId(0)]);
+    assert!(accounts.accounts.is_empty());
+}
+
+#[test]
+fn a_player_that_keeps_to_the_rate_is_never_held_up_however_it_changes_server() {
+    assert_eq!(read_in_a_minute(|at, _| if at == 0 { 10 } else { 0 }), 6000);
+    assert_eq!(read_in_a_minute(|at, tick| if at as u64 == tick / 7 % 16 { 10 } else { 0 }), 6000);
+}
+
+/// Counted by each server alone, these would come to 96,000 and 9,600.
+#[test]
+fn a_player_gains_little_by_spreading_its_messages_over_sixteen_servers() {
+    for (each, most) in [(10, 10_000), (1, 6500)] {
+        let read = read_in_a_minute(|_, _| each);
+        assert!((5000..most).contains(&read), "{read} were read");
+    }
+}
