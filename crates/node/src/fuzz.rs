@@ -150,6 +150,24 @@ fn peer_packets() {
     });
 }
 
+/// The checks that a packet must pass before anything acts on it.
+#[test]
+fn packet_checks() {
+    let (mut town, mut valid) = (Town::new(), Vec::new());
+    play(&mut town, |town| {
+        town.step();
+        valid.extend(town.packets.iter().map(|(_, packet)| packet.clone()));
+    });
+    let land = meridian_world::World::from_toml(crate::town::WORLD).unwrap().land;
+    fuzz_decoder("packet checks", Grammar::Varints, &valid, |input| {
+        let Ok(packet) = postcard::from_bytes(input) else { return false };
+        let (Packet::Direct(letter)
+        | Packet::Relay { letter, .. }
+        | Packet::Relayed { letter, .. }) = packet;
+        letter.messages.iter().all(|message| message.is_sound(&land))
+    });
+}
+
 fn post(letter: Letter) -> Vec<u8> {
     postcard::to_stdvec(&Packet::Direct(letter)).unwrap()
 }

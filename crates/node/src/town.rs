@@ -15,7 +15,7 @@ use meridian_world::{
 
 use crate::{ConnectionId, Front, Host, Inline, Outlet, Settings};
 
-const WORLD: &str = "name = 'town'\nregions = [2, 2]\nregion_side_m = 100\nthreshold = 0.02";
+pub const WORLD: &str = "name = 'town'\nregions = [2, 2]\nregion_side_m = 100\nthreshold = 0.02";
 const STEP: Duration = Duration::from_millis(20);
 pub const ADA: ObjectId = ObjectId(100);
 const CARTS: u64 = 5;

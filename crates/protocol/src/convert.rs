@@ -79,7 +79,11 @@ impl TryFrom<wire::World> for World {
     fn try_from(world: wire::World) -> Result<Self, Malformed> {
         let wire::World { name, columns, rows, region_side_mm, threshold, avatar_grace_ms } = world;
         let threshold = threshold.parse().map_err(|_| "the world's threshold is no decimal")?;
-        Ok(Self { name, land: Land { columns, rows, region_side_mm }, threshold, avatar_grace_ms })
+        let land = Land { columns, rows, region_side_mm };
+        if !land.is_legal() {
+            return Err("the world's land is empty or too large".into());
+        }
+        Ok(Self { name, land, threshold, avatar_grace_ms })
     }
 }
 

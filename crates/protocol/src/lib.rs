@@ -4,6 +4,8 @@
 
 mod convert;
 pub mod frame;
+#[cfg(test)]
+mod fuzz;
 mod message;
 
 pub use message::{Malformed, join_notice, split_message};

@@ -41,6 +41,13 @@ impl Land {
     /// The most regions on any land.
     pub const MAX_REGIONS: u32 = 1 << 16;
 
+    /// Whether it is neither empty nor too large. The other methods may panic if it isn't legal.
+    pub fn is_legal(&self) -> bool {
+        let side_mm = self.region_side_mm.saturating_mul(self.columns.max(self.rows));
+        (1..=Self::MAX_REGIONS).contains(&self.columns.saturating_mul(self.rows))
+            && (1..=Self::MAX_SIDE_MM).contains(&side_mm)
+    }
+
     /// How many regions there are.
     pub fn region_count(&self) -> usize {
         (self.columns * self.rows) as usize

@@ -2,8 +2,11 @@
 //!
 //! Each target is a test in a module named `fuzz`, beside the decoder that it tries. `cargo test`
 //! gives each the same few inputs every time, and `scripts/fuzz` ten million fresh ones.
+//! `scripts/fuzz --guided` hands the targets that call [`fuzz_decoder`] to libFuzzer instead.
 
 mod grammar;
+#[cfg(fuzzing)]
+mod guided;
 mod protobuf;
 mod text;
 mod varints;
@@ -40,6 +43,10 @@ struct Tally {
 
 /// Calls `round`, which must feed some inputs, until enough have been fed.
 pub fn fuzz(name: &str, round: impl Fn(&mut Fuzzer) + Sync) {
+    if cfg!(fuzzing) {
+        // What a target with state covers depends on earlier inputs, which would mislead libFuzzer.
+        return;
+    }
     let setting = |name, usual| env::var(name).map_or(usual, |it| it.parse().expect("a number"));
     let (seed, threads) = (setting("FUZZ_SEED", 0), setting("FUZZ_THREADS", 1));
     let (quota, began) = (setting("FUZZ_INPUTS", USUAL_INPUTS).div_ceil(threads), Instant::now());
@@ -73,6 +80,8 @@ pub fn fuzz_decoder(
     for input in valid.iter().map(AsRef::as_ref) {
         assert!(decode(input), "this should be valid: {}", input.escape_ascii());
     }
+    #[cfg(fuzzing)]
+    guided::run(name, valid, &decode);
     fuzz(name, |fuzzer| {
         let mut parents: Vec<_> = valid.iter().map(|input| input.as_ref().to_vec()).collect();
         while parents.len() < valid.len() + MAX_DESCENDANTS && !fuzzer.is_done() {
@@ -114,11 +123,17 @@ impl Fuzzer {
 
     /// Holds later work, which inputs have set going, to the same bound on memory.
     pub fn watch(&mut self, work: impl FnOnce()) {
-        let held_bytes = allocation_counter::measure(work).bytes_max;
-        let allowance = BASE_ALLOWANCE_BYTES + ALLOWANCE_PER_BYTE * self.last_input.len() as u64;
-        assert!(held_bytes <= allowance, "{held_bytes} bytes were allocated at once");
+        let held_bytes = held_bytes(self.last_input.len(), work);
         self.tally.peak_bytes = self.tally.peak_bytes.max(held_bytes);
     }
+}
+
+/// The most that `work` held at once, which must be within the allowance for its input.
+fn held_bytes(input_bytes: usize, work: impl FnOnce()) -> u64 {
+    let held_bytes = allocation_counter::measure(work).bytes_max;
+    let allowance = BASE_ALLOWANCE_BYTES + ALLOWANCE_PER_BYTE * input_bytes as u64;
+    assert!(held_bytes <= allowance, "{held_bytes} bytes were allocated at once");
+    held_bytes
 }
 
 impl Drop for Fuzzer {
