@@ -18,6 +18,8 @@ mod mirror;
 mod publisher;
 mod snapshots;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod withheld;
 
 pub use interest::Interest;

@@ -1,0 +1,135 @@
+//! What a publisher sends, and sends again.
+
+use std::iter;
+
+use meridian_region::{Batch, Command, Entry, Errand, Region, Request, Unheard, WriterId};
+use meridian_world::*;
+
+use super::world;
+use crate::{
+    Ask, Delivery, Interest, Publisher,
+    history::History,
+    message::{Page, PageKind},
+};
+
+const MIRROR: ServerId = ServerId(9);
+
+fn region(id: u32) -> Region {
+    Region::new(RegionId(id), world().land)
+}
+
+/// Creates objects with a kilobyte of data each in region 0, and tells no publisher.
+fn create(region: &mut Region, count: usize, size_mm: u32) {
+    let ids = (1..).map(ObjectId).filter(|id| world().land.home_of(*id) == RegionId(0));
+    let request = |id| {
+        let edit = Edit::Create(Pose { size_mm, ..Pose::default() }, Data::from(&[7; 1000][..]));
+        let errand = Errand::Change {
+            change: Change { id, edit, expected: None },
+            sequence: 1,
+            retry_depth: 0,
+            age_ms: 0,
+            as_avatar: false,
+            pace: None,
+        };
+        Request { writer: WriterId(1), errand }
+    };
+    let requests = ids.take(count).map(request).collect();
+    let batch = Batch { gateway: MIRROR, number: 0, sent: Stamp(0), requests };
+    region.apply(&Entry::encode(Stamp(5), &Command::Serve(batch).encode()), &mut Unheard);
+}
+
+fn interest_in(region: u32) -> Interest {
+    Interest::new([world().land.area_of(RegionId(region))])
+}
+
+/// A publisher with no region yet, whose subscribers have had their first delivery.
+fn publisher(subscribers: &[ServerId], interest: Interest) -> Publisher {
+    let mut publisher = Publisher::new(&world(), 0);
+    for &server in subscribers {
+        publisher.subscribe(server, (1, 1, interest.clone()), iter::empty());
+    }
+    sent(&mut publisher);
+    publisher
+}
+
+fn sent(publisher: &mut Publisher) -> Vec<Delivery> {
+    iter::from_fn(|| publisher.poll_delivery()).map(|(_, delivery)| delivery).collect()
+}
+
+fn pages(publisher: &mut Publisher) -> Vec<Page> {
+    sent(publisher).into_iter().flat_map(|delivery| delivery.pages).collect()
+}
+
+#[test]
+fn a_lost_delivery_is_sent_again_unless_it_is_too_old() {
+    for (ticks, is_kept) in [(50, true), (100, false)] {
+        let mut publisher = publisher(&[MIRROR], interest_in(0));
+        (0..ticks).for_each(|_| publisher.handle_tick(|_| None));
+        publisher.keep_alive();
+        let stream = sent(&mut publisher)[0].stream;
+
+        publisher.rewind(MIRROR, stream, 0, 0);
+        let again = sent(&mut publisher).into_iter();
+        let again: Vec<_> = again.map(|it| (it.stream == stream, it.number, it.rewinds)).collect();
+        let expected: &[_] = match is_kept {
+            true => &[(true, 0, 1), (true, 1, 1), (true, 2, 1)],
+            false => &[(false, 2, 1)],
+        };
+        assert_eq!(again, expected);
+    }
+}
+
+#[test]
+fn the_deliveries_that_are_kept_take_at_most_eight_megabytes() {
+    let mut history = History::default();
+    for number in 0..20 {
+        let page = Page::new(RegionId(0), Stamp(0), PageKind::Changes, vec![0; 1_000_000]);
+        history.keep(1000, Delivery { number, pages: vec![page], ..Delivery::first(1, 0, 0) });
+    }
+    assert_eq!((history.rewind(11), history.rewind(12)), (false, true));
+}
+
+#[test]
+fn a_subscription_that_was_overtaken_by_a_newer_one_changes_nothing() {
+    let mut publisher = publisher(&[MIRROR], interest_in(0));
+    publisher.subscribe(MIRROR, (1, 0, interest_in(2)), [&region(0)].into_iter());
+    let [delivery] = &sent(&mut publisher)[..] else { panic!("it must be answered once") };
+    assert_eq!((delivery.revision, delivery.pages.len()), (1, 0));
+}
+
+#[test]
+fn a_region_must_commit_only_for_a_stamp_that_it_has_not_passed() {
+    let (mut publisher, mut region) = (publisher(&[MIRROR], interest_in(0)), region(0));
+    create(&mut region, 0, 1);
+    let must_commit = [4, 5, 6]
+        .map(|past| publisher.ask(MIRROR, &region, Ask { past: Stamp(past), sources: vec![] }));
+    assert_eq!(must_commit, [false, false, true]);
+}
+
+#[test]
+fn a_giant_that_was_made_under_another_owner_reaches_a_distant_mirror() {
+    let (mut publisher, mut region) = (publisher(&[MIRROR], interest_in(2)), region(0));
+    publisher.open(&region);
+    publisher.close(&region);
+    let kinds: Vec<_> = pages(&mut publisher).iter().map(|page| page.kind).collect();
+    assert_eq!(kinds, [PageKind::Snapshot, PageKind::Resigned]);
+
+    create(&mut region, 1, 10_000);
+    publisher.open(&region);
+    assert_eq!(pages(&mut publisher)[0].events(world().land).count(), 1);
+}
+
+#[test]
+fn a_snapshot_that_has_to_wait_outlasts_another_regions_close_and_another_mirrors_leaving() {
+    let (other, mut crowded) = (ServerId(8), region(0));
+    create(&mut crowded, 9000, 1);
+    let mut publisher = publisher(&[other, MIRROR], interest_in(0));
+    publisher.open(&crowded);
+    publisher.subscribe(ServerId(7), (1, 1, interest_in(0)), [&crowded].into_iter());
+    assert_eq!(pages(&mut publisher).len(), 1, "only the first snapshot can be afforded");
+
+    publisher.close(&region(1));
+    publisher.unsubscribe(other);
+    publisher.handle_tick(|_| Some(&crowded));
+    assert!(pages(&mut publisher).iter().any(|page| page.kind == PageKind::Snapshot));
+}
