@@ -63,6 +63,22 @@ pub(crate) enum Entry {
     Received(Bytes),
     /// The connection broke, or fell silent.
     Lost,
+    /// A viewer's first entry: its round trip to the servers, without jitter.
+    RoundTripUs(u64),
+}
+
+impl Log {
+    pub fn round_trip_us(&self) -> u64 {
+        match self.entries.first() {
+            Some((_, Entry::RoundTripUs(round_trip_us))) => *round_trip_us,
+            _ => 0,
+        }
+    }
+
+    /// What its round trip has over the 120 ms that the deadlines include.
+    pub fn excess_us(&self) -> u64 {
+        self.round_trip_us().saturating_sub(120 * MS)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]

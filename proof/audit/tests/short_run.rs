@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use meridian_audit::check::{Scope, check};
+use meridian_audit::client::Links;
 use meridian_audit::cluster::{self, Mishap, Plan};
 use meridian_audit::workload::Load;
 
@@ -31,7 +32,15 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
         fault_s: 2,
         calm_s: 1,
     };
-    let load = Load { viewers: 30, objects: 600, crowd: 0, fans: 0, seed: 1 };
+    let load = Load {
+        viewers: 30,
+        objects: 600,
+        crowd: 0,
+        fans: 0,
+        links: Links::Fixed(0),
+        real_round_trip: 0,
+        seed: 1,
+    };
 
     let (record, _logs) = cluster::run(plan, load).await.unwrap();
     let report = check(&record, Scope { safety_only: true, witnesses: 0 });

@@ -113,9 +113,9 @@ impl Answers<'_> {
         exchange: &Exchange<Q, A>,
         refusal: Option<Refusal>,
     ) {
-        let Exchange { question, scheduled_us, answered_us, .. } = exchange;
+        let Exchange { question, scheduled_us, owed_us, answered_us, .. } = exchange;
         let waited_us = answered_us - scheduled_us;
-        if waited_us > ANSWER_US
+        if *answered_us > owed_us + self.transcript.log.excess_us() / 2 + ANSWER_US
             || matches!(refusal, Some(Refusal::Unavailable | Refusal::Forgotten))
         {
             self.report.broken(Promise::Refused, *answered_us, || {
@@ -197,7 +197,9 @@ impl Answers<'_> {
             self.report.broken(Promise::WrongClose, closed_us, evidence);
         }
         let end = since_login.iter().find(|it| is_taken(it) || it.content == Content::Absent);
-        if end.is_some_and(|it| closed_us.saturating_sub(it.acknowledged_us) > CLOSE_US) {
+        if end.is_some_and(|it| {
+            closed_us.saturating_sub(it.acknowledged_us) > CLOSE_US + log.excess_us() / 2
+        }) {
             self.report.broken(Promise::Lingered, closed_us, evidence);
         }
     }
@@ -206,7 +208,7 @@ impl Answers<'_> {
 /// The avatar of a client that vanished goes within a quarter more than its grace.
 pub(super) fn check_expiries(transcripts: &[Transcript], truth: &Truth, report: &Report) {
     for log in transcripts.iter().map(|it| it.log).filter(|log| log.ending == Ending::Vanished) {
-        let due_us = log.ended_us + truth.world.grace_us * 5 / 4 + 250 * MS;
+        let due_us = log.ended_us + truth.world.grace_us * 5 / 4 + 250 * MS + log.excess_us() / 2;
         let reads = transcripts.iter().flat_map(|it| it.reads.values());
         for read in reads.filter(|it| it.question == log.avatar && it.scheduled_us > due_us) {
             let is_there = read.answer.as_ref().is_some_and(|it| it.object.is_some());

@@ -28,6 +28,10 @@ pub(super) struct Deadlines<'a> {
     report: &'a Report,
     avatar: &'a History,
     login_us: u64,
+    /// When its set must have been filled.
+    filled_us: u64,
+    /// What it gets beyond the 250 ms for being far away.
+    extra_us: u64,
     checked_us: u64,
     /// For each half second since the login, how many objects in view changed, if it was crowded.
     crowds: Vec<Option<u64>>,
@@ -37,8 +41,19 @@ impl<'a> Deadlines<'a> {
     pub fn new(transcript: &Transcript, truth: &'a Truth, report: &'a Report) -> Option<Self> {
         let login_us = transcript.login()?.scheduled_us;
         let (session, avatar) = (transcript.session, truth.histories.get(&transcript.log.avatar)?);
-        let mut it =
-            Self { session, truth, report, avatar, login_us, checked_us: login_us, crowds: vec![] };
+        let excess_us = transcript.log.excess_us();
+        let (filled_us, extra_us) = (login_us + SECOND + 5 * excess_us, excess_us / 2);
+        let mut it = Self {
+            session,
+            truth,
+            report,
+            avatar,
+            login_us,
+            filled_us,
+            extra_us,
+            checked_us: login_us,
+            crowds: vec![],
+        };
         let moments = (login_us..transcript.log.ended_us + SECOND).step_by(SECOND as usize / 2);
         it.crowds = moments.map(|at_us| it.crowd_at(at_us)).collect();
         report.tally("witnesses", 1);
@@ -63,7 +78,7 @@ impl<'a> Deadlines<'a> {
     fn check_at(&self, at_us: u64, set: &Set, traces: &HashMap<u64, Trace>, url: &str) {
         let own_place =
             |it: &Version| Some(it.state().filter(|_| it.author == Some(self.session))?.place);
-        let eyes: Option<Vec<_>> = window(self.avatar, at_us).iter().map(own_place).collect();
+        let eyes: Option<Vec<_>> = self.window(self.avatar, at_us).iter().map(own_place).collect();
         let Some(eyes) = eyes else { return };
         let inner_circle = OnceCell::new();
         let missing = self.truth.sieve.near(&eyes, at_us).filter(|id| !set.contains_key(id));
@@ -75,11 +90,11 @@ impl<'a> Deadlines<'a> {
                     || format!("session {} (avatar {}) on {url}", self.session, self.avatar.id);
                 self.report.broken(promise, at_us, || format!("{}: {id} {}", who(), what()));
             };
-            let due = history.true_at(at_us.saturating_sub(DEADLINE_US));
+            let due = self.due(history, at_us);
             let oldest = &history.versions[due as usize];
             if self.sees(oldest, eyes[0]) == Some(held.is_none()) {
                 let crossed_us = traces.get(&id).map_or(0, |it| it.crossed_us);
-                let is_filling = held.is_none() && at_us < self.login_us + SECOND;
+                let is_filling = held.is_none() && at_us < self.filled_us;
                 if !is_filling && self.has_been(held.is_none(), history, &eyes, crossed_us, at_us) {
                     let promise = if held.is_none() { Promise::Late } else { Promise::Leaked };
                     let ago_ms = at_us.saturating_sub(crossed_us.max(self.login_us)) / MS;
@@ -89,10 +104,12 @@ impl<'a> Deadlines<'a> {
                 }
             }
             let Some(held) = held.filter(|it| it.version < due) else { continue };
-            let age_us = at_us - history.versions[held.version as usize + 1].since_us;
+            let next = &history.versions[held.version as usize + 1];
+            let age_us = at_us - next.since_us;
             let is_allowed = self.crowd_allowance_us(at_us).is_some_and(|allowed_us| {
                 let radius = *inner_circle.get_or_init(|| self.inner_circle(&eyes, at_us));
-                age_us <= allowed_us && distances(history, &eyes, at_us).any(|it| it >= radius)
+                at_us <= next.owed_us + self.extra_us + allowed_us
+                    && self.distances(history, &eyes, at_us).any(|it| it >= radius)
             });
             if !is_allowed && oldest.content != Content::Unknown {
                 broken(Promise::Stale, &|| {
@@ -100,6 +117,30 @@ impl<'a> Deadlines<'a> {
                 });
             }
         }
+    }
+
+    /// The oldest version that this viewer may still be going by.
+    fn due(&self, history: &History, at_us: u64) -> u64 {
+        history.owed_at(at_us.saturating_sub(DEADLINE_US + self.extra_us))
+    }
+
+    /// The versions that were true at some time in the last 250 ms, or longer if they came from
+    /// far away or have far to go.
+    fn window<'h>(&self, history: &'h History, at_us: u64) -> &'h [Version] {
+        history.span(self.due(history, at_us)..=history.true_at(at_us))
+    }
+
+    /// The squared distance for every pairing in that window.
+    fn distances(
+        &self,
+        object: &History,
+        eyes: &[Place],
+        at_us: u64,
+    ) -> impl Iterator<Item = u128> {
+        self.window(object, at_us).iter().flat_map(|version| {
+            eyes.iter()
+                .map(|&eye| version.state().map_or(u128::MAX, |it| distance_squared(it.place, eye)))
+        })
     }
 
     fn near(&self, eyes: &[Place], at_us: u64) -> impl Iterator<Item = &History> {
@@ -124,14 +165,18 @@ impl<'a> Deadlines<'a> {
         at_us: u64,
     ) -> bool {
         let from_all = |it: &Version| eyes.iter().all(|&eye| self.sees(it, eye) == Some(visible));
-        if window(object, at_us).iter().all(from_all) {
+        if self.window(object, at_us).iter().all(from_all) {
             return true;
         }
-        let start_us = at_us.saturating_sub(DEADLINE_US + GRAZE_US);
+        // The 500 ms run from the deadline, which is later for changes that came from far away.
+        let owed_us = at_us.saturating_sub(DEADLINE_US + self.extra_us + GRAZE_US);
+        let pending = [object, self.avatar].map(|it| it.get(it.owed_at(owed_us) + 1));
+        let start_us =
+            pending.into_iter().flatten().map(|it| it.since_us - 1).fold(owed_us, u64::min);
         let changes =
             [object, self.avatar].map(|it| it.span(it.true_at(start_us)..=it.true_at(at_us)));
         let mut moments = changes.into_iter().flatten().map(|it| it.since_us.max(start_us));
-        at_us > crossed_us.max(self.login_us + SECOND) + GRAZE_US
+        at_us > crossed_us.max(self.filled_us) + GRAZE_US
             && moments.all(|moment_us| {
                 let eye = version_at(self.avatar, moment_us).state();
                 eye.and_then(|it| self.sees(version_at(object, moment_us), it.place))
@@ -160,9 +205,10 @@ impl<'a> Deadlines<'a> {
     /// The least that the squared distance to the 201st nearest can have been of late.
     fn inner_circle(&self, eyes: &[Place], at_us: u64) -> u128 {
         let was_seen = |it: &Version| eyes.iter().any(|&eye| self.sees(it, eye) == Some(true));
-        let in_view = self.near(eyes, at_us).filter(|it| window(it, at_us).iter().any(was_seen));
+        let in_view =
+            self.near(eyes, at_us).filter(|it| self.window(it, at_us).iter().any(was_seen));
         let mut nearest: Vec<_> =
-            in_view.filter_map(|it| distances(it, eyes, at_us).min()).collect();
+            in_view.filter_map(|it| self.distances(it, eyes, at_us).min()).collect();
         nearest.sort_unstable();
         nearest.get(NEAREST).copied().unwrap_or(u128::MAX)
     }
@@ -170,17 +216,4 @@ impl<'a> Deadlines<'a> {
 
 fn version_at(history: &History, at_us: u64) -> &Version {
     &history.versions[history.true_at(at_us) as usize]
-}
-
-/// The versions that were true at some time in the last 250 ms.
-fn window(history: &History, at_us: u64) -> &[Version] {
-    history.span(history.true_at(at_us.saturating_sub(DEADLINE_US))..=history.true_at(at_us))
-}
-
-/// The squared distance for every pairing in the last 250 ms.
-fn distances(object: &History, eyes: &[Place], at_us: u64) -> impl Iterator<Item = u128> {
-    window(object, at_us).iter().flat_map(|version| {
-        eyes.iter()
-            .map(|&eye| version.state().map_or(u128::MAX, |it| distance_squared(it.place, eye)))
-    })
 }

@@ -21,6 +21,8 @@ pub(super) struct Version {
     pub author: Option<usize>,
     /// When it, or any later one, was first scheduled.
     pub since_us: u64,
+    /// When the deadlines for it, or for any later one, started to run.
+    pub owed_us: u64,
     /// When it, or any later one, was first acknowledged.
     pub acknowledged_us: u64,
 }
@@ -54,8 +56,13 @@ pub(super) struct History {
 impl History {
     /// `stored` is the id's version in the settled world.
     pub fn new(id: u64, mut claims: Claims, stored: Option<u64>, report: &Report) -> Self {
-        let origin =
-            Version { content: Content::Absent, author: None, since_us: 0, acknowledged_us: 0 };
+        let origin = Version {
+            content: Content::Absent,
+            author: None,
+            since_us: 0,
+            owed_us: 0,
+            acknowledged_us: 0,
+        };
         let mut history = Self {
             id,
             versions: vec![origin],
@@ -105,6 +112,7 @@ impl History {
             content: Content::Unknown,
             author: None,
             since_us,
+            owed_us: since_us,
             acknowledged_us: u64::MAX,
         };
         self.versions.extend(std::iter::repeat_with(unknown).take(missing.min(1 << 20) as usize));
@@ -135,16 +143,24 @@ impl History {
             });
         }
         let (since_us, acknowledged_us) = (submission.scheduled_us, submission.answered_us);
-        self.versions.push(Version { content, author: Some(session), since_us, acknowledged_us });
+        self.versions.push(Version {
+            content,
+            author: Some(session),
+            since_us,
+            owed_us: submission.owed_us,
+            acknowledged_us,
+        });
     }
 
     /// Rivals' changes needn't be accepted in the order that they were scheduled.
     fn carry_times_back(&mut self) {
-        let (mut since_us, mut acknowledged_us) = (u64::MAX, u64::MAX);
+        let [mut since_us, mut owed_us, mut acknowledged_us] = [u64::MAX; 3];
         for version in self.versions.iter_mut().rev() {
             since_us = since_us.min(version.since_us);
+            owed_us = owed_us.min(version.owed_us);
             acknowledged_us = acknowledged_us.min(version.acknowledged_us);
-            (version.since_us, version.acknowledged_us) = (since_us, acknowledged_us);
+            (version.since_us, version.owed_us, version.acknowledged_us) =
+                (since_us, owed_us, acknowledged_us);
         }
     }
 
@@ -164,6 +180,11 @@ impl History {
     /// The truth at a moment: the last accepted change that had been scheduled by then.
     pub fn true_at(&self, at_us: u64) -> u64 {
         self.versions.partition_point(|it| it.since_us <= at_us) as u64 - 1
+    }
+
+    /// The newest version whose deadlines had started to run by a moment.
+    pub fn owed_at(&self, at_us: u64) -> u64 {
+        self.versions.partition_point(|it| it.owed_us <= at_us) as u64 - 1
     }
 
     /// The highest version that anyone had been told of before a moment.

@@ -40,6 +40,8 @@ struct Story {
     stored: Vec<At>,
     close: Option<Reason>,
     faults: Vec<Fault>,
+    /// The viewer's and the writer's. The writer's session starts with its first change.
+    round_trips_ms: [u64; 2],
 }
 
 impl Story {
@@ -61,6 +63,7 @@ impl Story {
             stored: vec![(4, 30_000)],
             close: None,
             faults: vec![],
+            round_trips_ms: [0, 0],
         }
     }
 
@@ -80,7 +83,7 @@ impl Story {
             (9000, Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 2, region: 0 })))),
             (9010, received(Notice { scans, ..Notice::default() }, &[])),
         ]);
-        log(0, entries)
+        log(0, self.round_trips_ms[1], entries)
     }
 
     fn viewer(&self) -> Log {
@@ -89,7 +92,7 @@ impl Story {
         entries.extend(self.told.iter().map(|&(at_ms, told)| (at_ms, frame(LAMP, told))));
         let close = self.close.map(|reason| Close { reason: reason.into(), ..Close::default() });
         entries.push((9000, received(Notice { close, ..Notice::default() }, &[])));
-        log(AVATAR, entries)
+        log(AVATAR, self.round_trips_ms[0], entries)
     }
 }
 
@@ -98,9 +101,10 @@ fn at_us(at_ms: u64) -> u64 {
 }
 
 /// Adds signs of life, and puts all in order.
-fn log(avatar: u64, mut entries: Vec<(u64, Entry)>) -> Log {
+fn log(avatar: u64, round_trip_ms: u64, mut entries: Vec<(u64, Entry)>) -> Log {
     entries.extend((0..9000).step_by(200).map(|at_ms| (at_ms, received(Notice::default(), &[]))));
     entries.sort_by_key(|entry| entry.0);
+    entries.insert(0, (0, Entry::RoundTripUs(round_trip_ms * MS)));
     let entries = entries.into_iter().map(|(at_ms, entry)| (at_us(at_ms), entry)).collect();
     Log { avatar, entries, ending: Ending::Stayed, ended_us: at_us(9100), ..Log::default() }
 }
@@ -258,6 +262,34 @@ fn a_millisecond_over_the_deadline_is_late() {
     expect(&[Late], |it| it.told[0].0 = 1251);
     expect(&[Stale], |it| it.told[1].0 = 2251);
     expect(&[Leaked, Stale], |it| it.told[2].0 = 3251);
+}
+
+#[test]
+fn half_the_excess_over_120_ms_is_added_for_the_viewer_and_half_for_the_writer() {
+    for (round_trips_ms, deadline_ms) in [([120, 120], 250), ([200, 0], 290), ([200, 140], 300)] {
+        for (index, at_ms, broken) in
+            [(1, 2000, &[Stale][..]), (2, 3000, &[Leaked, Stale]), (3, 4000, &[Late])]
+        {
+            for (over_ms, broken) in [(-1, &[][..]), (1, broken)] {
+                expect(broken, |it| {
+                    it.round_trips_ms = round_trips_ms;
+                    it.told[index].0 = (at_ms + deadline_ms + over_ms) as u64;
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn a_first_change_counts_from_three_round_trips_later() {
+    expect(&[], |it| (it.round_trips_ms, it.told[0].0) = ([0, 100], 1549));
+    expect(&[Late], |it| (it.round_trips_ms, it.told[0].0) = ([0, 100], 1551));
+}
+
+#[test]
+fn a_login_has_a_second_and_five_times_the_excess() {
+    expect(&[], |it| (it.round_trips_ms, it.told[0].0) = ([200, 0], 1399));
+    expect(&[Late], |it| (it.round_trips_ms, it.told[0].0) = ([200, 0], 1401));
 }
 
 #[test]

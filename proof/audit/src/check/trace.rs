@@ -50,7 +50,7 @@ fn trace_changes(transcript: &Transcript, id: u64, tell: &mut impl FnMut(u64, St
                     }
                 }
             }
-            Entry::Scheduled(_) | Entry::Lost => {}
+            Entry::Scheduled(_) | Entry::Lost | Entry::RoundTripUs(_) => {}
         }
     }
 }
@@ -87,7 +87,7 @@ fn trace_view(log: &Log, id: u64, tell: &mut impl FnMut(u64, String)) {
                 });
             }
             Entry::Lost => tell(at_us, "loses its connection".into()),
-            Entry::Scheduled(_) => {}
+            Entry::Scheduled(_) | Entry::RoundTripUs(_) => {}
         }
     }
 }

@@ -13,6 +13,9 @@ use crate::wire::{change::Verb, request::Kind};
 pub(super) struct Exchange<Q, A> {
     pub question: Q,
     pub scheduled_us: u64,
+    /// When deadlines start to run. That is later for a client whose connection was still opening,
+    /// and by half the excess of one that is far away.
+    pub owed_us: u64,
     /// The session's end, if there was no answer.
     pub answered_us: u64,
     pub answer: Option<A>,
@@ -22,7 +25,11 @@ pub(super) type Submission = Exchange<Change, i64>;
 
 impl<Q, A> Exchange<Q, A> {
     fn new(question: Q, scheduled_us: u64, log: &Log) -> Self {
-        Self { question, scheduled_us, answered_us: log.ended_us, answer: None }
+        // A viewer's first request is its login, and is made as the session starts.
+        let opened_us = log.entries.iter().find(|it| matches!(it.1, Entry::Scheduled(_)));
+        let opened_us = opened_us.map_or(0, |login| login.0 + 3 * log.round_trip_us());
+        let owed_us = scheduled_us.max(opened_us) + log.excess_us() / 2;
+        Self { question, scheduled_us, owed_us, answered_us: log.ended_us, answer: None }
     }
 
     fn hear(&mut self, answer: A, at_us: u64) {
@@ -74,7 +81,7 @@ impl<'a> Transcript<'a> {
                         Err(error) => report.broken(Promise::Stream, at_us, || error.to_string()),
                     }
                 }
-                Entry::Sent(_) | Entry::Lost => {}
+                Entry::Sent(_) | Entry::Lost | Entry::RoundTripUs(_) => {}
             }
         }
         transcript

@@ -64,7 +64,7 @@ impl<'a> Viewing<'a> {
         let (mut heard_us, mut greeter) = (None, "");
         for &(at_us, ref entry) in &log.entries {
             match entry {
-                Entry::Scheduled(_) => {}
+                Entry::Scheduled(_) | Entry::RoundTripUs(_) => {}
                 Entry::Greeted { url, .. } => greeter = url,
                 Entry::Lost => heard_us = None,
                 Entry::Sent(request) => {
@@ -72,13 +72,15 @@ impl<'a> Viewing<'a> {
                         Request::decode(&request[..])
                     {
                         sight.watch(&watch.held_ids);
-                        (heard_us, self.url) = (Some(at_us), greeter);
+                        // The server has yet to get this, and its first word has to come back.
+                        (heard_us, self.url) = (Some(at_us + log.round_trip_us()), greeter);
                         self.stopped.clear();
                         self.report.tally("connections", 1);
                     }
                 }
                 Entry::Received(message) => {
-                    let silence_us = heard_us.replace(at_us).map_or(0, |heard_us| at_us - heard_us);
+                    let silence_us =
+                        heard_us.replace(at_us).map_or(0, |it| at_us.saturating_sub(it));
                     if silence_us > SILENCE_US {
                         self.broken(
                             Promise::Silent,

@@ -17,6 +17,8 @@ use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::{Message, http::Uri, protocol::WebSocketConfig};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
+use super::distance::Distance;
+
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Messages that a server has yet to take. Beyond this the connection counts as broken.
 const OUTBOX: usize = 65_536;
@@ -26,6 +28,7 @@ const OUTBOX: usize = 65_536;
 pub struct Access {
     pub(crate) urls: Vec<String>,
     pub(crate) token: String,
+    pub(crate) distance: Distance,
     tls: TlsConnector,
 }
 
@@ -45,7 +48,8 @@ impl Access {
         let config = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
-        Ok(Self { urls, token, tls: Arc::new(config.with_no_client_auth()).into() })
+        let tls = Arc::new(config.with_no_client_auth()).into();
+        Ok(Self { urls, token, distance: Distance::default(), tls })
     }
 }
 
@@ -80,14 +84,20 @@ impl Link {
     async fn open(access: &Access, url: &str) -> Result<Self> {
         let uri: Uri = url.parse()?;
         let address = uri.authority().context("the URL has no host")?;
-        let tcp = TcpStream::connect(address.as_str()).await?;
-        tcp.set_nodelay(true)?;
-        let socket: Box<dyn Socket> = if uri.scheme_str() == Some("wss") {
+        let has_tls = uri.scheme_str() == Some("wss");
+        let tcp: Box<dyn Socket> = if access.distance.round_trip_us == 0 {
+            let tcp = TcpStream::connect(address.as_str()).await?;
+            tcp.set_nodelay(true)?;
+            Box::new(tcp)
+        } else {
+            Box::new(access.distance.connect(address.as_str(), has_tls).await?)
+        };
+        let socket: Box<dyn Socket> = if has_tls {
             Box::new(
                 access.tls.connect(ServerName::try_from(address.host().to_owned())?, tcp).await?,
             )
         } else {
-            Box::new(tcp)
+            tcp
         };
         let config = WebSocketConfig::default().read_buffer_size(8192).max_frame_size(None);
         let (mut sink, incoming) =

@@ -1,5 +1,6 @@
 //! A client that follows `docs/protocol.md`, and records all that it sends and receives.
 
+mod distance;
 mod link;
 mod search;
 
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use rand::rngs::StdRng;
 
-pub use self::link::Access;
+pub use self::{distance::Links, link::Access};
 use self::{link::Link, search::Search};
 use crate::record::{Ending, Entry, Log, MS, now_us};
 use crate::sight::Sight;
@@ -78,6 +79,11 @@ impl Session {
             next_request: 0,
             questions: BTreeMap::new(),
         }
+    }
+
+    /// Tells the check how far away it is, before its first request.
+    pub fn note_round_trip(&mut self, round_trip_us: u64) {
+        self.note(Entry::RoundTripUs(round_trip_us));
     }
 
     pub fn submit(&mut self, mut changes: Vec<Change>) {

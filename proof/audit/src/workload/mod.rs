@@ -15,7 +15,7 @@ use tokio::sync::Barrier;
 use tokio::task::JoinSet;
 
 use self::herder::Herd;
-use crate::client::{Access, Session};
+use crate::client::{Access, Links, Session};
 use crate::record::{Ending, Log, MS, Record, SECOND, now_us};
 use crate::wire::{Change, Place, Rotation, Scan, change::Verb, request::Kind};
 use crate::world::{MAX_DATA_BYTES, World};
@@ -46,6 +46,12 @@ pub struct Load {
     /// How many more viewers never leave that crowd. Each adds up to 200 kB a second to the record
     #[arg(long, default_value_t = 0)]
     pub fans: u64,
+    /// Delay every viewer's connection: `local`, a round trip in milliseconds, or `internet`
+    #[arg(long, value_name = "PROFILE", default_value = "local")]
+    pub links: Links,
+    /// The round trip of the real network to the servers. It is not added, but viewers get time for it
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub real_round_trip: u16,
     /// Chooses the routes, the changes and the faults' victims
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -112,7 +118,16 @@ pub async fn play(
 
 impl Stage {
     fn session(&self, avatar: u64, rng: &mut StdRng) -> Session {
-        Session::new(self.access.clone(), avatar, fork(rng))
+        let mut access = self.access.clone();
+        if avatar == 0 {
+            return Session::new(access, avatar, fork(rng));
+        }
+        access.distance = self.load.links.distance(self.load.seed.rotate_left(32) ^ avatar);
+        let round_trip_us =
+            access.distance.round_trip_us + u64::from(self.load.real_round_trip) * MS;
+        let mut session = Session::new(access, avatar, fork(rng));
+        session.note_round_trip(round_trip_us);
+        session
     }
 
     /// Waits for the session's next turn to act. False once it should act no more.
