@@ -32,7 +32,7 @@ groups:
           summary: "Over 1% of deliveries to {{ $labels.instance }} take over 100 ms"
 
       - alert: Overloaded
-        expr: meridian_relief_level > 0
+        expr: meridian_overload_level > 0
         for: 1m
         labels: { severity: page }
         annotations:

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use meridian_node::FrontCounters;
 use meridian_world::Timings;
 use prometheus_client::{
     collector::Collector,
@@ -65,22 +66,30 @@ impl Page<'_> {
     }
 
     fn clients(&mut self, Vitals { front, .. }: &Vitals) -> fmt::Result {
-        self.gauge("connections", "Clients, viewers or not", front.connections)?;
-        self.gauge("viewers", "Viewers", front.viewers)?;
-        self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", front.throttled_viewers)?;
-        self.gauge("relief_level", "Overload: 1 rations, 2 refuses logins, 3 pushes back", front.relief as usize)?;
-        self.gauge("errands_waiting", "Changes and reads that await a region", front.waiting_errands)?;
+        let FrontCounters { sessions, views, gateway, .. } = front;
+        self.gauge("connections", "Clients, viewers or not", sessions.connections)?;
+        self.gauge("connections_relayed", "Clients whose frames come from another server", sessions.relayed)?;
+        self.gauge("connections_unplaced", "Clients that want frames, and have no view that writes any", sessions.unplaced)?;
+        self.gauge("viewers", "Views that run here", views.views)?;
+        self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", views.throttled)?;
+        self.gauge("overload_level", "1 rations, 2 refuses logins, 3 pushes back", front.overload as usize)?;
+        self.gauge("requests_waiting", "Changes and reads that await a region", gateway.waiting)?;
         self.gauge("objects_mirrored", "Objects in its mirror", front.mirrored_objects)?;
-        self.counter("changes", "Legal changes taken from clients", front.changes)?;
-        self.counter("frame_bytes", "Bytes of frames sent", front.frame_bytes)?;
-        self.counter("redirects", "Clients sent to another server", front.redirects)?;
-        self.counter("resumes", "Viewers that came from another connection", front.resumes)?;
-        self.counter("holdbacks", "Times a region was held back from a viewer, for order", front.holdbacks)?;
-        self.counter("batches_retried", "Batches sent again, for want of an answer", front.retried_batches)?;
-        self.counter("errands_missed", "Errands sent to a region that lacked the object", front.misses)?;
+        self.counter("changes", "Legal changes taken from clients", sessions.changes)?;
+        self.counter("frame_bytes", "Bytes of frames written", views.frame_bytes)?;
+        self.counter("relayed_frame_bytes", "Those of them that went through another server", views.relayed_frame_bytes)?;
+        self.counter("views_opened", "Views opened here, for logins and moves", views.opened)?;
+        self.counter("views_adopted", "Views that a client's new connection took over", views.adopted)?;
+        self.counter("views_lost", "Views given up, for a failed server or a lost frame", sessions.lost_views)?;
+        self.counter("redirects", "Clients asked to move their connection", sessions.redirects)?;
+        self.counter("resumes", "Viewers that reconnected with their sets", sessions.resumes)?;
+        self.counter("holdbacks", "Times a region was held back from a viewer, for order", views.holdbacks)?;
+        self.counter("lookups", "Objects read by id, since no feed accounted for them", views.lookups)?;
+        self.counter("batches_retried", "Batches sent again, for want of an answer", gateway.retried_batches)?;
+        self.counter("requests_missed", "Requests sent to a region that lacked the object", gateway.misses)?;
         self.counter("feed_gaps", "Feeds that lost something, and started again", front.feed_gaps)?;
-        self.counters("refusals", "Changes, reads and scans refused", "code", front.refusals())?;
-        self.counters("closes", "Sessions ended or turned away", "reason", front.closes())
+        self.counters("refusals", "Changes, reads and scans refused", "code", sessions.refusals())?;
+        self.counters("closes", "Sessions ended or turned away", "reason", sessions.closes())
     }
 
     fn regions(&mut self, vitals: &Vitals) -> fmt::Result {
@@ -93,7 +102,7 @@ impl Page<'_> {
         self.gauge("handoffs_in_flight", "Objects handed off, and not yet confirmed", vitals.handoffs_in_flight)?;
         self.counter("handoffs", "Objects handed off", host.handoffs)?;
         self.counter("entries", "Entries committed as an owner", host.entries)?;
-        self.counter("errands_served", "Errands served as an owner", host.requests)?;
+        self.counter("requests_served", "Requests served as an owner", host.requests)?;
         self.counter("shipments_repeated", "Shipments that had all come before", host.repeated_shipments)?;
         self.counter("shipments_early", "Shipments that came ahead of a lost one", host.early_shipments)?;
         self.counter("commands_dropped", "Commands that it could not propose", host.dropped_commands)?;

@@ -76,8 +76,8 @@ impl Monitor {
         let health = Health {
             revision: map.revision,
             is_ready,
-            clients: front.connections,
-            viewers: front.viewers,
+            clients: front.sessions.connections,
+            viewers: front.views.views,
             copies: replicas.iter().filter(|replica| replica.last > 0).count(),
             owned: owned.collect(),
             stopped: replicas.iter().filter_map(stopped).collect(),

@@ -7,7 +7,8 @@ use meridian_world::{ObjectId, Place};
 /// Where to connect, and as whom.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Addresses such as `ws://127.0.0.1:7400`, tried in order. One is enough: it names others.
+    /// Addresses such as `ws://127.0.0.1:7400`, the first few of which are dialled at once. One
+    /// is enough: it names others.
     pub servers: Vec<String>,
     /// The login token, where the cluster asks for one.
     pub token: String,
@@ -17,6 +18,9 @@ pub struct Config {
     pub avatar: Option<(ObjectId, Place)>,
     /// The most that this viewer wants to be sent. 0 means the server's default.
     pub budget_bytes_per_s: u32,
+    /// Whether to move the connection to the server that computes the view, when asked. That saves
+    /// the cluster some work, and makes no difference to the client.
+    pub follows_view: bool,
     /// How long to look for a server before ending with [`Error::Unreachable`](crate::Error).
     pub patience: Duration,
     /// The most changes, reads and scans that may be waiting for their answers.
@@ -32,6 +36,7 @@ impl Config {
             trusted_pem: None,
             avatar: None,
             budget_bytes_per_s: 0,
+            follows_view: true,
             patience: Duration::from_secs(30),
             max_unanswered: 1 << 20,
         }

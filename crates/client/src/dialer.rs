@@ -1,4 +1,4 @@
-//! Connections that have not been welcomed yet: following a redirect, or looking for any server.
+//! Connections that have not been greeted yet: looking for any server, or following a Redirect.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -6,30 +6,27 @@ use meridian_world::Moment;
 
 use crate::{Action, ConnectionId, Error, roster::Roster};
 
-/// An attempt that has taken this long gets a rival. It may still win: the network may be slow.
-const HEAD_START: Duration = Duration::from_millis(300);
-/// Less, for a server that was only a guess and has not even opened the socket. It may have been
-/// dead for long, and a new session's first changes are due in 250 ms like any others.
-const FIRST_SIGN: Duration = Duration::from_millis(50);
+/// So many servers are dialled at once. No timer could tell a dead server from a distant one in
+/// time for a login, and a cluster has at least this many failure domains.
+const RACERS: usize = 3;
+/// While nobody answers, another attempt starts this often.
+const ANOTHER_AFTER: Duration = Duration::from_secs(1);
 /// An attempt that has taken this long has failed.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
-/// How soon to look again when no server is worth trying.
-const PAUSE: Duration = Duration::from_millis(60);
-const MAX_ATTEMPTS: usize = 4;
-/// Redirects in a row beyond this many are a loop.
-const MAX_HOPS: u32 = 5;
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Opens connections until one is welcomed.
+/// Opens connections until one is greeted.
 #[derive(Debug)]
 pub(crate) struct Dialer {
-    pub roster: Roster,
-    /// Sockets to open and close, and greetings to send on them, in order.
-    pub actions: VecDeque<Action>,
+    roster: Roster,
+    /// Sockets to open and close, in order.
+    actions: VecDeque<Action>,
+    /// Oldest first.
     attempts: Vec<Attempt>,
-    /// Without a search, the session has a server, and a failed attempt is just dropped.
+    /// Without a search, the session has a server, and a failed attempt is not replaced.
     search: Option<Search>,
+    /// Since when no server has welcomed the session.
+    unserved_since: Option<Moment>,
     patience: Duration,
-    detours: u32,
     last_id: u32,
     last_problem: String,
 }
@@ -38,16 +35,15 @@ pub(crate) struct Dialer {
 struct Attempt {
     id: ConnectionId,
     url: String,
-    hops: u32,
     began: Moment,
 }
 
 #[derive(Debug)]
 struct Search {
-    began: Moment,
-    next_attempt: Moment,
-    /// An overloaded server that is to be asked next, and how long it goes without a rival.
-    busy: Option<(String, Duration)>,
+    /// Nothing is dialled before this.
+    starts: Moment,
+    /// When to look at the roster again.
+    next_look: Moment,
 }
 
 impl Dialer {
@@ -57,158 +53,125 @@ impl Dialer {
             actions: VecDeque::new(),
             attempts: Vec::new(),
             search: None,
+            unserved_since: None,
             patience,
-            detours: 0,
             last_id: 0,
             last_problem: "none was given".to_owned(),
         }
+    }
+
+    pub fn learn(&mut self, servers: Vec<String>) {
+        self.roster.learn(servers);
     }
 
     pub fn is_searching(&self) -> bool {
         self.search.is_some()
     }
 
-    /// Starts to look for any server. A move that is under way keeps its head start.
-    pub fn search(&mut self, now: Moment) {
-        let next_attempt = self.attempts.last().map_or(now, |last| last.began + HEAD_START);
-        self.search.get_or_insert(Search { began: now, next_attempt, busy: None });
-    }
-
-    /// Drops every attempt, and stops looking.
-    pub fn stop(&mut self) {
-        self.actions.extend(self.attempts.drain(..).map(|attempt| Action::Close(attempt.id)));
-        self.search = None;
-        self.detours = 0;
-    }
-
-    /// Follows a redirect from the session's own server, in place of any earlier one.
-    pub fn start_move(&mut self, now: Moment, url: String) {
-        if !self.is_trying(&url) {
-            self.stop();
-            self.detours = 1;
-            self.open(now, url, 1);
-        }
-    }
-
-    /// Redirects and failed attempts since the last welcome.
-    pub fn detours(&self) -> u32 {
-        self.detours
-    }
-
-    /// An attempt's socket is open, so its server is alive and gets the whole head start.
-    pub fn handle_opened(&mut self, id: ConnectionId) {
-        let attempt = self.attempts.iter().find(|attempt| attempt.id == id);
-        if let (Some(attempt), Some(search)) = (attempt, &mut self.search) {
-            search.next_attempt = search.next_attempt.max(attempt.began + HEAD_START);
-        }
+    pub fn is_dialling(&self) -> bool {
+        !self.attempts.is_empty()
     }
 
     pub fn has(&self, id: ConnectionId) -> bool {
         self.attempts.iter().any(|attempt| attempt.id == id)
     }
 
+    /// Starts to look for any server, after a `pause` and some jitter.
+    pub fn search(&mut self, now: Moment, pause: Duration) {
+        self.stop();
+        let starts = now + self.roster.jittered(pause);
+        self.search = Some(Search { starts, next_look: starts });
+        self.unserved_since.get_or_insert(now);
+    }
+
+    /// Dials the servers of a Redirect, in place of any earlier attempts.
+    pub fn follow(&mut self, now: Moment, urls: Vec<String>) {
+        self.stop();
+        urls.into_iter().take(RACERS).for_each(|url| self.open(now, url));
+    }
+
+    /// Drops every attempt, and stops looking.
+    pub fn stop(&mut self) {
+        self.actions.extend(self.attempts.drain(..).map(|attempt| Action::Close(attempt.id)));
+        self.search = None;
+    }
+
     /// Ends the race, and returns the winner's address.
-    pub fn handle_welcome(&mut self, id: ConnectionId) -> Option<String> {
+    pub fn handle_greeting(&mut self, id: ConnectionId) -> Option<String> {
         let winner = self.take(id)?;
-        self.roster.forgive(&winner.url);
         self.stop();
         Some(winner.url)
     }
 
-    /// Follows a redirect that answered an attempt's Hello, if it leads anywhere new.
-    pub fn handle_redirect(&mut self, now: Moment, id: ConnectionId, url: String) {
-        let Some(attempt) = self.take(id) else { return };
-        self.actions.push_back(Action::Close(id));
-        self.detours = self.detours.saturating_add(1);
-        if attempt.hops >= MAX_HOPS {
-            self.blame(now, &attempt.url, "its redirects lead in a circle", Duration::ZERO);
-        } else if self.is_trying(&url) || self.roster.is_suspect(now, &url) {
-            // The cluster has yet to notice what this client has. Ask again in a moment: after
-            // enough detours, a server keeps the viewer itself.
-            let pause = self.roster.jittered(PAUSE);
-            self.attempt_by(now + pause);
-        } else {
-            self.open(now, url, attempt.hops + 1);
-        }
+    /// The server at `url` is serving the session.
+    pub fn handle_served(&mut self, url: &str) {
+        self.roster.forgive(url);
+        self.unserved_since = None;
     }
 
     /// Gives an attempt up.
-    pub fn fail(&mut self, now: Moment, id: ConnectionId, problem: &str, retry_after: Duration) {
+    pub fn fail(&mut self, now: Moment, id: ConnectionId, problem: &str) {
         let Some(attempt) = self.take(id) else { return };
         self.actions.push_back(Action::Close(id));
-        self.detours = self.detours.saturating_add(1);
-        self.blame(now, &attempt.url, problem, retry_after);
-        self.attempt_by(now);
-    }
-
-    /// A login was refused for overload. Other servers would only send it back here, and racing
-    /// them would add to the load. So it waits, and then asks this one again, alone.
-    pub fn wait_for_turn(&mut self, now: Moment, id: ConnectionId, problem: &str, wait: Duration) {
-        let Some(Attempt { url, .. }) = self.attempts.iter().find(|it| it.id == id) else { return };
-        let (url, began) = (url.clone(), self.search.as_ref().map_or(now, |search| search.began));
-        self.stop();
-        self.blame(now, &url, problem, wait);
-        let next_attempt = now + self.roster.jittered(wait.max(PAUSE));
-        self.search = Some(Search { began, next_attempt, busy: Some((url, wait.max(HEAD_START))) });
+        self.blame(now, &attempt.url, problem);
+        self.search.iter_mut().for_each(|search| search.next_look = search.starts.max(now));
     }
 
     /// Notes that a server failed, so that others are preferred.
-    pub fn blame(&mut self, now: Moment, url: &str, problem: &str, retry_after: Duration) {
+    pub fn blame(&mut self, now: Moment, url: &str, problem: &str) {
         self.last_problem = format!("{url}: {problem}");
-        self.roster.blame(now, url, retry_after);
+        self.roster.blame(now, url);
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
     }
 
     pub fn next_timeout(&self) -> Option<Moment> {
         let expiry = self.attempts.first().map(|oldest| oldest.began + ATTEMPT_TIMEOUT);
-        expiry.into_iter().chain(self.search.as_ref().map(|search| search.next_attempt)).min()
+        expiry.into_iter().chain(self.search.as_ref().map(|search| search.next_look)).min()
     }
 
     pub fn handle_timeout(&mut self, now: Moment) -> Result<(), Error> {
         while let Some(oldest) = self.attempts.first()
             && now - oldest.began >= ATTEMPT_TIMEOUT
         {
-            self.fail(now, oldest.id, "it did not answer", Duration::ZERO);
+            self.fail(now, oldest.id, "it did not answer");
         }
-        let Some(search) = self.search.as_mut().filter(|it| it.next_attempt <= now) else {
+        if self.search.as_ref().is_none_or(|search| now < search.next_look) {
             return Ok(());
-        };
-        if now - search.began > self.patience {
+        }
+        if self.unserved_since.is_some_and(|then| now - then > self.patience) {
             let unanswered = self.attempts.first().map(|it| format!("{}: no answer", it.url));
             let last_problem = unanswered.unwrap_or_else(|| self.last_problem.clone());
             return Err(Error::Unreachable { last_problem });
         }
-        if let Some((url, head_start)) = search.busy.take() {
-            self.open(now, url, 1);
-            self.search.iter_mut().for_each(|search| search.next_attempt = now + head_start);
-            return Ok(());
+        while let Some(url) = self.next_address(now) {
+            self.open(now, url);
         }
-        search.next_attempt = now + PAUSE;
-        if self.attempts.len() < MAX_ATTEMPTS
-            && let Some(url) = self.roster.choose(now, |url| !self.is_trying(url))
-        {
-            self.open(now, url, 0);
-        }
+        let another = self.attempts.last().map_or(now, |last| last.began) + ANOTHER_AFTER;
+        let next_look = self.roster.next_rested(now).into_iter().chain([another]);
+        let next_look = next_look.filter(|&at| at > now).min().unwrap_or(now + ANOTHER_AFTER);
+        self.search.iter_mut().for_each(|search| search.next_look = next_look);
         Ok(())
     }
 
-    fn open(&mut self, now: Moment, url: String, hops: u32) {
+    /// An address is dialled twice only if there is no other: it may be a load balancer's.
+    fn next_address(&self, now: Moment) -> Option<String> {
+        let is_stuck = self.attempts.last().is_some_and(|last| now - last.began >= ANOTHER_AFTER);
+        let is_free = |url: &str| self.attempts.iter().all(|attempt| attempt.url != url);
+        let fresh = || self.roster.choose(now, is_free);
+        match is_stuck {
+            true => fresh().or_else(|| self.roster.choose(now, |_| true)),
+            false => (self.attempts.len() < RACERS).then(fresh)?,
+        }
+    }
+
+    fn open(&mut self, now: Moment, url: String) {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
         self.actions.push_back(Action::Open(id, url.clone()));
-        self.attempts.push(Attempt { id, url, hops, began: now });
-        if let Some(search) = &mut self.search {
-            search.next_attempt = now + if hops == 0 { FIRST_SIGN } else { HEAD_START };
-        }
-    }
-
-    fn attempt_by(&mut self, moment: Moment) {
-        if let Some(search) = &mut self.search {
-            search.next_attempt = search.next_attempt.min(moment);
-        }
-    }
-
-    fn is_trying(&self, url: &str) -> bool {
-        self.attempts.iter().any(|attempt| attempt.url == url)
+        self.attempts.push(Attempt { id, url, began: now });
     }
 
     fn take(&mut self, id: ConnectionId) -> Option<Attempt> {

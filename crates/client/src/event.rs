@@ -14,7 +14,7 @@ pub struct ConnectionId(pub u32);
 /// What the shell must do to its sockets.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Open a WebSocket to this address, and report it opened or closed.
+    /// Open a WebSocket to this address, and report its messages and its end.
     Open(ConnectionId, String),
     /// Send one binary message.
     Send(ConnectionId, Vec<u8>),
@@ -64,18 +64,18 @@ pub enum Status {
     },
     /// The server is gone or silent. The set is kept, and grows old until the next `Connected`.
     Lost,
-    /// A server would not serve the session for now. Others are being tried.
+    /// A server would not serve the session for now. Another try will follow.
     TurnedAway {
         /// Why not.
         reason: CloseReason,
-        /// How long that server will be left alone.
+        /// How long the client waits before it.
         retry_after: Duration,
     },
     /// Whether distant objects are being slowed to fit the budget.
     Throttled(bool),
     /// Whether the server has stopped reading this session's changes for now.
     PushedBack(bool),
-    /// These regions have lost their majority. Changes wait for them, or their objects are missing.
+    /// These regions have lost their majority. Changes wait for them.
     RegionsStopped(Vec<RegionId>),
 }
 

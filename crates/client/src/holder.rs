@@ -4,18 +4,18 @@ use meridian_protocol::frame::{Set, Skimmer};
 
 /// What keeps a viewer's set between frames.
 pub trait Holder: Default {
-    /// The ids and versions to claim on a new connection.
-    fn resume(&mut self) -> (Vec<u64>, Vec<u64>);
+    /// Ends the old view's handles, and lists the ids and versions in order of position.
+    fn renumber(&mut self) -> (Vec<u64>, Vec<u64>);
 }
 
 impl Holder for Set {
-    fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
-        self.resume()
+    fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
+        self.renumber()
     }
 }
 
 impl Holder for Skimmer {
-    fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
-        self.resume()
+    fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
+        self.renumber()
     }
 }

@@ -19,6 +19,7 @@ mod roster;
 mod sdk;
 mod session;
 mod timestamps;
+mod transfer;
 
 pub use config::Config;
 pub use error::{CloseReason, Error};

@@ -16,6 +16,8 @@ const SUBMIT_BYTES: usize = 32 * 1024;
 const CHANGE_BYTES: usize = 80;
 /// A client with nothing to submit reports its answers read once it has read this many.
 const REPORT_EVERY_ANSWERS: u64 = 256;
+/// No server's window is smaller, so this holds until the Welcome says more.
+const LEAST_WINDOW: usize = 1024;
 /// The most reads and scans that are on a connection at once.
 const QUERY_WINDOW: usize = 64;
 
@@ -35,8 +37,10 @@ pub(crate) struct Outbox {
 #[derive(Debug, Default)]
 struct Progress {
     window: usize,
-    last_change_sent: u64,
+    /// Changes up to this one have been on an earlier connection.
+    resent_through: u64,
     named_timestamp: Vec<u8>,
+    last_change_sent: u64,
     changes_in_flight: usize,
     last_query_sent: u64,
     queries_in_flight: usize,
@@ -44,20 +48,25 @@ struct Progress {
     answers_reported: u64,
 }
 
+impl Progress {
+    fn unreported_answers(&self) -> u64 {
+        self.answers_read - self.answers_reported
+    }
+}
+
 impl Outbox {
     pub fn len(&self) -> usize {
         self.changes.len() + self.queries.len()
     }
 
-    /// One more than the highest sequence number that was ever put on a connection.
-    pub fn next_sequence(&self) -> u64 {
-        self.highest_sent + 1
+    /// Takes a server's timestamp, for the changes that have yet to be put on any connection.
+    pub fn set_timestamp(&mut self, timestamp: Vec<u8>) {
+        let oldest_unanswered = self.changes.keys().next().copied().unwrap_or(u64::MAX);
+        self.timestamps.push(self.highest_sent + 1, timestamp, oldest_unanswered);
     }
 
-    /// Takes a server's timestamp, for the changes that have yet to be put on any connection.
-    pub fn take_timestamp(&mut self, timestamp: Vec<u8>) {
-        let oldest_unanswered = self.changes.keys().next().copied().unwrap_or(u64::MAX);
-        self.timestamps.push(self.next_sequence(), timestamp, oldest_unanswered);
+    pub fn set_window(&mut self, window: u32) {
+        self.progress.window = window as usize;
     }
 
     pub fn push_change(&mut self, change: Change) -> u64 {
@@ -74,8 +83,9 @@ impl Outbox {
     }
 
     /// Starts again from the oldest unanswered request, for a new connection.
-    pub fn rewind(&mut self, window: u32) {
-        self.progress = Progress { window: window as usize, ..Progress::default() };
+    pub fn rewind(&mut self) {
+        let resent_through = self.highest_sent;
+        self.progress = Progress { window: LEAST_WINDOW, resent_through, ..Progress::default() };
     }
 
     /// Forgets an answered change, and says which object it was for.
@@ -103,35 +113,44 @@ impl Outbox {
     }
 
     fn poll_submit(&mut self) -> Option<Kind> {
+        let Progress { window, changes_in_flight, last_change_sent, .. } = self.progress;
+        let count = window.min(self.changes.len()).saturating_sub(changes_in_flight);
+        let unsent =
+            (count > 0).then(|| self.changes.range(last_change_sent + 1..).next()).flatten();
+        let mut submit = match unsent {
+            Some((&first, _)) => self.take_changes(first, count),
+            None if self.progress.unreported_answers() >= REPORT_EVERY_ANSWERS => {
+                Default::default()
+            }
+            None => return None,
+        };
+        submit.answers_read = self.progress.answers_read;
+        self.progress.answers_reported = submit.answers_read;
+        Some(Kind::Submit(submit))
+    }
+
+    /// Up to `count` changes from `first` on, that share a timestamp and are all new or all resent.
+    fn take_changes(&mut self, first: u64, count: usize) -> wire::Submit {
+        let resent = first <= self.progress.resent_through;
+        let (timestamp, next_date) = self.timestamps.of(first);
         let progress = &mut self.progress;
-        let room = progress.window - progress.changes_in_flight;
-        let unsent = self.changes.len() - progress.changes_in_flight;
-        let mut changes = Vec::new();
-        let mut bytes = 0;
-        let next = self.changes.range(progress.last_change_sent + 1..);
-        let first = next.clone().next().map_or(u64::MAX, |(sequence, _)| *sequence);
-        let (timestamp, end) = self.timestamps.of(first);
-        for (&sequence, change) in next.take(room.min(unsent)).take_while(|it| *it.0 < end) {
-            changes.push(wire::Change::new(sequence, change));
+        let end = if resent { next_date.min(progress.resent_through + 1) } else { next_date };
+
+        let (mut submit, mut bytes) = (wire::Submit { resent, ..Default::default() }, 0);
+        for (&sequence, change) in self.changes.range(first..end).take(count) {
+            submit.changes.push(wire::Change::new(sequence, change));
             progress.last_change_sent = sequence;
             bytes += CHANGE_BYTES + change.edit.data().map_or(0, |data| data.len());
             if bytes >= SUBMIT_BYTES {
                 break;
             }
         }
-        let unreported = progress.answers_read - progress.answers_reported;
-        if changes.is_empty() && unreported < REPORT_EVERY_ANSWERS {
-            return None;
-        }
-        progress.changes_in_flight += changes.len();
-        progress.answers_reported = progress.answers_read;
-        self.highest_sent = self.highest_sent.max(progress.last_change_sent);
-        let mut submit =
-            wire::Submit { answers_read: progress.answers_read, changes, timestamp: Vec::new() };
-        if !submit.changes.is_empty() && progress.named_timestamp != timestamp {
+        if progress.named_timestamp != timestamp {
             (submit.timestamp, progress.named_timestamp) = (timestamp.into(), timestamp.into());
         }
-        Some(Kind::Submit(submit))
+        progress.changes_in_flight += submit.changes.len();
+        self.highest_sent = self.highest_sent.max(progress.last_change_sent);
+        submit
     }
 
     fn poll_query(&mut self) -> Option<Kind> {

@@ -9,8 +9,6 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 const FIRST_REST: Duration = Duration::from_millis(100);
 /// Short, so that a cluster that comes back has its clients back within a second.
 const LONGEST_REST: Duration = Duration::from_millis(600);
-/// For this long after a server fails, the others may still be sending clients to it.
-const SUSPICION: Duration = Duration::from_secs(2);
 /// The most servers that are remembered from a notice, and the most failures.
 const MAX_REMEMBERED: usize = 64;
 
@@ -45,10 +43,10 @@ impl Roster {
         self.learned = servers;
     }
 
-    /// Notes a failure. The server is left alone for at least `retry_after`.
-    pub fn blame(&mut self, now: Moment, url: &str, retry_after: Duration) {
+    /// Notes a failure. The server is left alone for a while.
+    pub fn blame(&mut self, now: Moment, url: &str) {
         let in_a_row = self.failure_of(url).map_or(0, |failure| failure.in_a_row.saturating_add(1));
-        let rest = (FIRST_REST * (1 << in_a_row.min(8))).min(LONGEST_REST).max(retry_after);
+        let rest = (FIRST_REST * (1 << in_a_row.min(8))).min(LONGEST_REST);
         let rests_until = now + self.jittered(rest);
         self.forgive(url);
         if self.failures.len() == MAX_REMEMBERED {
@@ -61,8 +59,9 @@ impl Roster {
         self.failures.retain(|failure| failure.url != url);
     }
 
-    pub fn is_suspect(&self, now: Moment, url: &str) -> bool {
-        self.failure_of(url).is_some_and(|it| now < it.rests_until.max(it.at + SUSPICION))
+    /// When the next of the servers that are being left alone may be tried again.
+    pub fn next_rested(&self, now: Moment) -> Option<Moment> {
+        self.failures.iter().map(|failure| failure.rests_until).filter(|&at| at > now).min()
     }
 
     /// The server that has gone longest without failing, of those that are rested and `is_free`.

@@ -15,6 +15,7 @@ mod landmarks;
 mod merge;
 mod message;
 mod mirror;
+mod observation;
 mod publisher;
 mod snapshots;
 mod stream;
@@ -23,7 +24,8 @@ mod tests;
 mod withheld;
 
 pub use interest::Interest;
-pub use merge::{Scene, Source};
+pub use merge::{Orphan, Scene, Source};
 pub use message::{Ask, Delivery, ToPublisher};
 pub use mirror::Mirror;
+pub use observation::Observation;
 pub use publisher::{Edition, Publisher};

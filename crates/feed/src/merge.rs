@@ -4,19 +4,24 @@
 //! brings it. That needs a memory of each object, and memory must end. What takes its place is the
 //! *floor*: a stamp above everything that has been forgotten. A stranger from a feed that is still
 //! below the floor may be a ghost, and is withheld until its feed catches up.
+//!
+//! An object is removed only on evidence that it was deleted, or can't be seen from the interest. One
+//! that its region has lost with no such word is an *orphan*. It stays until another region tells of
+//! it, or until it has been read by id.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use meridian_region::Departure;
 use meridian_world::{
-    Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
+    Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version, World,
 };
 
 use crate::{
-    Ask,
+    Ask, Interest, Observation,
+    interest::Ruler,
     message::{Event, Page, PageKind},
     withheld::{Wait, Withheld},
 };
@@ -42,8 +47,8 @@ pub trait Scene {
     fn update(&mut self, key: Self::Key, to: Version, pose: Pose, data: Option<Data>, from: Source);
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
     fn orphan(&mut self, _key: Self::Key) {}
-    /// It was deleted, or is out of reach.
-    fn remove(&mut self, key: Self::Key);
+    /// It was deleted or out of reach at the version `last`, whose stamp is no higher than `stamp`.
+    fn remove(&mut self, key: Self::Key, last: Observation, stamp: Stamp);
     /// The scene has everything that `region` did up to `stamp`.
     fn set_passed(&mut self, region: RegionId, stamp: Stamp);
 }
@@ -57,16 +62,35 @@ pub struct Source {
     pub stamp: Stamp,
 }
 
+/// A mirrored object whose fate no feed is going to tell, so that it must be read by id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Orphan {
+    /// The object.
+    pub id: ObjectId,
+    /// The stamp of the last news of it. A read says nothing about any later news.
+    stamp: Stamp,
+}
+
+/// What is remembered for a while of an object that is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Grave {
+    /// It went at this stamp, so older news of it is a ghost.
+    At(Stamp),
+    /// It went no later than this stamp, so older news may be a ghost or may be its return.
+    By(Stamp),
+}
+
 #[derive(Debug)]
 pub(crate) struct Merge<K> {
     land: Land,
+    ruler: Ruler,
+    /// The newest interest. A page may have been made for an older one.
+    pub interest: Interest,
     objects: HashMap<ObjectId, Mirrored<K>>,
     regions: Vec<Progress>,
-    /// Objects that a region has lost without saying where to, and a stamp by which all were gone.
-    orphans: (Vec<ObjectId>, Stamp),
-    /// When objects that are gone were last heard of.
-    graves: HashMap<ObjectId, Stamp>,
-    grave_order: VecDeque<(Moment, ObjectId, Stamp)>,
+    orphans: BTreeSet<ObjectId>,
+    graves: HashMap<ObjectId, Grave>,
+    grave_order: VecDeque<(Moment, ObjectId, Grave)>,
     floor: Stamp,
     /// The highest stamp of any page so far.
     pub horizon: Stamp,
@@ -98,13 +122,16 @@ struct Progress {
 }
 
 impl<K: Copy> Merge<K> {
-    pub fn new(land: Land) -> Self {
+    pub fn new(world: &World) -> Self {
+        let land = world.land;
         let regions = vec![Progress::default(); land.region_count()];
         Self {
             land,
+            ruler: Ruler::new(world.threshold),
+            interest: Interest::default(),
             objects: HashMap::default(),
             regions,
-            orphans: Default::default(),
+            orphans: BTreeSet::new(),
             graves: HashMap::default(),
             grave_order: VecDeque::new(),
             floor: Stamp(0),
@@ -116,6 +143,16 @@ impl<K: Copy> Merge<K> {
 
     pub fn passed(&self, region: RegionId) -> Stamp {
         self.regions[region.index()].passed
+    }
+
+    /// The regions that have objects here, and have not passed `stamp`.
+    pub fn regions_behind(&self, stamp: Stamp) -> impl Iterator<Item = RegionId> {
+        let is_behind = move |it: &Progress| it.passed < stamp && !it.told.is_empty();
+        self.regions
+            .iter()
+            .zip(0..)
+            .filter(move |(it, _)| is_behind(it))
+            .map(|(_, at)| RegionId(at))
     }
 
     pub fn len(&self) -> usize {
@@ -155,7 +192,7 @@ impl<K: Copy> Merge<K> {
 
     fn take_event(&mut self, now: Moment, page: &Page, e: Event, scene: &mut impl Scene<Key = K>) {
         let (id, version, pose, data, departure) = match e {
-            Event::Gone(id) => return self.bury(now, id, page.stamp, scene),
+            Event::Gone(id, last) => return self.take_gone(now, (id, last), page.stamp, scene),
             Event::Present { id, version, pose, data, departure } => {
                 (id, version, pose, data, departure)
             }
@@ -187,6 +224,9 @@ impl<K: Copy> Merge<K> {
             if known.is_departing {
                 self.handoffs.remove(&id);
             }
+            if known.is_orphan {
+                self.orphans.remove(&id);
+            }
             if known.teller != page.region {
                 self.regions[known.teller.index()].told.remove(&id);
                 self.regions[page.region.index()].told.insert(id);
@@ -194,14 +234,16 @@ impl<K: Copy> Merge<K> {
             *known = Mirrored { key: known.key, ..told };
         } else {
             let Some(data) = data else { return };
-            if self.graves.get(&id).is_some_and(|&grave| stamp < grave) {
-                return;
-            }
+            let floor = match self.graves.get(&id) {
+                Some(&Grave::At(gone)) if stamp < gone => return,
+                Some(&Grave::By(gone)) => self.floor.max(gone),
+                _ => self.floor,
+            };
             let object = Object { id, version, pose, data: data.into() };
-            if stamp >= self.floor {
+            if stamp >= floor {
                 told.key = Some(scene.insert(object, source));
             } else {
-                self.withheld.insert(object, wait(self.floor));
+                self.withheld.insert(object, wait(floor));
             }
             self.objects.insert(id, told);
             self.regions[page.region.index()].told.insert(id);
@@ -211,12 +253,40 @@ impl<K: Copy> Merge<K> {
         }
     }
 
-    fn bury(&mut self, now: Moment, id: ObjectId, stamp: Stamp, scene: &mut impl Scene<Key = K>) {
-        if self.objects.get(&id).is_some_and(|known| known.stamp <= stamp) {
-            self.remove(id, scene);
-            self.graves.insert(id, stamp);
-            self.grave_order.push_back((now, id, stamp));
+    fn take_gone(
+        &mut self,
+        now: Moment,
+        (id, last): (ObjectId, Observation),
+        stamp: Stamp,
+        scene: &mut impl Scene<Key = K>,
+    ) {
+        if self.objects.get(&id).is_none_or(|known| known.stamp > stamp) {
+            return;
         }
+        if self.is_in_reach(last) {
+            // The interest has grown since the page was made.
+            self.orphan(vec![id], stamp, scene);
+        } else {
+            self.bury(now, (id, last), Grave::At(stamp), scene);
+        }
+    }
+
+    fn is_in_reach(&self, observation: Observation) -> bool {
+        self.interest.is_reached_by(observation.pose.map(|pose| self.ruler.reach(pose)))
+    }
+
+    fn bury(
+        &mut self,
+        now: Moment,
+        (id, last): (ObjectId, Observation),
+        grave: Grave,
+        scene: &mut impl Scene<Key = K>,
+    ) {
+        let (Grave::At(stamp) | Grave::By(stamp)) = grave;
+        self.horizon = self.horizon.max(stamp);
+        self.forget(id).into_iter().for_each(|key| scene.remove(key, last, stamp));
+        self.graves.insert(id, grave);
+        self.grave_order.push_back((now, id, grave));
     }
 
     /// What the region's newest snapshot didn't have.
@@ -242,44 +312,50 @@ impl<K: Copy> Merge<K> {
     fn orphan(&mut self, ids: Vec<ObjectId>, gone_by: Stamp, scene: &mut impl Scene<Key = K>) {
         for id in ids {
             let Some(known) = self.objects.get_mut(&id) else { continue };
-            known.is_orphan = true;
-            known.key.into_iter().for_each(|key| scene.orphan(key));
-            self.orphans.0.push(id);
-            self.orphans.1 = self.orphans.1.max(gone_by);
-        }
-    }
-
-    pub fn has_orphans(&self) -> bool {
-        !self.orphans.0.is_empty()
-    }
-
-    /// Removes the orphans that no other region has claimed. They get no grave, since each may live
-    /// on in a region whose feed has yet to say so.
-    pub fn forget_orphans(&mut self, scene: &mut impl Scene<Key = K>) {
-        let (ids, gone_by) = std::mem::take(&mut self.orphans);
-        for id in ids {
-            if self.objects.get(&id).is_some_and(|known| known.is_orphan) {
-                self.remove(id, scene);
+            if let Some(key) = known.key {
+                known.is_orphan = true;
+                scene.orphan(key);
+                self.orphans.insert(id);
+                self.handoffs.remove(&id);
+            } else {
+                // Nobody was shown it. It gets no grave, since it may live on in another region.
+                self.forget(id);
                 self.floor = self.floor.max(gone_by);
             }
         }
     }
 
-    fn remove(&mut self, id: ObjectId, scene: &mut impl Scene<Key = K>) {
+    pub fn orphans(&self) -> impl Iterator<Item = Orphan> {
+        self.orphans.iter().map(|&id| Orphan { id, stamp: self.objects[&id].stamp })
+    }
+
+    pub fn resolve(
+        &mut self,
+        now: Moment,
+        Orphan { id, stamp }: Orphan,
+        (found, clock): (Observation, Stamp),
+        scene: &mut impl Scene<Key = K>,
+    ) {
+        let is_same = |known: &Mirrored<K>| known.is_orphan && known.stamp == stamp;
+        if self.objects.get(&id).is_some_and(is_same) && !self.is_in_reach(found) {
+            self.bury(now, (id, found), Grave::By(clock), scene);
+        }
+    }
+
+    /// Returns the object's key, if the scene has it.
+    fn forget(&mut self, id: ObjectId) -> Option<K> {
         self.withheld.remove(id);
         self.handoffs.remove(&id);
-        let Some(known) = self.objects.remove(&id) else { return };
+        self.orphans.remove(&id);
+        let known = self.objects.remove(&id)?;
         self.regions[known.teller.index()].told.remove(&id);
-        if let Some(key) = known.key {
-            scene.remove(key);
-        }
+        known.key
     }
 
     fn release(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
         let snapshots = self.regions[page.region.index()].snapshots;
         let due = self.withheld.due(page.region, page.stamp);
-        let is_current = |it: &Mirrored<K>| it.snapshot == snapshots && !it.is_orphan;
-        let current: Vec<_> = due.filter(|id| is_current(&self.objects[id])).collect();
+        let current: Vec<_> = due.filter(|id| self.objects[id].snapshot == snapshots).collect();
         for id in current {
             let Some((object, _)) = self.withheld.remove(id) else { continue };
             let key = scene.insert(object, Source { region: Some(page.region), stamp: page.stamp });
@@ -288,9 +364,10 @@ impl<K: Copy> Merge<K> {
     }
 
     pub fn forget_old_graves(&mut self, now: Moment) {
-        while let Some((_, id, stamp)) = self.grave_order.pop_front_if(|g| now - g.0 > GRAVE_LIFE) {
+        while let Some((_, id, grave)) = self.grave_order.pop_front_if(|g| now - g.0 > GRAVE_LIFE) {
+            let (Grave::At(stamp) | Grave::By(stamp)) = grave;
             self.floor = self.floor.max(stamp);
-            if self.graves.get(&id) == Some(&stamp) {
+            if self.graves.get(&id) == Some(&grave) {
                 self.graves.remove(&id);
             }
         }

@@ -5,7 +5,7 @@ use meridian_region::{Departure, Transition};
 use meridian_world::{Land, MAX_DATA_BYTES, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::Interest;
+use crate::{Interest, Observation};
 
 /// From a mirror to a publisher.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,8 +112,8 @@ pub(crate) enum Event<'a> {
         data: Option<&'a [u8]>,
         departure: Option<Departure>,
     },
-    /// Deleted, or out of reach.
-    Gone(ObjectId),
+    /// Deleted, or out of reach, as of this version.
+    Gone(ObjectId, Observation),
 }
 
 impl<'a> Event<'a> {
@@ -121,7 +121,7 @@ impl<'a> Event<'a> {
     pub fn of(transition: &Transition<'a>, reached: bool, reaches: bool) -> Self {
         let Transition { id, version, after, sets_data, departure, .. } = *transition;
         match after.filter(|_| reaches) {
-            None => Self::Gone(id),
+            None => Self::Gone(id, Observation { version, pose: after.map(|(pose, _)| pose) }),
             Some((pose, data)) => {
                 let data = (sets_data || !reached).then_some(&**data);
                 Self::Present { id, version, pose, data, departure }
@@ -130,15 +130,19 @@ impl<'a> Event<'a> {
     }
 
     pub fn id(&self) -> ObjectId {
-        let (Self::Present { id, .. } | Self::Gone(id)) = self;
+        let (Self::Present { id, .. } | Self::Gone(id, _)) = self;
         *id
     }
 
     fn fits(&self, land: &Land) -> bool {
-        let Self::Present { pose, data, departure, .. } = self else { return true };
-        pose.fits(land)
-            && data.is_none_or(|data| data.len() <= MAX_DATA_BYTES)
-            && departure.is_none_or(|departure| land.has(departure.target))
+        match self {
+            Self::Gone(_, last) => last.pose.is_none_or(|pose| pose.fits(land)),
+            Self::Present { pose, data, departure, .. } => {
+                pose.fits(land)
+                    && data.is_none_or(|data| data.len() <= MAX_DATA_BYTES)
+                    && departure.is_none_or(|departure| land.has(departure.target))
+            }
+        }
     }
 
     pub fn append_to(&self, events: &mut Vec<u8>) {

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_world::{Land, Moment, RegionId, ServerId, Stamp};
+use meridian_world::{Moment, RegionId, ServerId, Stamp, World};
 
 use crate::{
-    Ask, Delivery, Interest, Scene, ToPublisher,
+    Ask, Delivery, Interest, Observation, Orphan, Scene, ToPublisher,
     merge::Merge,
     message::{Page, PageKind},
     stream::{Arrival, Stream},
@@ -15,13 +15,10 @@ use crate::{
 const ASK_AGAIN: Duration = Duration::from_millis(60);
 /// No failover takes so long. It is under the 5 s after which the rest of the world must be well.
 const STOPPED_AFTER: Duration = Duration::from_millis(4500);
-/// Feeds that were lost together come back within this time of each other.
-const REUNION: Duration = Duration::from_secs(1);
 
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
 pub struct Mirror<K> {
-    interest: Interest,
     revision: u64,
     next_subscription: u64,
     streams: BTreeMap<ServerId, Stream>,
@@ -32,8 +29,6 @@ pub struct Mirror<K> {
     /// Revisions for which regions have told all, but of which something may still be withheld.
     told: BTreeMap<RegionId, u64>,
     new_owners: Vec<(RegionId, ServerId)>,
-    /// Until then, what one returning feed lacks may come with another.
-    reunion_ends: Moment,
     gaps: u64,
 }
 
@@ -47,33 +42,30 @@ struct Feed {
     revision: Option<u64>,
     /// When an owner was last heard from, or else when one was first missed.
     heard_at: Option<Moment>,
-    /// Whether its owner's stream has ended, and whether that was long ago.
-    is_lost: bool,
+    /// Whether its owner's stream ended long ago.
     is_stopped: bool,
 }
 
 impl<K: Copy> Mirror<K> {
     /// An empty mirror with no interest. `seed` is random for each process.
-    pub fn new(land: &Land, seed: u64) -> Self {
+    pub fn new(world: &World, seed: u64) -> Self {
         Self {
-            interest: Interest::default(),
             revision: 0,
             next_subscription: seed,
             streams: BTreeMap::new(),
-            feeds: vec![Feed::default(); land.region_count()],
-            merge: Merge::new(*land),
+            feeds: vec![Feed::default(); world.land.region_count()],
+            merge: Merge::new(world),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
             new_owners: Vec::new(),
-            reunion_ends: Moment(0),
             gaps: 0,
         }
     }
 
     /// Changes what is mirrored, and returns the revision that has it.
     pub fn set_interest(&mut self, interest: Interest) -> u64 {
-        if interest != self.interest {
-            (self.interest, self.revision) = (interest, self.revision + 1);
+        if interest != self.merge.interest {
+            (self.merge.interest, self.revision) = (interest, self.revision + 1);
             self.request_again();
         }
         self.revision
@@ -101,8 +93,7 @@ impl<K: Copy> Mirror<K> {
             });
             feed.heard_at = stream.map(|stream| stream.heard_at).or(feed.heard_at);
             let silence = now - *feed.heard_at.get_or_insert(now);
-            feed.is_lost = stream.is_none();
-            feed.is_stopped = feed.is_lost && silence > STOPPED_AFTER;
+            feed.is_stopped = stream.is_none() && silence > STOPPED_AFTER;
         }
     }
 
@@ -121,9 +112,6 @@ impl<K: Copy> Mirror<K> {
             Arrival::Broken => false,
             Arrival::Next => delivery.pages.iter().all(|page| self.read(now, sender, page, scene)),
         };
-        if self.merge.has_orphans() && !self.expects_more_feeds(now) {
-            self.merge.forget_orphans(scene);
-        }
         if !is_whole {
             self.gaps += 1;
             self.resubscribe(now, from);
@@ -131,8 +119,23 @@ impl<K: Copy> Mirror<K> {
         self.complete_revisions();
     }
 
-    fn expects_more_feeds(&self, now: Moment) -> bool {
-        now < self.reunion_ends && self.feeds.iter().any(|feed| feed.is_lost)
+    /// The objects that must be read by id, for [`Mirror::resolve`].
+    pub fn orphans(&self) -> impl Iterator<Item = Orphan> {
+        self.merge.orphans()
+    }
+
+    /// Takes what a read has `found` of an orphan. The read began after [`Mirror::orphans`] named
+    /// it, and `clock` is at least the stamp at which it was served.
+    ///
+    /// An object that is still in reach stays an orphan until its new region's feed tells of it.
+    pub fn resolve(
+        &mut self,
+        now: Moment,
+        orphan: Orphan,
+        (found, clock): (Observation, Stamp),
+        scene: &mut impl Scene<Key = K>,
+    ) {
+        self.merge.resolve(now, orphan, (found, clock), scene);
     }
 
     fn complete_revisions(&mut self) {
@@ -174,9 +177,6 @@ impl<K: Copy> Mirror<K> {
             }
             _ => return true,
         }
-        if std::mem::take(&mut feed.is_lost) {
-            self.reunion_ends = now + REUNION;
-        }
         (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
         if page.kind == PageKind::Snapshot {
             feed.revision = None;
@@ -198,6 +198,18 @@ impl<K: Copy> Mirror<K> {
         ask.past = ask.past.max(stamp);
     }
 
+    /// The same for every region that has anything in the mirror.
+    pub fn await_stamp_everywhere(&mut self, stamp: Stamp) {
+        for region in self.merge.regions_behind(stamp).collect::<Vec<_>>() {
+            self.await_stamp(region, stamp);
+        }
+    }
+
+    /// Whether either has been called since the last [`Mirror::poll_requests`].
+    pub fn has_awaited_stamps(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
     /// What to tell publishers now. Each speaks at least once in any `silence` while it is well.
     pub fn poll_requests(
         &mut self,
@@ -209,7 +221,7 @@ impl<K: Copy> Mirror<K> {
         for (&server, stream) in &mut self.streams {
             requests.extend(stream.take_rewind(now).map(|rewind| (server, rewind)));
             if stream.take_request(now, self.revision, silence) {
-                let (subscription, interest) = (stream.subscription, self.interest.clone());
+                let (subscription, interest) = (stream.subscription, self.merge.interest.clone());
                 let revision = self.revision;
                 requests
                     .push((server, ToPublisher::Subscribe { subscription, revision, interest }));
@@ -246,29 +258,7 @@ impl<K: Copy> Mirror<K> {
 
     /// The regions that have had no owner for so long that nothing waits for them.
     pub fn stopped_regions(&self) -> impl Iterator<Item = RegionId> {
-        self.regions_where(|feed| feed.is_stopped)
-    }
-
-    /// The regions for which no owner has spoken in `silence`, as of the last heartbeat.
-    pub fn unheard_regions(
-        &self,
-        now: Moment,
-        silence: Duration,
-    ) -> impl Iterator<Item = RegionId> {
-        self.regions_where(move |feed| feed.heard_at.is_some_and(|then| now - then > silence))
-    }
-
-    fn regions_where(&self, is_meant: impl Fn(&Feed) -> bool) -> impl Iterator<Item = RegionId> {
-        self.feeds
-            .iter()
-            .zip(0..)
-            .filter(move |(feed, _)| is_meant(feed))
-            .map(|(_, at)| RegionId(at))
-    }
-
-    /// Whether some server hasn't been heard from for `silence`.
-    pub fn has_a_silent_stream(&self, now: Moment, silence: Duration) -> bool {
-        self.streams.values().any(|stream| now - stream.heard_at > silence)
+        self.feeds.iter().zip(0..).filter(|(feed, _)| feed.is_stopped).map(|(_, at)| RegionId(at))
     }
 
     /// The newest revision of the interest that every region has delivered in full, unless it has

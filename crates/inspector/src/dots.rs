@@ -51,18 +51,24 @@ pub struct Sample {
 /// Mirrors overlap, so a server speaks only for the regions seated with it, and its own viewers.
 pub fn gather(Subject { id, world, probe }: &Subject, ask: Ask) -> Option<Sample> {
     let window = Area { min: [ask.west, ask.south], max: [ask.east, ask.north] };
-    let ((seats, avatars), longest_call) = probe.with_front(|front| {
-        timed(|| (front.seats().to_vec(), Vec::from_iter(front.viewers().map(|it| it.avatar()))))
+    let ((view_servers, avatars), longest_call) = probe.with_front(|front| {
+        timed(|| {
+            (
+                front.balancer().view_servers().to_vec(),
+                Vec::from_iter(front.views().viewers().map(|it| it.avatar())),
+            )
+        })
     })?;
     let avatars = HashSet::from_iter(avatars);
-    let is_mine =
-        |dot: &Dot| dot.is_viewer || seats[world.land.region_at(dot.place).index()] == *id;
+    let is_mine = |dot: &Dot| {
+        dot.is_viewer || view_servers[world.land.region_at(dot.place).index()] == Some(*id)
+    };
 
     let (mut sample, mut next) = (Sample { longest_call, ..Sample::default() }, Some(0));
     while let Some(first) = next {
         thread::sleep(PAUSE);
         let ((dots, rest), took) =
-            probe.with_front(move |front| timed(|| slice(front.view(), first, window)))?;
+            probe.with_front(move |front| timed(|| slice(front.views().view(), first, window)))?;
         let dots = dots.into_iter().map(|dot| Dot { is_viewer: avatars.contains(&dot.id), ..dot });
         sample.offer(dots.filter(is_mine), ask.limit.min(MAX_DOTS));
         (sample.longest_call, next) = (sample.longest_call.max(took), rest);

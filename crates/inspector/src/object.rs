@@ -17,11 +17,16 @@ pub struct Ask {
 pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
     let Subject { world, probe, .. } = subject;
     let (object, edges, viewer, is_viewer) = probe.with_front(move |front| {
-        let viewer = front.viewers().find(|viewer| Some(viewer.avatar()) == ask.viewer);
+        let viewer = front.views().viewers().find(|viewer| Some(viewer.avatar()) == ask.viewer);
         let viewer =
-            viewer.and_then(|it| Some((front.view().prospect(it, id)?, it.is_throttled())));
-        let is_viewer = front.viewers().any(|viewer| viewer.avatar() == id);
-        (front.view().get(id).cloned(), front.view().edges_of(id), viewer, is_viewer)
+            viewer.and_then(|it| Some((front.views().view().prospect(it, id)?, it.is_throttled())));
+        let is_viewer = front.views().viewers().any(|viewer| viewer.avatar() == id);
+        (
+            front.views().view().get(id).cloned(),
+            front.views().view().edges_of(id),
+            viewer,
+            is_viewer,
+        )
     })?;
 
     let viewer = viewer.map(|(prospect, is_throttled)| {

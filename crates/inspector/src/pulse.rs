@@ -10,8 +10,9 @@ pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<V
     let land = world.land;
     let handoffs = probe.with_host(move |host| handoffs(host, land))?;
     let (counters, owners, helping, peers) = probe.with_front(|front| {
-        let (owners, peers) = (Vec::from_iter(front.owners()), Vec::from_iter(front.peers()));
-        (front.counters(), owners, front.helped_regions(), peers)
+        let (owners, peers) =
+            (Vec::from_iter(front.owners()), Vec::from_iter(front.balancer().peers()));
+        (front.counters(), owners, front.balancer().presence().helping.clone(), peers)
     })?;
     let (servers, health) = &*shared.latest.borrow();
     Some(json!({
@@ -23,7 +24,7 @@ pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<V
         "owners": owners,
         "health": health,
         "helping": helping,
-        "is_overloaded": counters.relief != meridian_node::Relief::None,
+        "is_overloaded": counters.overload != meridian_node::OverloadLevel::None,
         "handoffs": handoffs,
     }))
 }

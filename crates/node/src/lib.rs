@@ -16,17 +16,18 @@ mod fuzz;
 mod host;
 mod mesh;
 mod message;
-mod postmarks;
 #[cfg(test)]
 mod retries;
 mod settings;
 #[cfg(test)]
 mod town;
 
-pub use front::{
-    ConnectionId, CrowdCounters, Front, FrontCounters, Inline, Outlet, Relief, Workers,
-};
+pub use front::{Front, FrontCounters};
 pub use host::{Host, HostCounters};
+pub use meridian_balancer::OverloadLevel;
+pub use meridian_gateway::ConnectionId;
+pub use meridian_session::Outlet;
+pub use meridian_world::{Inline, Workers};
 pub use message::{ToFront, ToHost};
 #[cfg(feature = "planted-bugs")]
 pub use settings::Bug;

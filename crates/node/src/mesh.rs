@@ -10,13 +10,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use meridian_mesh::{Arrival, DuplicateFilter, Presence};
 use meridian_world::{ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    message::{Message, Presence},
-    postmarks::{Arrival, Postmarks},
-};
+use crate::message::Message;
 
 /// A link this quiet is bypassed, well before Raft would call an election over it.
 const LINK_SILENCE: Duration = Duration::from_millis(300);
@@ -77,7 +75,7 @@ struct Peer {
     beat: Beat,
     /// The process last heard from.
     incarnation: Option<u64>,
-    postmarks: Postmarks,
+    duplicates: DuplicateFilter,
     outbox: Vec<Message>,
 }
 
@@ -148,10 +146,10 @@ impl Mesh {
         self.owed_a_letter.extend(self.peers.keys());
     }
 
-    /// The servers that can be reached, with what each last announced.
-    pub fn reachable(&self) -> impl Iterator<Item = (ServerId, &Presence)> {
-        let there = |(id, peer): &(&ServerId, &Peer)| peer.credit > 0 && self.path(**id).is_some();
-        self.peers.iter().filter(there).map(|(id, peer)| (*id, &peer.beat.presence))
+    /// The servers that can be reached, each with the first hop toward it and what it last announced.
+    pub fn reachable(&self) -> impl Iterator<Item = (ServerId, ServerId, &Presence)> {
+        let heard = self.peers.iter().filter(|(_, peer)| peer.credit > 0);
+        heard.filter_map(|(&id, peer)| Some((id, self.path(id)?, &peer.beat.presence)))
     }
 
     /// The servers that are heard, but that no path leads to.
@@ -163,7 +161,7 @@ impl Mesh {
     /// The servers that can be reached, but to or from which a letter has lately been lost.
     pub fn lossy(&self) -> impl Iterator<Item = ServerId> {
         let has_lost = |peer: &Peer| peer.loss_credit > 0 || peer.beat.missed.contains(&self.me);
-        self.reachable().map(|(id, _)| id).filter(move |id| has_lost(&self.peers[id]))
+        self.reachable().map(|(id, ..)| id).filter(move |id| has_lost(&self.peers[id]))
     }
 
     pub fn handle_packet(&mut self, neighbour: ServerId, packet: &[u8]) -> Option<Mail> {
@@ -189,14 +187,14 @@ impl Mesh {
         if letter.previous > std::mem::replace(&mut peer.last_received, letter.number) {
             peer.loss_credit = LOSS_BEATS + 1;
         }
-        if let Some(beat) = letter.beat.filter(|beat| beat.presence.is_sound()) {
+        if let Some(beat) = letter.beat {
             peer.beat = beat;
         }
         peer.incarnation = Some(letter.incarnation);
         if letter.addressee.is_some_and(|addressee| addressee != self.incarnation) {
             letter.messages.clear();
         } else if !letter.messages.is_empty() {
-            match peer.postmarks.note(letter.incarnation, letter.number) {
+            match peer.duplicates.note(letter.incarnation, letter.number) {
                 Arrival::InOrder => {}
                 // That happens whenever a path changes, and dropping all would cost a timeout.
                 Arrival::Overtaken => letter.messages.retain(|message| !message.needs_order()),
@@ -289,7 +287,7 @@ mod tests {
                 }
             }
         }
-        let reached: Vec<_> = meshes[0].reachable().map(|(id, _)| id.0).collect();
+        let reached: Vec<_> = meshes[0].reachable().map(|(id, ..)| id.0).collect();
         assert_eq!((&reached[..], received), (reachable, copies));
     }
 

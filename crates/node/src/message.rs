@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use meridian_access::Usage;
 use meridian_feed::{Delivery, ToPublisher};
+use meridian_mesh::Presence;
 use meridian_region::{Answer, Command};
 use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
@@ -60,33 +61,6 @@ pub(crate) enum ForFront {
     Usage(Usage),
 }
 
-/// What one server's front tells all the others, with every heartbeat.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Presence {
-    /// Whether it is ready for viewers.
-    pub is_open: bool,
-    /// Whether its steps are late, whatever its load.
-    pub is_behind: bool,
-    /// The work of all its viewers.
-    pub load: Work,
-    /// Other servers' crowded regions whose viewers it takes.
-    pub helping: Vec<RegionId>,
-    /// Those whose viewers it will take, once it mirrors them.
-    pub preparing: Vec<RegionId>,
-    /// Whom it asks to help with which region.
-    pub invitations: Vec<(RegionId, ServerId)>,
-}
-
-impl Presence {
-    /// Whether its load is one that a server could have, and can be added up without overflow.
-    pub fn is_sound(&self) -> bool {
-        self.load < 1 << 44
-    }
-}
-
-/// What serving viewers costs each tick: their frames' bytes, and an allowance for each write.
-pub(crate) type Work = u64;
-
 /// From a server's front to its host. Any one may be dropped.
 #[derive(Debug)]
 pub struct ToHost {
@@ -119,8 +93,8 @@ pub struct ToFront {
 pub(crate) enum News {
     /// With its sender, and the sender's clock when it left.
     Message(ServerId, Stamp, ForFront),
-    /// Every other server that can be reached.
-    Peers(Vec<(ServerId, Presence)>),
+    /// Every other server that can be reached, with the first hop toward it.
+    Peers(Vec<(ServerId, ServerId, Presence)>),
     /// A letter to or from this server has lately been lost.
     Loss(ServerId),
 }

@@ -60,4 +60,12 @@ impl Settings {
             bug: None,
         }
     }
+
+    /// Whether the planted bug `DropFloor` is on.
+    pub(crate) fn drops_floors(&self) -> bool {
+        #[cfg(feature = "planted-bugs")]
+        return self.bug == Some(Bug::DropFloor);
+        #[cfg(not(feature = "planted-bugs"))]
+        false
+    }
 }

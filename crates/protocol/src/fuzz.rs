@@ -61,7 +61,7 @@ fn frames() {
                 return false;
             };
             if frame.is_empty() {
-                assert_eq!(set.resume(), skimmer.resume());
+                assert_eq!(set.renumber(), skimmer.renumber());
                 continue;
             }
             let skimmed = skimmer.apply(frame).map(|skimmed| skimmed.avatar_version);

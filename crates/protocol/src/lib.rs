@@ -11,10 +11,10 @@ mod message;
 pub use message::{Malformed, join_notice, split_message};
 
 /// The version of the protocol that this crate speaks.
-pub const PROTOCOL: u32 = 1;
+pub const PROTOCOL: u32 = 2;
 
 /// The Protobuf messages, generated from `proto/meridian.proto`.
 #[allow(missing_docs, clippy::all, reason = "generated")]
 pub mod wire {
-    include!(concat!(env!("OUT_DIR"), "/meridian.v1.rs"));
+    include!(concat!(env!("OUT_DIR"), "/meridian.v2.rs"));
 }

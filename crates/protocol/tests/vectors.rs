@@ -51,7 +51,7 @@ fn frames_do_what_the_vectors_say() -> std::fmt::Result {
         if line.starts_with("story") {
             set = Set::default();
         } else if line == "resume" {
-            let (ids, versions) = set.resume();
+            let (ids, versions) = set.renumber();
             for (id, version) in ids.iter().zip(versions) {
                 writeln!(played, "  held {id} v{version}")?;
             }

@@ -14,7 +14,7 @@ use meridian_protocol::{
 };
 use meridian_socket::{Ended, Inbox, ServerTls, Socket};
 use meridian_world::Moment;
-use mio::{Events, Poll, Token, net::TcpStream};
+use mio::{Events, Poll, Registry, Token, net::TcpStream};
 use rustix::process::{Resource, getrlimit};
 use slab::Slab;
 
@@ -34,9 +34,9 @@ const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// A client whose machine has acknowledged nothing for this long is gone, and its avatar's grace
 /// must begin. TCP alone would keep trying for a quarter of an hour.
 const VANISHED_AFTER: Duration = Duration::from_secs(20);
-/// For TLS, the upgrade and the Hello together; and again for a goodbye.
+/// For TLS and the upgrade together, and again for a goodbye.
 const DOORWAY_TIME: Duration = Duration::from_secs(5);
-/// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
+/// With this many in the doorway or yet to say Hello, newcomers wait in the kernel and idlers get less time.
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 /// Bounds the handshakes by which a step can be late.
@@ -52,14 +52,15 @@ pub struct Client {
 }
 
 impl Outlet for Client {
-    fn send(&mut self, message: &[u8]) {
-        if message.len() <= SEND_BUFFER_BYTES {
-            return self.socket.send(message);
+    fn send(&mut self, message: [&[u8]; 2]) {
+        let length = message[0].len() + message[1].len();
+        if length <= SEND_BUFFER_BYTES {
+            return self.socket.send_parts(message);
         }
         // A crowd's first frame would otherwise trickle out over many steps, a buffer at a time.
         // If the kernel won't make room, that is all that happens.
-        _ = self.socket.set_send_buffer(message.len().min(MAX_MESSAGE_BYTES));
-        self.socket.send(message);
+        _ = self.socket.set_send_buffer(length.min(MAX_MESSAGE_BYTES));
+        self.socket.send_parts(message);
         _ = self.socket.set_send_buffer(SEND_BUFFER_BYTES);
     }
 
@@ -69,7 +70,7 @@ impl Outlet for Client {
 }
 
 enum Slot {
-    /// It has yet to say Hello, or it has been told goodbye.
+    /// Its WebSocket has yet to open, or it has been told goodbye.
     Doorway { since: Moment },
     /// The front has the socket.
     Served { id: ConnectionId, is_batched: bool },
@@ -89,6 +90,8 @@ pub struct Clients {
     /// Clients never get the last of the process's files: a log that can't open one is fatal.
     max_slots: usize,
     doorway: Doorway,
+    /// How many of the front's sockets have yet to say Hello, as last counted.
+    strangers: usize,
     /// Slots that had more to read than their turn allowed, or that the front pushed back on.
     unread: Vec<usize>,
     inbox: Inbox,
@@ -108,15 +111,21 @@ impl Clients {
             slots: Slab::new(),
             max_slots: files - (files / 10).max(MIN_SPARE_FILES).min(files / 2),
             doorway: BTreeMap::new(),
+            strangers: 0,
             unread: Vec::new(),
             inbox: Inbox::default(),
         })
     }
 
+    /// Whatever else is registered here also ends a [`Self::wait`].
+    pub fn registry(&self) -> &Registry {
+        self.prompt.registry()
+    }
+
     /// Sleeps until an arriving client needs something, or for `timeout`.
-    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<&Events> {
         let timeout = if self.may_accept() { Duration::ZERO } else { timeout };
-        wait(&mut self.prompt, &mut self.prompt_events, timeout)
+        wait(&mut self.prompt, &mut self.prompt_events, timeout).map(|()| &self.prompt_events)
     }
 
     /// Serves whatever ended the last wait, and says whether more may be waiting.
@@ -135,8 +144,9 @@ impl Clients {
                 keys.push(event.token().0);
             }
         }
+        let served = keys.len();
         keys.into_iter().for_each(|key| self.read(now, front, key));
-        let served = self.prompt_events.iter().count();
+        self.strangers = front.sessions().stranger_count();
         for _ in 0..(PROMPT_BATCH - served).min(self.room()) {
             let Some(tcp) = self.listener.accept() else { break };
             if let Err(error) = self.accept(now, tcp) {
@@ -166,7 +176,7 @@ impl Clients {
         keys.dedup();
         front.read_beside_feeds(now, pool, &self.ids(&keys), |client| client.socket.read_ahead());
         for keys in keys.chunks(LOOKAHEAD) {
-            front.expect(&self.ids(keys));
+            front.prefetch(&self.ids(keys));
             keys.iter().for_each(|&key| self.read(now, front, key));
         }
         self.clear_doorway(now);
@@ -195,12 +205,15 @@ impl Clients {
 
     /// How many more connections may be accepted now.
     fn room(&self) -> usize {
-        DOORWAY_ROOM.saturating_sub(self.doorway.len()).min(self.max_slots - self.slots.len())
+        DOORWAY_ROOM
+            .saturating_sub(self.doorway.len() + self.strangers)
+            .min(self.max_slots - self.slots.len())
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         give_up_after(&tcp, VANISHED_AFTER)?;
         let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
+        socket.set_limit_after_next(MAX_MESSAGE_BYTES);
         socket.set_send_buffer(SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
         self.doorway.insert((now, self.slots.insert(Slot::Doorway { since: now })), socket);
@@ -220,8 +233,9 @@ impl Clients {
                 self.unread.push(key);
                 break;
             }
+            let was_open = socket.is_open();
             let received = socket.receive(&mut self.inbox);
-            if self.inbox.messages().next().is_some() {
+            if socket.is_open() && !was_open || self.inbox.messages().next().is_some() {
                 let id = self.admit(now, front, key);
                 self.inbox.messages().for_each(|message| front.handle_message(now, id, message));
             }
@@ -239,8 +253,7 @@ impl Clients {
             Slot::Served { id, .. } => return id,
             Slot::Doorway { since } => since,
         };
-        let mut socket = self.doorway.remove(&(since, key)).expect("its slot says so");
-        socket.set_limit(MAX_MESSAGE_BYTES);
+        let socket = self.doorway.remove(&(since, key)).expect("its slot says so");
         let id = front.handle_connect(now, Client { socket, key });
         self.slots[key] = Slot::Served { id, is_batched: false };
         id
@@ -248,7 +261,7 @@ impl Clients {
 
     fn batch_if_settled(&mut self, front: &mut Front<Client>, key: usize) -> io::Result<()> {
         if let Slot::Served { id, is_batched: is_batched @ false } = &mut self.slots[key]
-            && !front.is_arriving(*id)
+            && !front.sessions().is_stranger(*id)
             && let Some(Client { socket, .. }) = front.outlet_mut(*id)
         {
             *is_batched = true;
@@ -261,7 +274,7 @@ impl Clients {
     fn end(&mut self, now: Moment, front: &mut Front<Client>, key: usize, ended: &Ended) {
         tracing::trace!(%ended, "a client's connection ended");
         let socket = match self.slots[key] {
-            Slot::Served { id, .. } => front.handle_disconnect(id).map(|client| client.socket),
+            Slot::Served { id, .. } => front.handle_disconnect(now, id).map(|client| client.socket),
             Slot::Doorway { since } => self.doorway.remove(&(since, key)),
         };
         let reason = match ended {
@@ -293,7 +306,6 @@ impl Clients {
             && now - oldest.key().0 > allowed
         {
             let ((_, key), mut socket) = oldest.remove_entry();
-            say_why(&mut socket, Reason::TooSlow, "no Hello came in time; send it first".into());
             socket.close();
             self.slots.remove(key);
         }

@@ -8,6 +8,7 @@ mod address;
 #[cfg(test)]
 mod fuzz;
 mod greeting;
+mod inlet;
 mod link;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use std::{
     io::{self, IoSlice},
     mem,
     net::TcpListener,
+    sync::mpsc::sync_channel,
     time::Duration,
 };
 
@@ -30,11 +32,13 @@ use slab::Slab;
 use self::{
     address::Address,
     greeting::{Greeting, Mismatch},
+    inlet::{Inlet, Lane},
     link::{Link, MAX_PACKET_BYTES, Stage, append_packet},
 };
 use crate::listener::Listener;
 
-/// Links take the tokens from 0 up.
+/// Links take the tokens from here up, so that a front can wait for them together with its clients.
+const FIRST_TOKEN: usize = usize::MAX / 2;
 const LISTENER: Token = Token(usize::MAX);
 /// Packets for a peer that is this far behind are dropped.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
@@ -53,7 +57,7 @@ const MAX_LINKS_A_PEER: usize = 2;
 
 pub struct Peers {
     registry: Registry,
-    listener: Listener,
+    inlet: Inlet,
     tls: (ServerTls, ClientTls),
     greeting: Greeting,
     routes: BTreeMap<ServerId, String>,
@@ -95,11 +99,40 @@ impl Peers {
         map: &Map,
         registry: &Registry,
     ) -> anyhow::Result<Self> {
+        let inlet = Inlet::Listener(Listener::new(listener, registry, LISTENER)?, None);
+        let greeting = Greeting {
+            cluster: map.cluster,
+            world: map.world.clone(),
+            from: me,
+            lane: Lane::Hosts,
+        };
+        let tls = Authority::derive(secret, "peers")?.mutual()?;
+        Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
+    }
+
+    /// The links between this server's front and the others', which `registry` is to watch.
+    pub fn open_front_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
+        let (to_front, from_host) = sync_channel(MAX_OPENING_LINKS);
+        if let Inlet::Listener(_, way) = &mut self.inlet {
+            *way = Some(to_front);
+        }
+        let credentials =
+            (self.tls.clone(), Greeting { lane: Lane::Fronts, ..self.greeting.clone() });
+        Self::with(Inlet::Handed(from_host), credentials, self.routes.clone(), map, registry)
+    }
+
+    fn with(
+        inlet: Inlet,
+        (tls, greeting): ((ServerTls, ClientTls), Greeting),
+        routes: BTreeMap<ServerId, String>,
+        map: &Map,
+        registry: &Registry,
+    ) -> io::Result<Self> {
         let mut peers = Self {
             registry: registry.try_clone()?,
-            listener: Listener::new(listener, registry, LISTENER)?,
-            tls: Authority::derive(secret, "peers")?.mutual()?,
-            greeting: Greeting { cluster: map.cluster, world: map.world.clone(), from: me },
+            inlet,
+            tls,
+            greeting,
             routes,
             peers: HashMap::default(),
             links: Slab::new(),
@@ -120,13 +153,16 @@ impl Peers {
         }
     }
 
+    /// Takes an event, which need not be of a link.
     pub fn handle_event(&mut self, event: &Event) {
-        if event.token() == LISTENER {
-            self.listener.handle_event();
-        } else if let Some(link) = self.links.get_mut(event.token().0) {
+        if let (LISTENER, Inlet::Listener(listener, _)) = (event.token(), &mut self.inlet) {
+            listener.handle_event();
+        } else if let Some(key) = event.token().0.checked_sub(FIRST_TOKEN)
+            && let Some(link) = self.links.get_mut(key)
+        {
             link.stream.handle_event(event);
             link.is_connected = true;
-            self.unread.push(event.token().0);
+            self.unread.push(key);
         }
     }
 
@@ -137,8 +173,8 @@ impl Peers {
 
     /// Reads once from each link that has something, so that a snapshot delays no heartbeat.
     pub fn receive(&mut self, now: Moment, mut deliver: impl FnMut(ServerId, Bytes)) {
-        while let Some(tcp) = self.listener.accept() {
-            if let Err(error) = self.accept(now, tcp) {
+        while let Some(taken) = self.take_link(now, &mut deliver) {
+            if let Err(error) = taken {
                 tracing::debug!(%error, "a peer's connection could not be taken");
             }
         }
@@ -192,6 +228,21 @@ impl Peers {
         }
     }
 
+    /// Takes the next link that another server has dialled, if there is one.
+    fn take_link(
+        &mut self,
+        now: Moment,
+        deliver: &mut impl FnMut(ServerId, Bytes),
+    ) -> Option<io::Result<()>> {
+        match &mut self.inlet {
+            Inlet::Listener(listener, _) => listener.accept().map(|tcp| self.accept(now, tcp)),
+            Inlet::Handed(from_host) => from_host.try_recv().ok().map(|(link, id, packets)| {
+                packets.into_iter().for_each(|packet| deliver(id, packet));
+                self.insert(link).map(|key| self.open(key, id))
+            }),
+        }
+    }
+
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         if self.links.len() >= MAX_OPENING_LINKS + MAX_LINKS_A_PEER * self.peers.len() {
             return Err(io::Error::other("too many connections have yet to say who they are"));
@@ -221,10 +272,22 @@ impl Peers {
         dialled: Option<ServerId>,
     ) -> io::Result<()> {
         let stage = Stage::Opening { dialled, deadline: now + OPENING_TIME };
-        let mut link = Link::new(tcp, tls, stage, &self.greeting.encode())?;
-        link.stream.register(&self.registry, Token(self.links.vacant_key()))?;
-        self.links.insert(link);
-        Ok(())
+        self.insert(Link::new(tcp, tls, stage, &self.greeting.encode())?).map(drop)
+    }
+
+    fn insert(&mut self, mut link: Link) -> io::Result<usize> {
+        link.stream.register(&self.registry, Token(FIRST_TOKEN + self.links.vacant_key()))?;
+        Ok(self.links.insert(link))
+    }
+
+    /// Gives a link to the front. If that is too far behind to take it, the peer dials again.
+    fn hand_over(&mut self, key: usize, id: ServerId, packets: Vec<Bytes>) {
+        let mut link = self.links.remove(key);
+        if let (Ok(()), Inlet::Listener(_, Some(to_front))) =
+            (link.stream.deregister(&self.registry), &self.inlet)
+        {
+            _ = to_front.try_send((link, id, packets));
+        }
     }
 
     fn read(
@@ -235,16 +298,20 @@ impl Peers {
         let Some(link) = self.links.get_mut(key).filter(|link| link.stream.is_readable()) else {
             return Ok(());
         };
-        let packets = link.receive(&mut self.buffer)?;
+        let mut packets = link.receive(&mut self.buffer)?.into_iter();
         if link.stream.is_readable() {
             self.unread.push(key);
         }
-        for packet in packets {
+        while let Some(packet) = packets.next() {
             match self.links[key].stage {
                 Stage::Open(id) => deliver(id, packet),
-                Stage::Opening { dialled, .. } => {
-                    self.open(key, self.greeting.check(&packet, dialled)?);
-                }
+                Stage::Opening { dialled, .. } => match self.greeting.check(&packet, dialled)? {
+                    (id, Lane::Fronts) if dialled.is_none() => {
+                        self.hand_over(key, id, packets.collect());
+                        break;
+                    }
+                    (id, _) => self.open(key, id),
+                },
             }
         }
         Ok(())

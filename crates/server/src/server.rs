@@ -118,10 +118,12 @@ impl Server {
         };
         host.host.set_workers(Pool::beside(config.threads)?);
         let (front_calls, calls) = sync_channel(QUEUED_CALLS);
+        let clients = Clients::new(client_listener, config.client_tls)?;
         let front = FrontThread {
             calls,
             front: Front::new(&settings, map.clone(), now),
-            clients: Clients::new(client_listener, config.client_tls)?,
+            peers: host.peers.open_front_lane(&map, clients.registry())?,
+            clients,
             threads: config.threads,
             to_host,
             from_host,

@@ -34,7 +34,7 @@ pub const WAKER: Token = Token(usize::MAX - 1);
 const NAP: Duration = Duration::from_millis(5);
 
 /// Even when steps follow each other with no rest, arrivals get this share of the time. A client
-/// that can't get in loses its avatar in the end, and one that can't move away widens the mirror.
+/// that can't get in loses its avatar in the end.
 const STEP_TIME_OVER_DOOR_TIME: u32 = 2;
 
 const CANNOT_SAVE: &str = "the server has stopped, since it can't save changes";
@@ -212,6 +212,8 @@ impl HostThread {
 pub struct FrontThread {
     pub front: Front<Client>,
     pub clients: Clients,
+    /// The links to other servers' fronts.
+    pub peers: Peers,
     pub threads: usize,
     pub to_host: SyncSender<Vec<ToHost>>,
     pub from_host: Receiver<Vec<ToFront>>,
@@ -223,12 +225,20 @@ impl FrontThread {
         let pool = Pool::around(self.threads)?;
         let mut door_open_until = Moment(0);
         while !shared.is_stopping.load(Relaxed) {
-            self.clients.wait(self.front.next_step() - shared.clock.now())?;
+            let idle = self.front.next_step() - shared.clock.now();
+            let events =
+                self.clients.wait(if self.peers.has_unread() { Duration::ZERO } else { idle })?;
+            events.iter().for_each(|event| self.peers.handle_event(event));
             self.front.handle_wall_clock(wall_clock());
+            // Relayed frames are passed on as they come, since they have waited for one step already.
+            let now = shared.clock.now();
+            self.peers.receive(now, |from, packet| self.front.handle_packet(now, from, packet));
             let has_more = self.clients.serve_arrivals(shared.clock.now(), &mut self.front);
+            self.give_output(shared)?;
             let now = shared.clock.now();
             if now >= self.front.next_step() && !(has_more && now < door_open_until) {
                 if shared.refresh(&mut map) {
+                    self.peers.handle_map(&map);
                     self.front.handle_map(now, map.clone());
                 }
                 self.step(shared, &pool)?;
@@ -250,21 +260,26 @@ impl FrontThread {
         self.hear_host(now);
         // First, so that changes are being committed while the feeds are read and frames written.
         self.front.forward(now);
-        self.tell_host(shared)?;
+        self.give_output(shared)?;
         self.front.step(now, pool);
-        self.clients.see_off(now, &mut self.front);
         shared.is_ready.store(self.front.is_ready(), Relaxed);
-        self.tell_host(shared)
+        self.give_output(shared)
     }
 
     fn hear_host(&mut self, now: Moment) {
         self.from_host.try_iter().flatten().for_each(|news| self.front.handle_host(now, news));
     }
 
-    fn tell_host(&mut self, shared: &Shared) -> Result<()> {
-        if offer(&self.to_host, || self.front.poll_host()) {
+    fn give_output(&mut self, shared: &Shared) -> Result<()> {
+        let now = shared.clock.now();
+        if offer(&self.to_host, || self.front.poll_host(now)) {
             shared.wake_host()?;
         }
+        while let Some((to, packet)) = self.front.poll_packet() {
+            self.peers.send(now, to, &packet);
+        }
+        self.peers.flush(now);
+        self.clients.see_off(now, &mut self.front);
         Ok(())
     }
 }

@@ -45,7 +45,9 @@ impl Message {
 pub(crate) struct Decoder {
     /// Clients mask what they send, and servers must not.
     pub expects_masks: bool,
-    pub limit_bytes: usize,
+    limit_bytes: usize,
+    /// It replaces the limit once a message is whole.
+    pub later_limit_bytes: Option<usize>,
     /// Only the latest ping needs an answer.
     pub ping: Option<Vec<u8>>,
     /// The start of a fragment whose end has yet to arrive.
@@ -102,6 +104,9 @@ impl Decoder {
                 apply_mask(payload, mask);
             }
             used = range.end;
+            if header.is_final && matches!(header.opcode, OpCode::Data(_)) {
+                self.limit_bytes = self.later_limit_bytes.unwrap_or(self.limit_bytes);
+            }
             match header.opcode {
                 OpCode::Control(Control::Close) => return Err(Ended::Closed),
                 OpCode::Control(Control::Ping) => self.ping = Some(payload.to_vec()),

@@ -97,9 +97,9 @@ impl Socket {
         self.upgrade.is_none()
     }
 
-    /// Changes the length of the longest message that may be received.
-    pub fn set_limit(&mut self, limit_bytes: usize) {
-        self.decoder.limit_bytes = limit_bytes;
+    /// Changes the length of the longest message that may be received, after the next one.
+    pub fn set_limit_after_next(&mut self, limit_bytes: usize) {
+        self.decoder.later_limit_bytes = Some(limit_bytes);
     }
 
     /// Changes how much the kernel takes before there is a backlog. What it has, it keeps.
@@ -158,6 +158,19 @@ impl Socket {
         self.send_fragment(OpCode::Data(Data::Binary), message);
     }
 
+    /// The same, for a message that is these two parts joined.
+    pub fn send_parts(&mut self, parts: [&[u8]; 2]) {
+        if !self.decoder.expects_masks || !self.is_open() {
+            return self.send(&parts.concat());
+        }
+        let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
+        let mut room = [0; MAX_HEADER_BYTES];
+        let head = encode_header(&header, parts[0].len() + parts[1].len(), &mut room);
+        if !self.is_closed {
+            self.stream.send(&[head, parts[0], parts[1]].map(IoSlice::new));
+        }
+    }
+
     /// How much has been sent that the kernel has yet to take.
     pub fn backlog_bytes(&self) -> usize {
         self.stream.backlog_bytes()
@@ -185,13 +198,20 @@ impl Socket {
         if let Some(mask) = mask {
             apply_mask(payload.to_mut(), mask);
         }
-        let (header, length) = (FrameHeader { opcode, mask, ..Default::default() }, payload.len());
-        let mut head = [0; MAX_HEADER_BYTES];
-        header.format(length as u64, &mut &mut head[..]).expect("room for the longest header");
-        let head = &head[..header.len(length as u64)];
+        let (header, mut room) = (FrameHeader { opcode, mask, ..Default::default() }, [0; _]);
+        let head = encode_header(&header, payload.len(), &mut room);
         match &mut self.upgrade {
             Some(upgrade) => upgrade.unsent.extend(head.iter().chain(&*payload)),
             None => self.stream.send(&[IoSlice::new(head), IoSlice::new(&payload)]),
         }
     }
+}
+
+fn encode_header<'a>(
+    header: &FrameHeader,
+    length: usize,
+    room: &'a mut [u8; MAX_HEADER_BYTES],
+) -> &'a [u8] {
+    header.format(length as u64, &mut &mut room[..]).expect("room for the longest header");
+    &room[..header.len(length as u64)]
 }

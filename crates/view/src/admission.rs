@@ -1,33 +1,55 @@
-//! What may enter a viewer's set, and what becomes of the set that it brought from elsewhere.
+//! What may enter a viewer's set, and what becomes of the set that it brought from another view.
 //!
 //! A client's floor is above every version that it was ever sent. This mirror may be behind the
 //! client's last one, so an object is held back until it is known to be current as of the floor.
+//!
+//! A brought object is dropped only on evidence: a version, no older than the client's, that is
+//! deleted or out of sight. That comes from the last view, from this mirror, or from a read by id.
 
 use std::num::NonZeroU32;
 
+use meridian_feed::Observation;
 use meridian_index::{Eye, Slot};
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashMap, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{HashMap, ObjectId, Place, RegionId, Stamp, Threshold};
 
 use crate::{
-    Key, Source,
+    HeldSet, Key, Known, Source, Step,
     objects::{Entry, Objects},
+    readings::Readings,
 };
 
 /// How far each region's feed is complete.
 #[derive(Debug)]
 pub(crate) struct Feeds(pub Vec<Stamp>);
 
-/// For each region that has held something back, the highest floor that it has yet to pass.
-pub(crate) type Awaited = HashMap<RegionId, Stamp>;
+/// What viewers are waiting for.
+#[derive(Debug, Default)]
+pub(crate) struct Awaited {
+    /// For each region that has held something back, the highest floor that it has yet to pass.
+    pub floors: HashMap<RegionId, Stamp>,
+    /// Held objects that must be read by id.
+    pub missing: Vec<ObjectId>,
+}
 
 /// The changes to one viewer's set in one frame.
 #[derive(Debug, Default)]
 pub(crate) struct Moves {
     pub drops: Vec<u32>,
+    pub dropped_ids: Vec<ObjectId>,
     pub leaves: Vec<Key>,
     pub rebinds: Vec<(u32, Key, Carry)>,
     pub enters: Vec<Key>,
+}
+
+impl Moves {
+    pub fn clear(&mut self) {
+        self.drops.clear();
+        self.dropped_ids.clear();
+        self.leaves.clear();
+        self.rebinds.clear();
+        self.enters.clear();
+    }
 }
 
 /// By key, where an object comes among those that one viewer has brought. It is empty between uses.
@@ -59,21 +81,13 @@ impl Claims {
     }
 }
 
-impl Moves {
-    pub fn clear(&mut self) {
-        self.drops.clear();
-        self.leaves.clear();
-        self.rebinds.clear();
-        self.enters.clear();
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct Admission {
     floor: Stamp,
-    /// What the client says it holds, and no frame has named yet.
+    /// What the client holds, and no frame has named yet, in order of id.
     brought: Vec<Brought>,
-    is_settled: bool,
+    /// The last step before the viewer came.
+    began: Step,
     is_holding_back: bool,
 }
 
@@ -81,22 +95,18 @@ pub(crate) struct Admission {
 struct Brought {
     id: ObjectId,
     position: u32,
-    version: Version,
-    verdict: Verdict,
-}
-
-/// What the frame being written has found of a brought object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
-    Unseen,
-    HeldBack,
-    Rebound,
+    known: Known,
+    is_rebound: bool,
 }
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
 pub(crate) struct Gate<'a> {
     pub objects: &'a Objects,
     pub feeds: &'a Feeds,
+    pub readings: &'a Readings,
+    pub threshold: Threshold,
+    /// Where the viewer stands.
+    pub from: Place,
     pub awaited: &'a mut Awaited,
 }
 
@@ -105,42 +115,46 @@ impl Gate<'_> {
         let Some(region) = region.filter(|_| stamp < floor) else { return stamp >= floor };
         let passes = self.feeds.0[region.index()] >= floor;
         if !passes {
-            let awaited = self.awaited.entry(region).or_default();
+            let awaited = self.awaited.floors.entry(region).or_default();
             *awaited = floor.max(*awaited);
         }
         passes
     }
+
+    fn sees(&self, observation: Observation) -> bool {
+        observation.is_visible(self.threshold, self.from)
+    }
 }
 
 impl Admission {
-    pub fn new(floor: Stamp, held: Vec<(ObjectId, Version)>) -> Self {
-        let (held, verdict) = (held.into_iter().zip(0..), Verdict::Unseen);
-        let brought =
-            held.map(|((id, version), position)| Brought { id, position, version, verdict });
-        let brought = brought.collect();
-        Self { floor, brought, is_settled: false, is_holding_back: false }
+    pub fn new(held: &HeldSet, now: Step) -> Self {
+        let brought = (held.objects.iter().zip(0..)).map(|(&(id, known), position)| Brought {
+            id,
+            position,
+            known,
+            is_rebound: false,
+        });
+        Self { floor: held.floor, brought: brought.collect(), began: now, is_holding_back: false }
     }
 
-    pub fn raise_floor(&mut self, floor: Stamp) {
-        self.floor = self.floor.max(floor);
-    }
-
-    pub fn settle(&mut self) {
-        self.is_settled = true;
-    }
-
-    pub fn is_unsettled(&self) -> bool {
-        !self.is_settled && !self.brought.is_empty()
+    pub fn floor(&self) -> Stamp {
+        self.floor
     }
 
     pub fn is_complete(&self) -> bool {
         self.brought.is_empty() && !self.is_holding_back
     }
 
+    /// The brought objects that no frame has named yet.
+    pub fn unnamed(&self) -> impl Iterator<Item = (ObjectId, Known)> {
+        self.brought.iter().map(|brought| (brought.id, brought.known))
+    }
+
     /// Whether this object could enter now.
     pub fn allows(&self, key: Key, gate: &mut Gate) -> bool {
         let entry = gate.objects.entry(key);
-        self.is_current(entry, self.brought.iter().rfind(|it| it.id == entry.object.id), gate)
+        let at = self.brought.binary_search_by_key(&entry.object.id, |brought| brought.id);
+        is_current(entry, at.ok().map(|at| self.brought[at].known), self.floor, gate)
     }
 
     /// Decides on each object that has come into view, and on all that is left of the old set.
@@ -157,44 +171,34 @@ impl Admission {
         }
         let entries = gate.objects.entries(entered, |&(_, key)| key);
         for (&(slot, key), entry) in entered.iter().zip(entries) {
-            let at = claims.find(key);
-            let is_current = self.is_current(entry, at.map(|at| &self.brought[at]), gate);
-            match at.map(|at| &mut self.brought[at]) {
-                brought if !is_current => {
-                    eye.forget(slot);
-                    self.is_holding_back = true;
-                    brought.into_iter().for_each(|brought| brought.verdict = Verdict::HeldBack);
-                }
-                Some(brought) => {
-                    moves.rebinds.push((brought.position, key, brought.lack(entry)));
-                    brought.verdict = Verdict::Rebound;
-                }
-                None => moves.enters.push(key),
+            let brought = claims.find(key).map(|at| &mut self.brought[at]);
+            if !is_current(entry, brought.as_ref().map(|it| it.known), self.floor, gate) {
+                eye.forget(slot);
+                self.is_holding_back = true;
+            } else if let Some(brought) = brought {
+                moves.rebinds.push((brought.position, key, lack(brought.known, entry)));
+                brought.is_rebound = true;
+            } else {
+                moves.enters.push(key);
             }
         }
         claims.clear();
-        self.drop_the_unseen(moves);
+        if !self.brought.is_empty() {
+            self.drop_what_is_gone(gate, moves);
+        }
     }
 
-    /// Whether the mirror's version of this object is as new as any that the client can have had.
-    ///
-    /// A higher claim outlasts the feeds only if it is false, or a forced recovery has lost it.
-    fn is_current(&self, entry: &Entry, brought: Option<&Brought>, gate: &mut Gate) -> bool {
-        let is_behind = brought.is_some_and(|brought| brought.version > entry.object.version);
-        gate.passes(entry.source, self.floor) && (self.is_settled || !is_behind)
-    }
-
-    /// All that is out of view goes at once, whether or not the mirror has it. Otherwise a client
-    /// could claim an id, and tell from when it is dropped whether such an object is about.
-    fn drop_the_unseen(&mut self, moves: &mut Moves) {
-        self.brought.retain_mut(|brought| {
-            match std::mem::replace(&mut brought.verdict, Verdict::Unseen) {
-                Verdict::Unseen if self.is_settled => {
-                    moves.drops.push(brought.position);
-                    false
-                }
-                verdict => verdict != Verdict::Rebound,
+    fn drop_what_is_gone(&mut self, gate: &mut Gate, moves: &mut Moves) {
+        let (floor, began) = (self.floor, self.began);
+        self.brought.retain(|brought| {
+            if brought.is_rebound {
+                return false;
             }
+            let Some(gone_by) = brought.gone_by(floor, began, gate) else { return true };
+            self.floor = self.floor.max(gone_by);
+            moves.drops.push(brought.position);
+            moves.dropped_ids.push(brought.id);
+            false
         });
         if self.brought.is_empty() {
             self.brought.shrink_to_fit();
@@ -203,14 +207,54 @@ impl Admission {
 }
 
 impl Brought {
-    /// How much of the mirror's object the client lacks.
-    fn lack(&self, entry: &Entry) -> Carry {
-        if self.version == entry.object.version {
-            Carry::Nothing
-        } else if (entry.data_version..entry.object.version).contains(&self.version) {
-            Carry::State
-        } else {
-            Carry::StateAndData
+    /// If there is evidence that it is deleted or out of sight, returns a stamp below which it
+    /// must not enter again.
+    fn gone_by(&self, floor: Stamp, began: Step, gate: &mut Gate) -> Option<Stamp> {
+        let mirrored = gate.objects.observe(self.id);
+        if let Known::Observed { last, .. } = self.known {
+            let newest = mirrored.filter(|it| it.version > last.version).unwrap_or(last);
+            if !gate.sees(newest) {
+                return Some(floor);
+            }
         }
+        let entry = gate.objects.find(self.id, None).map(|key| gate.objects.entry(key));
+        if let Some(Entry { source, object, .. }) = entry.filter(|it| it.source.region.is_some()) {
+            // Its feed will settle the matter once that has passed the floor.
+            let is_unseen = !gate.threshold.is_visible(&object.pose, gate.from);
+            return (gate.passes(*source, floor) && is_unseen).then_some(floor);
+        }
+        let Some(reading) = gate.readings.after(self.id, began) else {
+            gate.awaited.missing.push(self.id);
+            return None;
+        };
+        // The mirror may yet be told of a version from before a deletion.
+        let gone_by = if reading.found.pose.is_some() { floor } else { reading.clock };
+        (!gate.sees(reading.found)).then_some(gone_by)
+    }
+}
+
+/// Whether the mirror's version of this object is as new as any that the client can have had.
+fn is_current(entry: &Entry, known: Option<Known>, floor: Stamp, gate: &mut Gate) -> bool {
+    matches!(known, Some(Known::Observed { last, .. }) if is_no_older(entry, last))
+        || gate.passes(entry.source, floor)
+}
+
+/// The version of a deletion may be too low, so only the floor can show that an object came after.
+fn is_no_older(entry: &Entry, last: Observation) -> bool {
+    last.pose.is_some() && entry.object.version >= last.version
+}
+
+/// How much of the mirror's object the client lacks.
+fn lack(known: Known, entry: &Entry) -> Carry {
+    let (version, lacks) = match known {
+        Known::AtLeast(version) => (version, Carry::Nothing),
+        Known::Observed { last, lacks } => (last.version, lacks),
+    };
+    if version == entry.object.version {
+        lacks
+    } else if (entry.data_version..entry.object.version).contains(&version) {
+        lacks.max(Carry::State)
+    } else {
+        Carry::StateAndData
     }
 }

@@ -9,7 +9,7 @@ use crate::Step;
 pub struct Config {
     /// How often [`View::step`](crate::View::step) is called. It is the view's only clock.
     pub step_ms: u32,
-    /// Each viewer is due once in so many steps.
+    /// Each viewer is due at least once in so many steps.
     pub steps_per_tick: u32,
     /// The budget of a viewer that asks for no less.
     pub budget_bytes_per_s: u32,

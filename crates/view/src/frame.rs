@@ -2,12 +2,12 @@
 
 use meridian_index::{Key, Look, Mask, Order};
 use meridian_protocol::frame::{Rebind, Writer};
-use meridian_world::{Object, Place, RegionId, Stamp};
+use meridian_world::{Object, ObjectId, Place, RegionId, Stamp};
 
 use crate::{
     Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
-    objects::{Entry, LINGER},
+    objects::Entry,
     ration::{LARGEST, NEAREST, Share},
 };
 
@@ -30,7 +30,12 @@ pub struct Scratch {
 impl Scratch {
     /// The regions that have held something back, each with the floor that it has yet to pass.
     pub fn drain_awaited(&mut self) -> impl Iterator<Item = (RegionId, Stamp)> {
-        self.awaited.drain()
+        self.awaited.floors.drain()
+    }
+
+    /// Held objects that the mirror can't account for. Read each by id, for [`View::handle_reading`].
+    pub fn drain_missing(&mut self) -> impl Iterator<Item = ObjectId> {
+        self.awaited.missing.drain(..)
     }
 }
 
@@ -61,40 +66,41 @@ impl View {
         let Some(avatar) = viewer.avatar_key.filter(|_| is_aimed) else {
             return Written::default();
         };
-        let mut gate =
-            Gate { objects: &self.objects, feeds: &self.feeds, awaited: &mut scratch.awaited };
+        let mut gate = Gate {
+            objects: &self.objects,
+            feeds: &self.feeds,
+            readings: &self.readings,
+            threshold: self.threshold,
+            from: self.objects.entry(avatar).object.pose.place,
+            awaited: &mut scratch.awaited,
+        };
         let is_newcomer = self.objects.born(avatar) > viewer.looked;
         if is_newcomer && !viewer.admission.allows(avatar, &mut gate) {
             return Written::default();
         }
         scratch.moves.clear();
-        self.forget_reused_keys(viewer, &mut scratch.moves);
         self.index.look(&mut viewer.eye, &mut scratch.look);
         scratch.moves.leaves.extend(scratch.look.left());
         let entered = scratch.look.entered_slots();
         let notes = (&mut scratch.claims, &mut scratch.moves);
         viewer.admission.admit(entered, &mut viewer.eye, &mut gate, notes);
+        self.update_digest(viewer, &scratch.moves);
 
-        let since = [std::mem::replace(&mut viewer.looked, self.now), viewer.ration.oldest()];
+        let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
+        viewer.looked = self.now;
         let written = self.write(viewer, &self.objects.entry(avatar).object, since, scratch, out);
         viewer.ration.spend(written.bytes);
         written
     }
 
-    /// After a long enough sleep, a handle that the client holds may be another object's.
-    fn forget_reused_keys(&self, viewer: &mut Viewer, moves: &mut Moves) {
-        if self.now - viewer.looked < LINGER {
-            return;
-        }
-        for slot in viewer.eye.seen().clone().iter() {
-            let key = viewer.eye.key(slot);
-            if self.objects.born(key) > viewer.looked {
-                moves.leaves.push(key);
-                viewer.eye.forget(slot);
-                viewer.owed.remove(slot);
-            }
-        }
+    fn update_digest(&self, viewer: &mut Viewer, moves: &Moves) {
+        let term = |entry: &Entry| self.digest_key.term(entry.object.id);
+        let entered = self.objects.entries(&moves.enters, |&key| key).map(term);
+        let left = self.objects.entries(&moves.leaves, |&key| key).map(term);
+        let dropped = moves.dropped_ids.iter().map(|&id| self.digest_key.term(id));
+        let grown = entered.fold(viewer.digest, u64::wrapping_add);
+        viewer.digest = left.chain(dropped).fold(grown, u64::wrapping_sub);
     }
 
     fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
@@ -105,6 +111,14 @@ impl View {
         }
         scratch.aged.copy(&viewer.owed);
         self.index.changed(&viewer.eye, &scratch.look, &mut scratch.fresh);
+        if self.came_back_unchanged > viewer.looked {
+            // The index takes that for a change, but no version is sent twice.
+            for slot in scratch.fresh.clone().iter() {
+                if self.objects.entry(viewer.eye.key(slot)).history.changed <= viewer.looked {
+                    scratch.fresh.remove(slot);
+                }
+            }
+        }
         let changed = scratch.fresh.len();
         scratch.fresh.subtract(&scratch.aged);
         viewer.owed.unite(&scratch.fresh);

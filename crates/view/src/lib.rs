@@ -12,9 +12,11 @@
 mod admission;
 mod config;
 mod frame;
+mod held;
 mod inspection;
 mod objects;
 mod ration;
+mod readings;
 mod records;
 mod stagger;
 mod view;
@@ -22,11 +24,13 @@ mod viewer;
 
 pub use config::Config;
 pub use frame::{Scratch, Written};
+pub use held::{DigestKey, HeldSet, Known};
 pub use inspection::Prospect;
-pub use meridian_feed::Source;
+pub use meridian_feed::{Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};
+pub use readings::Reading;
 pub use view::View;
 pub use viewer::Viewer;
 
 /// Counts calls of [`View::step`], from 1. A change belongs to the step that comes after it.
-type Step = u64;
+pub type Step = u64;

@@ -2,13 +2,15 @@
 
 use std::collections::VecDeque;
 
+use meridian_feed::Observation;
 use meridian_index::prefetch;
 use meridian_protocol::frame::Drift;
 use meridian_world::{Data, HashMap, Object, ObjectId, Pose, Version};
 
 use crate::{Key, Source, Step, records::History};
 
-/// How long a removed object keeps its key, in case it comes back before a viewer has noticed.
+/// How long a removed object keeps its key. It may come back before a viewer has noticed, and until
+/// then the key still says which object a client's handle stands for.
 pub(crate) const LINGER: Step = 256;
 /// How far ahead of their use entries are fetched.
 const AHEAD: usize = 16;
@@ -62,8 +64,9 @@ pub(crate) struct Objects {
     /// Those that linger too.
     keys: HashMap<ObjectId, Key>,
     lingering: VecDeque<(Step, Key)>,
+    /// For each that lingers, the version at which it was deleted or out of reach.
+    last_seen: HashMap<Key, Observation>,
     free: Vec<Key>,
-    pub has_lost_an_avatar: bool,
 }
 
 impl Objects {
@@ -133,6 +136,27 @@ impl Objects {
         self.keys.get(&id).copied()
     }
 
+    /// The newest news of an object that is in the mirror, or lingers.
+    pub fn observe(&self, id: ObjectId) -> Option<Observation> {
+        self.last_key(id).map(|key| self.observe_key(key))
+    }
+
+    pub fn observe_key(&self, key: Key) -> Observation {
+        let Object { version, pose, .. } = self.entry(key).object;
+        match self.is_removed(key) {
+            true => self.last_seen[&key],
+            false => Observation { version, pose: Some(pose) },
+        }
+    }
+
+    pub fn is_removed(&self, key: Key) -> bool {
+        self.lives[key as usize].removed.is_some()
+    }
+
+    pub fn is_avatar(&self, key: Key) -> bool {
+        self.lives[key as usize].is_avatar
+    }
+
     /// Every key is below this.
     pub fn key_count(&self) -> usize {
         self.entries.len()
@@ -148,6 +172,7 @@ impl Objects {
     pub fn revive(&mut self, id: ObjectId) -> Option<Key> {
         let key = *self.keys.get(&id)?;
         self.lives[key as usize].removed = None;
+        self.last_seen.remove(&key);
         Some(key)
     }
 
@@ -170,8 +195,9 @@ impl Objects {
         self.lives[key as usize].is_avatar = true;
     }
 
-    pub fn remove(&mut self, key: Key, now: Step) {
-        self.has_lost_an_avatar |= self.lives[key as usize].is_avatar;
+    pub fn remove(&mut self, key: Key, last: Observation, now: Step) {
+        let version = last.version.max(self.entry(key).object.version);
+        self.last_seen.insert(key, Observation { version, ..last });
         self.lives[key as usize].removed = Some(now);
         self.lingering.push_back((now, key));
     }
@@ -185,6 +211,7 @@ impl Objects {
                 && self.keys.remove(&object.id).is_some()
             {
                 object.data = Data::default();
+                self.last_seen.remove(&key);
                 self.free.push(key);
             }
         }

@@ -111,6 +111,15 @@ impl Ration {
         self.budget_bytes_per_s = asked.max(LEAST_BUDGET_BYTES_PER_S) as f32;
     }
 
+    pub fn set_steps_per_tick(&mut self, steps: u32) {
+        self.config.steps_per_tick = steps;
+    }
+
+    /// The steps from one of this viewer's frames to the next.
+    pub fn tick(&self) -> Step {
+        self.config.tick()
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         <[_; 2]>::from(self.recent.as_slices()).into_iter().for_each(prefetch);

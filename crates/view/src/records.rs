@@ -25,7 +25,8 @@ pub(crate) enum Age {
 /// one before reach back far enough, and no list of changes need be kept.
 #[derive(Debug, Default)]
 pub(crate) struct History {
-    changed: Step,
+    /// When it last changed, or 0.
+    pub changed: Step,
     /// When its data last changed, or 0.
     pub data_changed: Step,
     epochs: [[Drift; 2]; 2],

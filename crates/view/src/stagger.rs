@@ -11,14 +11,15 @@ use crate::Step;
 /// How many viewers of one cell go together before another step is used.
 const BATCH: u32 = 128;
 
-/// A viewer's cell, and its step of the tick.
+/// A viewer's cell, the length of its tick, and its step of that tick.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Turn {
     pub square: Square,
+    pub tick: Step,
     phase: usize,
 }
 
-/// How many viewers have each phase: in all, and in each cell.
+/// Of the viewers with one length of tick, how many have each phase: in all, and in each cell.
 #[derive(Debug)]
 pub(crate) struct Stagger {
     all: Vec<u32>,
@@ -39,10 +40,10 @@ impl Stagger {
         let phase = (0..self.all.len()).min_by_key(cost).expect("a tick has at least one step");
         here[phase] += 1;
         self.all[phase] += 1;
-        Turn { square, phase }
+        Turn { square, tick: self.all.len() as Step, phase }
     }
 
-    pub fn leave(&mut self, Turn { square, phase }: Turn) {
+    pub fn leave(&mut self, Turn { square, phase, .. }: Turn) {
         self.all[phase] -= 1;
         if let Some(here) = self.cells.get_mut(&square) {
             here[phase] -= 1;
@@ -51,10 +52,11 @@ impl Stagger {
             }
         }
     }
+}
 
-    /// The turn's first step after `now`.
-    pub fn next_step(&self, turn: Turn, now: Step) -> Step {
-        let tick = self.all.len() as Step;
-        now + tick - (now + tick - turn.phase as Step) % tick
+impl Turn {
+    /// Its first step after `now`.
+    pub fn next_step(self, now: Step) -> Step {
+        now + self.tick - (now + self.tick - self.phase as Step) % self.tick
     }
 }

@@ -1,14 +1,18 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
-use meridian_feed::Scene;
+use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
-use meridian_world::{Data, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World};
+use meridian_protocol::frame::Carry;
+use meridian_world::{
+    Data, Object, ObjectId, Place, Pose, RegionId, Stamp, Threshold, Version, World,
+};
 
 use crate::{
-    Config, Key, Source, Step, Viewer,
+    Config, DigestKey, HeldSet, Key, Known, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds},
-    objects::Objects,
+    objects::{LINGER, Objects},
     ration::{Delays, Ration},
+    readings::Readings,
     records::Records,
     stagger::Stagger,
 };
@@ -20,6 +24,8 @@ const RIDING_MM: u64 = 600;
 const RIDING_MS: u32 = 300;
 /// By then the clients of a failed server have found another, and their changes have gone round.
 const LATE_CHANGES_MS: u32 = 2_400;
+/// An avatar that moves this far in one change may have left the land that is mirrored.
+const JUMP_MM: u64 = 4_000;
 /// So many viewers are fetched at a time.
 const LOOKAHEAD: usize = 16;
 
@@ -27,11 +33,18 @@ const LOOKAHEAD: usize = 16;
 #[derive(Debug)]
 pub struct View {
     config: Config,
+    pub(crate) threshold: Threshold,
+    pub(crate) digest_key: DigestKey,
     pub(crate) index: Index,
     pub(crate) objects: Objects,
     pub(crate) records: Records,
     pub(crate) feeds: Feeds,
-    stagger: Stagger,
+    pub(crate) readings: Readings,
+    /// One for each length of tick, from 1 step up.
+    staggers: Vec<Stagger>,
+    has_an_avatar_jumped: bool,
+    /// The last step for which an object came back at the very version that it had left at.
+    pub(crate) came_back_unchanged: Step,
     /// The last step taken.
     pub(crate) now: Step,
     pub(crate) delays: Delays,
@@ -39,14 +52,19 @@ pub struct View {
 
 impl View {
     /// A view with no objects and no viewers.
-    pub fn new(world: &World, config: Config) -> Self {
+    pub fn new(world: &World, config: Config, digest_key: DigestKey) -> Self {
         Self {
             config,
+            threshold: world.threshold,
+            digest_key,
             index: Index::new(world),
             objects: Objects::default(),
             records: Records::new(&config),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
-            stagger: Stagger::new(config.tick()),
+            readings: Readings::default(),
+            staggers: (1..=config.tick()).map(Stagger::new).collect(),
+            has_an_avatar_jumped: false,
+            came_back_unchanged: 0,
             now: 0,
             delays: Delays::default(),
         }
@@ -57,10 +75,32 @@ impl View {
         self.objects.find(id, None).map(|key| &self.objects.entry(key).object)
     }
 
+    /// The newest news of an object that is in the mirror, or was until a few seconds ago.
+    pub fn observe(&self, id: ObjectId) -> Option<Observation> {
+        self.objects.observe(id)
+    }
+
+    /// How many steps have been taken.
+    pub fn steps(&self) -> Step {
+        self.now
+    }
+
+    /// Takes the answer to a read that [`Scratch::drain_missing`](crate::Scratch::drain_missing)
+    /// asked for.
+    pub fn handle_reading(&mut self, id: ObjectId, reading: Reading) {
+        self.readings.insert(id, reading, self.now + 2 * self.config.tick());
+    }
+
     /// Where the viewer's avatar is, if it is in the mirror.
     pub fn place_of(&self, viewer: &Viewer) -> Option<Place> {
         let key = self.objects.find(viewer.avatar, viewer.avatar_key)?;
         Some(self.objects.entry(key).object.pose.place)
+    }
+
+    /// Where the viewer's avatar is, if the mirror has `id` in sight of it.
+    pub fn sees(&self, viewer: &Viewer, id: ObjectId) -> Option<Place> {
+        let pose = self.get(id)?.pose;
+        self.place_of(viewer).filter(|&from| self.threshold.is_visible(&pose, from))
     }
 
     /// A hint that [`View::place_of`] is about to be asked.
@@ -69,9 +109,9 @@ impl View {
         viewer.avatar_key.into_iter().for_each(|key| self.objects.prefetch_with_life(key));
     }
 
-    /// Whether, since the last call, the mirror has lost an avatar that a viewer was seeing from.
-    pub fn take_has_lost_an_avatar(&mut self) -> bool {
-        std::mem::take(&mut self.objects.has_lost_an_avatar)
+    /// Whether, since the last call, an avatar that a viewer was seeing from has jumped or gone.
+    pub fn take_has_an_avatar_jumped(&mut self) -> bool {
+        std::mem::take(&mut self.has_an_avatar_jumped)
     }
 
     /// A server has failed, so changes are about to come that are nearly as old as a crowd's may be.
@@ -93,20 +133,15 @@ impl View {
         key.is_some_and(|key| viewer.eye.seen().iter().any(|slot| viewer.eye.key(slot) == key))
     }
 
-    /// A viewer for a client that has been sent nothing above `floor`, and says that it has `held`.
-    pub fn add_viewer(
-        &mut self,
-        avatar: ObjectId,
-        floor: Stamp,
-        held: Vec<(ObjectId, Version)>,
-        budget_bytes_per_s: u32,
-    ) -> Viewer {
+    /// A viewer for a client that has `held`. It starts with the default budget and tick.
+    pub fn add_viewer(&mut self, avatar: ObjectId, held: &HeldSet) -> Viewer {
         Viewer {
             avatar,
             avatar_key: None,
             avatar_slot: 0,
-            admission: Admission::new(floor, held),
-            ration: Ration::new(self.config, budget_bytes_per_s, self.now),
+            admission: Admission::new(held, self.now),
+            ration: Ration::new(self.config, 0, self.now),
+            digest: self.digest_key.digest(held),
             eye: Eye::default(),
             owed: Mask::default(),
             largest: Mask::default(),
@@ -122,7 +157,51 @@ impl View {
 
     /// Gives up a viewer's turn in the tick.
     pub fn remove_viewer(&mut self, viewer: Viewer) {
-        viewer.turn.into_iter().for_each(|turn| self.stagger.leave(turn));
+        viewer.turn.into_iter().for_each(|turn| self.stagger(turn.tick).leave(turn));
+    }
+
+    fn stagger(&mut self, tick: Step) -> &mut Stagger {
+        &mut self.staggers[tick as usize - 1]
+    }
+
+    /// Whether the viewer has gone so long without a frame that it must be exported now. A little
+    /// later its handles could stand for other objects. The margin is for steps that are skipped.
+    pub fn is_overdue(&self, viewer: &Viewer) -> bool {
+        viewer.looked().is_some_and(|looked| self.now - looked >= LINGER / 2)
+    }
+
+    /// What the viewer's client holds, for its next view. It has been shown nothing above `floor`.
+    ///
+    /// Returns `None` if that can no longer be told: see [`View::is_overdue`].
+    pub fn export(&self, viewer: &Viewer, floor: Stamp) -> Option<HeldSet> {
+        let mut floor = floor.max(viewer.floor());
+        let mut objects: Vec<_> = viewer.admission.unnamed().collect();
+        let slots: Vec<_> = viewer.eye.seen().iter().collect();
+        for (&slot, entry) in
+            slots.iter().zip(self.objects.entries(&slots, |&it| viewer.eye.key(it)))
+        {
+            let key = viewer.eye.key(slot);
+            if self.objects.born(key) > viewer.looked {
+                return None;
+            }
+            let is_owed = viewer.owed.contains(slot);
+            let since = if is_owed { viewer.ration.oldest() } else { viewer.looked };
+            let lacks = if self.objects.is_removed(key) {
+                // The next view may drop it for this, and must then not show it as it was before.
+                floor = floor.max(entry.source.stamp);
+                Carry::StateAndData
+            } else if entry.history.data_changed > since {
+                Carry::StateAndData
+            } else if is_owed || entry.history.changed > since {
+                Carry::State
+            } else {
+                Carry::Nothing
+            };
+            let last = self.objects.observe_key(key);
+            objects.push((entry.object.id, Known::Observed { last, lacks }));
+        }
+        objects.sort_unstable_by_key(|(id, _)| *id);
+        Some(HeldSet { floor, objects })
     }
 
     /// Whether the viewer should be in the coming step: once a tick, or at once while it arrives.
@@ -133,7 +212,7 @@ impl View {
 
     /// Takes in the changes so far, and gets ready to write these viewers' frames.
     ///
-    /// A viewer that is due may be left out for any time, and then gets the newest state.
+    /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
         for viewers in due.chunks_mut(LOOKAHEAD) {
@@ -145,24 +224,26 @@ impl View {
         self.index.advance();
         self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
         self.objects.free_old_keys(self.now);
+        self.readings.forget_old(self.now);
         self.records.begin(self.now + 1);
     }
 
     fn aim(&mut self, viewer: &mut Viewer) {
         viewer.avatar_key = self.objects.find(viewer.avatar, viewer.avatar_key);
         viewer.avatar_key.into_iter().for_each(|key| self.objects.mark_avatar(key));
-        viewer.due = self.now + self.config.tick();
+        let tick = viewer.ration.tick();
+        viewer.due = self.now + tick;
         let Some(place) = self.place_of(viewer) else { return };
         viewer.eye.aim(place);
         viewer.aimed = self.now;
         let square = self.index.square_at(place);
-        if let Some(old) = viewer.turn.take_if(|turn| turn.square != square) {
-            self.stagger.leave(old);
+        if let Some(old) = viewer.turn.take_if(|turn| (turn.square, turn.tick) != (square, tick)) {
+            self.stagger(old.tick).leave(old);
         }
-        let turn = *viewer.turn.get_or_insert_with(|| self.stagger.take_turn(square));
-        viewer.due = self.stagger.next_step(turn, self.now);
-        if self.is_riding(viewer, place) {
-            viewer.due = self.now + self.config.tick() - 1;
+        let turn = *viewer.turn.get_or_insert_with(|| self.stagger(tick).take_turn(square));
+        viewer.due = turn.next_step(self.now);
+        if self.is_riding(viewer, place) && tick == self.config.tick() {
+            viewer.due = self.now + tick - 1;
         }
     }
 
@@ -183,6 +264,9 @@ impl Scene for View {
 
     fn insert(&mut self, object: Object, source: Source) -> Key {
         let key = if let Some(key) = self.objects.revive(object.id) {
+            if object.version == self.objects.entry(key).object.version {
+                self.came_back_unchanged = self.now + 1;
+            }
             self.update(key, object.version, object.pose, Some(object.data), source);
             key
         } else {
@@ -207,8 +291,10 @@ impl Scene for View {
         let is_later = source.stamp > std::mem::replace(&mut entry.source, source).stamp;
         // Only a forced recovery takes an object back. Viewers must follow it there.
         if to > entry.object.version || (is_later && entry.differs(to, pose, data.as_ref())) {
+            let is_jump = entry.object.pose.place.distance_squared(pose.place) > JUMP_MM.pow(2);
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
+            self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
             self.index.set(key, pose.place, pose.size_mm);
         }
     }
@@ -217,8 +303,10 @@ impl Scene for View {
         self.objects.entry_mut(key).source.region = None;
     }
 
-    fn remove(&mut self, key: Key) {
-        self.objects.remove(key, self.now + 1);
+    fn remove(&mut self, key: Key, last: Observation, stamp: Stamp) {
+        self.has_an_avatar_jumped |= self.objects.is_avatar(key);
+        self.objects.entry_mut(key).source = Source { region: None, stamp };
+        self.objects.remove(key, last, self.now + 1);
         self.index.remove(key);
     }
 

@@ -1,11 +1,11 @@
-//! What is kept for one client's connection.
+//! What is kept for one viewer.
 
 use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{Key, Step, admission::Admission, ration::Ration, stagger::Turn};
 
-/// One connection's set. Made by [`View::add_viewer`](crate::View::add_viewer).
+/// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
 #[derive(Debug)]
 pub struct Viewer {
     pub(crate) avatar: ObjectId,
@@ -14,6 +14,8 @@ pub struct Viewer {
     pub(crate) avatar_slot: Slot,
     pub(crate) admission: Admission,
     pub(crate) ration: Ration,
+    /// Of the ids that the client holds.
+    pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.
     pub(crate) eye: Eye,
     /// The objects of which the client has an old version.
@@ -65,19 +67,29 @@ impl Viewer {
         self.ration.is_throttled()
     }
 
-    /// From now on, only what is current as of `floor` may enter the set.
-    pub fn raise_floor(&mut self, floor: Stamp) {
-        self.admission.raise_floor(floor);
+    /// Gives it a frame once in so many steps, from 1 to the view's own `steps_per_tick`.
+    pub fn set_steps_per_tick(&mut self, steps: u32) {
+        self.ration.set_steps_per_tick(steps);
     }
 
-    /// Says that the feeds around it are complete, so whatever it brought and can't see may go.
-    pub fn settle(&mut self) {
-        self.admission.settle();
+    /// Makes it due in the coming step, whenever its turn is.
+    pub fn hurry(&mut self) {
+        self.due = 0;
     }
 
-    /// Whether [`Viewer::settle`] has yet to be called, and could make any difference.
-    pub fn is_unsettled(&self) -> bool {
-        self.admission.is_unsettled()
+    /// The digest of the ids that the client holds, once it has applied the last frame.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// The floor that it brought, raised by any deletion that it has learnt of from a read.
+    pub fn floor(&self) -> Stamp {
+        self.admission.floor()
+    }
+
+    /// The last step in which its set was worked out, unless that has yet to happen.
+    pub fn looked(&self) -> Option<Step> {
+        (self.looked > 0).then_some(self.looked)
     }
 
     /// Whether it has had a frame, and nothing of its set waits for a feed.

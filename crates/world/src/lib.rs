@@ -14,6 +14,7 @@ mod place;
 mod rule;
 mod time;
 mod timings;
+mod workers;
 
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
@@ -23,6 +24,7 @@ pub use place::{Area, Place};
 pub use rule::{Sight, Threshold, ThresholdError};
 pub use time::{Moment, Stamp};
 pub use timings::Timings;
+pub use workers::{Inline, Workers};
 
 /// A fast hash map that iterates in the same order in every run, so that a seed replays.
 #[expect(clippy::disallowed_types, reason = "its hasher is fixed")]

@@ -88,7 +88,7 @@ impl Shared {
 impl State {
     pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
         self.session.handle_message(now, id, message, |set, frame| {
-            set.apply(frame, |event| self.audience.tell(|| event.into()))
+            set.apply(frame, |event| self.audience.tell(|| event.into())).map(drop)
         });
     }
 

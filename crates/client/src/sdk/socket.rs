@@ -47,7 +47,6 @@ async fn carry(
     let connector = || shared.tls.get_or_init(|| trusting(shared.trusted_pem.as_deref())).clone();
     let tls = url.starts_with("wss:").then(connector).transpose()?;
     let (socket, _) = connect_async_tls_with_config(url, Some(limits), true, tls).await?;
-    shared.act(|state| state.session.handle_opened(id));
 
     let (mut sink, mut stream) = socket.split();
     // A failed write ends nothing by itself: the server's last word may still be waiting unread.

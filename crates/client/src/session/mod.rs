@@ -5,7 +5,7 @@ mod notices;
 use std::{collections::VecDeque, mem, time::Duration};
 
 use meridian_protocol::{
-    Malformed, PROTOCOL,
+    Malformed,
     frame::Set,
     wire::{self, request::Kind},
 };
@@ -14,7 +14,7 @@ use prost::Message;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pulse::Pulse, roster::Roster,
+    pulse::Pulse, roster::Roster, transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -34,6 +34,8 @@ pub struct Session<S = Set> {
     copies: u32,
     current: Option<Current>,
     dialer: Dialer,
+    transfer: Option<Transfer>,
+    actions: VecDeque<Action>,
     outbox: Outbox,
     events: VecDeque<Event>,
     is_throttled: bool,
@@ -61,13 +63,15 @@ impl<S: Holder> Session<S> {
             world: None,
             copies: 0,
             current: None,
+            transfer: None,
+            actions: VecDeque::new(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
             is_throttled: false,
             is_pushed_back: false,
             end: None,
         };
-        session.dialer.search(now);
+        session.dialer.search(now, Duration::ZERO);
         session.handle_timeout(now);
         session
     }
@@ -130,16 +134,16 @@ impl<S: Holder> Session<S> {
     /// Changes the most that this viewer wants to be sent. 0 means the server's default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.config.budget_bytes_per_s = bytes_per_s;
-        if let Some(id) = self.current_id() {
-            self.dialer
-                .actions
-                .push_back(send(id, Kind::SetBudget(wire::SetBudget { bytes_per_s })));
-        }
+        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s }));
     }
 
-    /// Replaces the token for later connections, at least 10 s before the old one expires.
+    /// Replaces the token with a newer one that has the same claims. Call it before the old one
+    /// expires.
     pub fn set_token(&mut self, token: String) {
-        self.config.token = token;
+        self.config.token.clone_from(&token);
+        self.send(Kind::Renew(wire::Renew { token }));
+        // Its Hello may have had the old token.
+        self.abandon_transfer();
     }
 
     /// Closes every connection without logging out. The avatar stays for the grace period.
@@ -147,60 +151,53 @@ impl<S: Holder> Session<S> {
         self.finish(Error::Stopped);
     }
 
-    /// A connection's WebSocket handshake is done.
-    pub fn handle_opened(&mut self, id: ConnectionId) {
-        self.dialer.handle_opened(id);
-        if !self.dialer.has(id) {
-            return;
-        }
-        let hello = wire::Hello {
-            protocol: PROTOCOL,
-            token: self.config.token.clone(),
-            ticket: self.ticket.clone(),
-            avatar: self.config.avatar.map_or(0, |(avatar, _)| avatar.0),
-            near: self.config.avatar.map(|(_, near)| near.into()),
-            next_sequence: self.outbox.next_sequence(),
-            detours: self.dialer.detours(),
-        };
-        self.dialer.actions.push_back(send(id, Kind::Hello(hello)));
-    }
-
     /// A connection broke, or could not be opened. `problem` may end up in an error message.
     pub fn handle_closed(&mut self, now: Moment, id: ConnectionId, problem: &str) {
-        self.drop_connection(now, id, problem, Duration::ZERO);
+        if self.current_id() == Some(id) {
+            self.lose_connection(now, problem, Duration::ZERO);
+        } else if self.transfer.as_ref().is_some_and(|transfer| transfer.is_on(id)) {
+            self.abandon_transfer();
+        } else {
+            self.dialer.fail(now, id, problem);
+        }
         self.handle_timeout(now);
     }
 
-    /// Takes one message from a server. If it has a frame that belongs in the set, `on_frame` must
-    /// apply it, as in `|set, frame| set.apply(frame, on_event)`, and its result is returned.
-    pub fn handle_message<T>(
+    /// Takes one message from a server. For each frame that now belongs in the set, `on_frame` must
+    /// apply it, as in `|set, frame| set.apply(frame, on_event).map(drop)`.
+    pub fn handle_message(
         &mut self,
         now: Moment,
         id: ConnectionId,
         message: &[u8],
-        on_frame: impl FnOnce(&mut S, &[u8]) -> Result<T, Malformed>,
-    ) -> Option<T> {
-        if self.current_id() != Some(id) && !self.dialer.has(id) {
-            return None;
-        }
-        self.take_message(now, id, message, on_frame).unwrap_or_else(|malformed| {
-            self.finish(malformed.into());
-            None
-        })
+        mut on_frame: impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
+    ) {
+        let taken = if self.current_id() == Some(id) {
+            self.take_message(now, message, &mut on_frame)
+        } else if self.dialer.has(id) {
+            self.take_greeting(now, id, message)
+        } else {
+            return self.transfer.iter_mut().for_each(|transfer| transfer.keep(id, message));
+        };
+        taken.unwrap_or_else(|malformed| self.finish(malformed.into()));
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next needed. `None` once it has ended.
     pub fn next_timeout(&self) -> Option<Moment> {
-        self.silence_deadline().into_iter().chain(self.dialer.next_timeout()).min()
+        let transfer = self.transfer.as_ref().map(Transfer::deadline);
+        [self.silence_deadline(), transfer, self.dialer.next_timeout()].into_iter().flatten().min()
     }
 
     /// Lets time pass. It is cheap, and may be called early.
     pub fn handle_timeout(&mut self, now: Moment) {
+        if self.transfer.as_ref().is_some_and(|transfer| transfer.deadline() <= now) {
+            self.abandon_transfer();
+        }
         if self.silence_deadline().is_some_and(|deadline| deadline <= now)
             && let Some(current) = &self.current
         {
-            self.dialer.blame(now, &current.url, "it fell silent", Duration::ZERO);
-            self.search(now);
+            self.dialer.blame(now, &current.url, "it fell silent");
+            self.search(now, Duration::ZERO);
         }
         if let Err(error) = self.dialer.handle_timeout(now) {
             self.finish(error);
@@ -209,8 +206,8 @@ impl<S: Holder> Session<S> {
 
     /// The next thing to do to a socket.
     pub fn poll_action(&mut self) -> Option<Action> {
-        let action = self.dialer.actions.pop_front();
-        action.or_else(|| Some(send(self.current_id()?, self.outbox.poll_request()?)))
+        let action = self.dialer.poll_action().or_else(|| self.actions.pop_front());
+        action.or_else(|| Some(request(self.current_id()?, self.outbox.poll_request()?)))
     }
 
     /// The next piece of news.
@@ -218,26 +215,38 @@ impl<S: Holder> Session<S> {
         self.events.pop_front()
     }
 
-    fn drop_connection(&mut self, now: Moment, id: ConnectionId, problem: &str, rest: Duration) {
-        let Some(current) = self.current.take_if(|current| current.id == id) else {
-            return self.dialer.fail(now, id, problem, rest);
-        };
-        self.dialer.actions.push_back(Action::Close(id));
-        self.dialer.blame(now, &current.url, problem, rest);
-        self.search(now);
+    /// Sends a request on the current connection, if there is one.
+    fn send(&mut self, kind: Kind) {
+        self.actions.extend(self.current_id().map(|id| request(id, kind)));
     }
 
-    fn search(&mut self, now: Moment) {
+    fn lose_connection(&mut self, now: Moment, problem: &str, pause: Duration) {
+        let Some(current) = self.current.take() else { return };
+        self.actions.push_back(Action::Close(current.id));
+        self.dialer.blame(now, &current.url, problem);
+        self.search(now, pause);
+    }
+
+    fn search(&mut self, now: Moment, pause: Duration) {
         if !self.dialer.is_searching() {
+            self.abandon_transfer();
             self.tell(Status::Lost);
-            self.dialer.search(now);
+            self.dialer.search(now, pause);
+        }
+    }
+
+    fn abandon_transfer(&mut self) {
+        if let Some(transfer) = self.transfer.take() {
+            self.dialer.stop();
+            self.actions.extend(transfer.connection().map(Action::Close));
         }
     }
 
     fn finish(&mut self, error: Error) {
         if self.end.is_none() {
+            self.abandon_transfer();
             self.dialer.stop();
-            self.dialer.actions.extend(self.current.take().map(|it| Action::Close(it.id)));
+            self.actions.extend(self.current.take().map(|it| Action::Close(it.id)));
             self.events.push_back(Event::Ended(error.clone()));
             self.end = Some(error);
         }
@@ -265,6 +274,6 @@ impl<S: Holder> Session<S> {
     }
 }
 
-fn send(id: ConnectionId, kind: Kind) -> Action {
+fn request(id: ConnectionId, kind: Kind) -> Action {
     Action::Send(id, wire::Request { kind: Some(kind) }.encode_to_vec())
 }

@@ -1,95 +1,161 @@
 //! What a session does about each thing that a server says.
 
-use std::{mem, time::Duration};
+use std::time::Duration;
 
 use meridian_protocol::{
-    Malformed, split_message,
+    Malformed, PROTOCOL, split_message,
     wire::{self, request::Kind},
 };
 use meridian_world::{Moment, RegionId};
 
-use super::{Current, Session, send};
-use crate::{Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pulse::Pulse};
+use super::{Current, Session, request};
+use crate::{Action, ConnectionId, Error, Event, Holder, Status, pulse::Pulse, transfer::Transfer};
 
 /// Close codes from this one up are about one server. Those below it are final.
 const FIRST_PASSING_CODE: i32 = 20;
 
 impl<S: Holder> Session<S> {
-    pub(super) fn take_message<T>(
+    /// Takes the first message on a connection that was being dialled.
+    pub(super) fn take_greeting(
         &mut self,
         now: Moment,
         id: ConnectionId,
         message: &[u8],
-        on_frame: impl FnOnce(&mut S, &[u8]) -> Result<T, Malformed>,
-    ) -> Result<Option<T>, Malformed> {
-        let (mut notice, frame) = split_message(message)?;
-        if !notice.servers.is_empty() {
-            self.dialer.roster.learn(mem::take(&mut notice.servers));
+    ) -> Result<(), Malformed> {
+        let (notice, _) = split_message(message)?;
+        let Some(greeting) = notice.greeting else {
+            let close = notice.close.map(|close| close.message);
+            self.handle_closed(now, id, close.as_deref().unwrap_or("it sent no Greeting"));
+            return Ok(());
+        };
+        let url = self.dialer.handle_greeting(id).expect("it was being dialled");
+        self.outbox.set_timestamp(notice.timestamp);
+        if self.ticket.is_empty() {
+            self.ticket = greeting.ticket;
         }
-        if let Some(welcome) = notice.welcome.take() {
-            self.switch_to(now, id, welcome)?;
+        let hello = wire::Hello {
+            protocol: PROTOCOL,
+            token: self.config.token.clone(),
+            ticket: self.ticket.clone(),
+            avatar: self.config.avatar.map_or(0, |(avatar, _)| avatar.0),
+            near: self.config.avatar.map(|(_, near)| near.into()),
+            transfer: self.transfer.iter().flat_map(Transfer::key).copied().collect(),
+            features: 0,
+        };
+        self.actions.push_back(request(id, Kind::Hello(hello)));
+        if let Some(transfer) = &mut self.transfer {
+            transfer.connect(id, url);
+            return Ok(());
         }
-        let (redirect, close) = (notice.redirect.take(), notice.close.take());
-        let mut applied = None;
-        if self.current_id() == Some(id) {
-            self.hear(now);
-            self.take_news(notice)?;
-            if !frame.is_empty() {
-                applied = Some(on_frame(&mut self.set, frame)?);
-            }
-            if let Some(redirect) = redirect {
-                self.dialer.start_move(now, redirect.url);
-            }
-        } else if let Some(redirect) = redirect {
-            self.dialer.handle_redirect(now, id, redirect.url);
+        self.switch_to(now, id, url);
+        if self.config.avatar.is_some() {
+            let (floor, (held_ids, held_versions)) = (self.floor.clone(), self.set.renumber());
+            self.send(Kind::Watch(wire::Watch { floor, held_ids, held_versions }));
         }
-        if let Some(close) = close {
-            self.take_close(now, id, close);
-        }
-        Ok(applied)
+        Ok(())
     }
 
-    /// The one moment at which reading moves to another connection. The floor and the set that
-    /// the Watch carries are final only because the old connection is never read again.
-    fn switch_to(
+    /// The one moment at which reading moves to another connection. The floor and the set are
+    /// final only because the old connection is never read again.
+    fn switch_to(&mut self, now: Moment, id: ConnectionId, url: String) {
+        let pulse = Pulse::new(now, self.current.as_ref().map(|old| old.pulse));
+        let old = self.current.replace(Current { id, url, pulse });
+        self.actions.extend(old.map(|old| Action::Close(old.id)));
+        self.outbox.rewind();
+        if self.config.budget_bytes_per_s > 0 {
+            self.set_budget(self.config.budget_bytes_per_s);
+        }
+        self.take_flags(Some(false), Some(false));
+    }
+
+    /// Takes a message on the current connection.
+    pub(super) fn take_message(
         &mut self,
         now: Moment,
-        id: ConnectionId,
-        welcome: wire::Welcome,
+        message: &[u8],
+        on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        self.world = Some(welcome.world.ok_or("a welcome names no world")?.try_into()?);
-        let url = self.dialer.handle_welcome(id).ok_or("a connection was welcomed twice")?;
-        let pulse = Pulse::new(now, self.current.as_ref().map(|old| old.pulse));
-        let old = self.current.replace(Current { id, url: url.clone(), pulse });
-        self.dialer.actions.extend(old.map(|old| Action::Close(old.id)));
-        self.ticket = welcome.ticket;
-        self.copies = welcome.copies;
-        self.outbox.rewind(welcome.window);
+        let (mut notice, frame) = split_message(message)?;
+        self.hear(now);
+        if let Some(welcome) = notice.welcome.take() {
+            self.take_welcome(welcome)?;
+        }
+        if notice.renumber {
+            self.set.renumber();
+        }
+        let (redirect, has_moved, close) =
+            (notice.redirect.take(), notice.moved, notice.close.take());
+        self.take_news(notice)?;
+        if !frame.is_empty() {
+            on_frame(&mut self.set, frame)?;
+        }
+        if let Some(close) = close {
+            self.take_close(now, close);
+        } else if has_moved {
+            self.complete_transfer(now, on_frame)?;
+        } else if let Some(redirect) = redirect {
+            self.follow(now, redirect);
+        }
+        Ok(())
+    }
 
-        let (held_ids, held_versions) = self.set.resume();
-        let watch = wire::Watch {
-            floor: self.floor.clone(),
-            held_ids,
-            held_versions,
-            budget_bytes_per_s: self.config.budget_bytes_per_s,
-            next_sequence: self.outbox.next_sequence(),
-        };
-        self.dialer.actions.push_back(send(id, Kind::Watch(watch)));
-        self.tell(Status::Connected { url });
-        self.take_flags(Some(false), Some(false));
+    fn take_welcome(&mut self, welcome: wire::Welcome) -> Result<(), Malformed> {
+        self.world = Some(welcome.world.ok_or("a welcome names no world")?.try_into()?);
+        (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
+        self.outbox.set_window(welcome.window);
+        self.tell_connected();
         Ok(())
     }
 
     /// Notes a sign of life. A server that had fallen silent is kept after all.
     fn hear(&mut self, now: Moment) {
-        let Some(current) = &mut self.current else { return };
-        current.pulse.hear(now);
+        self.current.iter_mut().for_each(|current| current.pulse.hear(now));
         if self.dialer.is_searching() {
             self.dialer.stop();
-            self.dialer.roster.forgive(&current.url);
-            let url = current.url.clone();
-            self.tell(Status::Connected { url });
+            self.tell_connected();
         }
+    }
+
+    fn tell_connected(&mut self) {
+        if let Some(Current { url, .. }) = self.current.as_ref().filter(|_| self.world.is_some()) {
+            self.dialer.handle_served(url);
+            self.tell(Status::Connected { url: url.clone() });
+        }
+    }
+
+    fn follow(&mut self, now: Moment, wire::Redirect { urls, transfer: key }: wire::Redirect) {
+        let is_under_way = match &self.transfer {
+            Some(transfer) => transfer.key() == key,
+            None => key.is_empty() && self.dialer.is_dialling(),
+        };
+        if !is_under_way && (key.is_empty() || self.config.follows_view) {
+            self.abandon_transfer();
+            self.transfer = (!key.is_empty()).then(|| Transfer::new(now, key));
+            self.dialer.follow(now, urls);
+        }
+    }
+
+    fn complete_transfer(
+        &mut self,
+        now: Moment,
+        on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        let Some((id, url, kept)) = self.transfer.take().and_then(Transfer::complete) else {
+            self.lose_connection(
+                now,
+                "the session moved to a connection that broke",
+                Duration::ZERO,
+            );
+            self.handle_timeout(now);
+            return Ok(());
+        };
+        self.switch_to(now, id, url);
+        for message in kept {
+            if self.current_id() == Some(id) {
+                self.take_message(now, &message, on_frame)?;
+            }
+        }
+        Ok(())
     }
 
     fn take_news(&mut self, notice: wire::Notice) -> Result<(), Malformed> {
@@ -106,8 +172,14 @@ impl<S: Holder> Session<S> {
             self.outbox.answer_query(scanned.request)?;
             self.events.push_back(scanned.into());
         }
+        if notice.ping != 0 {
+            self.send(Kind::Pong(wire::Pong { ping: notice.ping }));
+        }
         if !notice.timestamp.is_empty() {
-            self.outbox.take_timestamp(notice.timestamp);
+            self.outbox.set_timestamp(notice.timestamp);
+        }
+        if !notice.servers.is_empty() {
+            self.dialer.learn(notice.servers);
         }
         if !notice.floor.is_empty() {
             self.floor = notice.floor;
@@ -131,17 +203,14 @@ impl<S: Holder> Session<S> {
         }
     }
 
-    fn take_close(&mut self, now: Moment, id: ConnectionId, close: wire::Close) {
-        let reason: CloseReason = close.reason();
+    fn take_close(&mut self, now: Moment, close: wire::Close) {
+        let reason = close.reason();
         if close.reason < FIRST_PASSING_CODE {
             return self.finish(Error::Closed { reason, message: close.message });
         }
         let retry_after = Duration::from_millis(close.retry_after_ms.into());
         self.tell(Status::TurnedAway { reason, retry_after });
-        if reason == CloseReason::Busy && self.ticket.is_empty() {
-            return self.dialer.wait_for_turn(now, id, &close.message, retry_after);
-        }
-        self.drop_connection(now, id, &close.message, retry_after);
+        self.lose_connection(now, &close.message, retry_after);
         self.handle_timeout(now);
     }
 }

@@ -14,16 +14,17 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Publisher, ToPublisher};
+use meridian_mesh::{Health, Presence};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{Replicas, Saved, Stored, Write};
-use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings, Workers};
 
 use self::{ownership::Ownership, succession::Kept, understudy::Arrears};
 use crate::{
-    Settings, ToFront, ToHost, Workers,
+    Settings, ToFront, ToHost,
     mesh::Mesh,
-    message::{ForFront, ForHost, Instruction, Message, News, Presence},
+    message::{ForFront, ForHost, Instruction, Message, News},
 };
 
 /// How often timeouts are looked at.
@@ -324,14 +325,17 @@ impl Host {
             self.presence = Presence::default();
         }
         self.mesh.beat(self.presence.clone());
-        let peers: Vec<_> = self.mesh.reachable().map(|(id, said)| (id, said.clone())).collect();
-        let reachable: Vec<_> = peers.iter().map(|(server, _)| *server).collect();
+        let peers: Vec<_> =
+            self.mesh.reachable().map(|(id, hop, said)| (id, hop, said.clone())).collect();
+        let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
         for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
             tracing::warn!(server = %lost, "lost touch with a server");
             self.publisher.unsubscribe(lost);
         }
         self.reachable = reachable;
-        self.replicas.set_unready(peers.iter().filter(|(_, it)| !it.is_open).map(|(id, _)| *id));
+        let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
+        let unready = peers.iter().filter(|(.., said)| is_unready(said));
+        self.replicas.set_unready(unready.map(|(id, ..)| *id));
         self.replicas.set_deaf(self.mesh.deaf());
         self.publisher.keep_alive();
         self.to_front.push_back(ToFront { clock: self.clock, news: News::Peers(peers) });

@@ -68,6 +68,12 @@ impl<'a> Reader<'a> {
         }
         self.0.split_off(..length).ok_or(CUT_SHORT)
     }
+
+    /// Passes over a section of a kind that a later release may define.
+    pub fn skip_extension(&mut self) -> Result<(), Problem> {
+        let (_kind, length) = (self.varint32()?, self.varint32()?);
+        self.0.split_off(..length as usize).map(drop).ok_or(CUT_SHORT)
+    }
 }
 
 /// Somewhere to put one record's numbers.

@@ -47,13 +47,19 @@ pub(super) fn read_moves<'a>(
 
 pub(super) const NO_SUCH_HANDLE: Problem = "a leave names a handle that is not in the set";
 
-/// What earlier connections left, by position in the last `Watch`, until it is rebound.
+/// What earlier views left, by position, until it is rebound.
 #[derive(Clone, Debug)]
 pub(super) struct Brought<T>(Vec<Option<T>>);
 
 impl<T> Default for Brought<T> {
     fn default() -> Self {
         Self(Vec::new())
+    }
+}
+
+impl<T> FromIterator<T> for Brought<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(members: I) -> Self {
+        Self(members.into_iter().map(Some).collect())
     }
 }
 
@@ -72,7 +78,7 @@ impl<T> Brought<T> {
     }
 
     /// Adds those that had handles, and lists all ids and versions for a `Watch`, in order of id.
-    pub fn resume(
+    pub fn renumber(
         &mut self,
         bound: impl Iterator<Item = T>,
         name: impl Fn(&T) -> (ObjectId, Version),

@@ -19,5 +19,5 @@ pub use writer::{Carry, Rebind, Writer};
 
 /// A server's short name for an object, the same for all its viewers so that they can share bytes.
 ///
-/// It means something only on one connection, from the object's enter or rebind until its leave.
+/// It means something only within one view, from the object's enter or rebind until its leave.
 pub type Handle = u32;

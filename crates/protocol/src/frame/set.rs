@@ -62,8 +62,8 @@ impl Set {
                 update::unpack(&mut reader, |handle| Some(&mut held.get_mut(&handle)?.object))?;
             on_event(Event::Update(object));
         }
-        if !reader.0.is_empty() {
-            return Err("a frame goes on after its last update".into());
+        while !reader.0.is_empty() {
+            reader.skip_extension()?;
         }
         Ok(avatar_version)
     }
@@ -107,10 +107,12 @@ impl Set {
         Ok(())
     }
 
-    /// Ends the old connection's handles, and gives `held_ids` and `held_versions` for a `Watch`.
-    pub fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
+    /// Ends the old view's handles, and gives each object its position. Returns their ids and
+    /// versions in that order, as a `Watch` lists them.
+    pub fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
         let bound = self.bound.drain().map(|(_, member)| member);
-        let (ids, versions) = self.brought.resume(bound, |member| (member.object.id, member.named));
+        let (ids, versions) =
+            self.brought.renumber(bound, |member| (member.object.id, member.named));
         let positions = ids.iter().enumerate();
         self.names
             .extend(positions.map(|(position, &id)| (ObjectId(id), Name::Position(position))));

@@ -1,4 +1,4 @@
-//! A cheap stand-in for a set, for bots that only make load.
+//! A cheap stand-in for a set, for a server that relays frames, and for bots that only make load.
 
 use meridian_world::{HashMap, ObjectId, Version};
 
@@ -11,7 +11,7 @@ use crate::Malformed;
 
 /// Follows which objects are in a set, and skips their updates unread.
 ///
-/// It resumes exactly as a [`Set`](super::Set) would, so a server can't tell the two apart.
+/// It renumbers exactly as a [`Set`](super::Set) would, so a server can't tell the two apart.
 /// But it only jots enters and leaves down, and matches them up now and then: to look each one up
 /// at once would miss the cache every time. So it may notice a bad handle late, or never.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +45,16 @@ pub struct Skimmed {
 }
 
 impl Skimmer {
+    /// Starts from a set that has just been renumbered, given in rising order of id.
+    pub fn holding(held: impl ExactSizeIterator<Item = (ObjectId, Version)>) -> Self {
+        let len = held.len();
+        Self {
+            len,
+            brought: held.map(|(id, named)| Member { id, named }).collect(),
+            ..Self::default()
+        }
+    }
+
     /// Applies one frame's enters and leaves. After an error the skimmer must not be used again.
     pub fn apply(&mut self, frame: &[u8]) -> Result<Skimmed, Malformed> {
         let mut skimmed = Skimmed::default();
@@ -95,12 +105,13 @@ impl Skimmer {
         if expected == Some(self.bound.len()) { Ok(()) } else { Err(NO_SUCH_HANDLE) }
     }
 
-    /// Ends the old connection's handles, and gives `held_ids` and `held_versions` for a `Watch`.
-    pub fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
+    /// Ends the old view's handles, and gives each object its position. Returns their ids and
+    /// versions in that order, as a `Watch` lists them.
+    pub fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
         // A leave that matches nothing has taken nothing away.
         _ = self.match_up();
         let bound = self.bound.drain(..).map(|(_, member)| member);
-        self.brought.resume(bound, |member| (member.id, member.named))
+        self.brought.renumber(bound, |member| (member.id, member.named))
     }
 
     /// How many objects are in the set.

@@ -61,8 +61,8 @@ fn a_resumed_set_is_sent_only_the_difference() {
     let first = Frame { enters: &[(0, &cup(3)), (1, &same), (2, &gone)], ..Frame::default() };
     let (mut set, mut skimmer) = (holding(first.enters), Skimmer::default());
     skimmer.apply(&first.bytes()).unwrap();
-    assert_eq!(set.resume(), (vec![1, 2, 3], vec![1, 1, 1]));
-    assert_eq!(skimmer.resume(), set.resume());
+    assert_eq!(set.renumber(), (vec![1, 2, 3], vec![1, 1, 1]));
+    assert_eq!(skimmer.renumber(), set.renumber());
     assert_eq!(set.get(same.id), Some(&same));
 
     let rebinds = &[
@@ -75,7 +75,7 @@ fn a_resumed_set_is_sent_only_the_difference() {
     assert_eq!(expected.next(), None);
     let skimmed = Skimmed { avatar_version: Version(7), enters: 0, updates: 1, leaves: 1 };
     assert_eq!(skimmer.apply(&second), Ok(skimmed));
-    assert_eq!((skimmer.len(), skimmer.resume()), (set.len(), set.resume()));
+    assert_eq!((skimmer.len(), skimmer.renumber()), (set.len(), set.renumber()));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Builds a frame, section by section.
 
 use meridian_world::{Object, Version};
+use serde::{Deserialize, Serialize};
 
 use super::{
     Drift, Handle, Record,
@@ -8,10 +9,10 @@ use super::{
     update,
 };
 
-/// Gives a handle to an object that the client brought from an earlier connection.
+/// Gives a handle to an object that the client brought from an earlier view.
 #[derive(Clone, Copy, Debug)]
 pub struct Rebind<'a> {
-    /// Where the object stands in the client's `Watch`.
+    /// Where the object came among those held when this view began, in order of id.
     pub position: u32,
     /// Its name from now on.
     pub handle: Handle,
@@ -22,7 +23,7 @@ pub struct Rebind<'a> {
 }
 
 /// How much of an object a [`Rebind`] carries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Carry {
     /// The client has this very version.
     Nothing = 0,
@@ -43,7 +44,7 @@ impl<'a> Writer<'a> {
         writer
     }
 
-    /// Objects that leave without having been rebound, by their position in the `Watch`.
+    /// Objects that leave without having been rebound, by their position.
     pub fn drops(self, positions: &[u32]) -> Self {
         self.leaves(positions)
     }
@@ -57,7 +58,7 @@ impl<'a> Writer<'a> {
         self
     }
 
-    /// Objects that stay from the earlier connection.
+    /// Objects that stay from the earlier view.
     pub fn rebinds<'o>(mut self, rebinds: impl ExactSizeIterator<Item = Rebind<'o>>) -> Self {
         self.varint(rebinds.len() as u64);
         for Rebind { position, handle, object, carry } in rebinds {

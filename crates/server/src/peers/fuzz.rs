@@ -3,13 +3,19 @@ use meridian_world::{ServerId, World};
 
 use super::{
     greeting::Greeting,
+    inlet::Lane,
     link::{append_packet, take_packets},
 };
 
 #[test]
 fn links_and_greetings() {
     let world = "name = 'town'\nregions = [4, 2]\nregion_side_m = 256\nthreshold = 0.02";
-    let ours = Greeting { cluster: 7, world: World::from_toml(world).unwrap(), from: ServerId(0) };
+    let ours = Greeting {
+        cluster: 7,
+        world: World::from_toml(world).unwrap(),
+        from: ServerId(0),
+        lane: Lane::Hosts,
+    };
     let mut valid = Vec::new();
     append_packet(&mut valid, &Greeting { from: ServerId(1), ..ours.clone() }.encode());
     append_packet(&mut valid, b"a packet");

@@ -3,14 +3,18 @@
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
+use super::inlet::Lane;
+
 /// The version of everything that servers say to each other. Raise it when a message changes.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Greeting {
     pub cluster: u64,
     pub world: World,
     pub from: ServerId,
+    /// What the link is for. Only the word of the end that dialled counts.
+    pub lane: Lane,
 }
 
 /// Why a server that holds the cluster's secret is turned away all the same.
@@ -33,8 +37,12 @@ impl Greeting {
         postcard::to_stdvec(&(FORMAT, self)).expect("a greeting is plain data")
     }
 
-    /// Compares a peer's greeting with this one, and returns who the peer is.
-    pub fn check(&self, packet: &[u8], dialled: Option<ServerId>) -> Result<ServerId, Mismatch> {
+    /// Compares a peer's greeting with this one, and returns who the peer is and its lane.
+    pub fn check(
+        &self,
+        packet: &[u8],
+        dialled: Option<ServerId>,
+    ) -> Result<(ServerId, Lane), Mismatch> {
         let (format, rest) = postcard::take_from_bytes(packet).map_err(|_| Mismatch::Garbled)?;
         if format != FORMAT {
             return Err(Mismatch::Format(format));
@@ -47,7 +55,7 @@ impl Greeting {
         } else if theirs.from == self.from || dialled.is_some_and(|id| id != theirs.from) {
             Err(Mismatch::Server(theirs.from))
         } else {
-            Ok(theirs.from)
+            Ok((theirs.from, theirs.lane))
         }
     }
 }

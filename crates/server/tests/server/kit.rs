@@ -133,7 +133,7 @@ impl Client {
             Writer::new(&mut frame, version).drops(&[]).leaves(&[]).rebinds([].into_iter());
         writer.enters([(0, &objects[0]), (1, &objects[1])].into_iter()).updates(0);
         self.set.apply(&frame, |_| {}).unwrap();
-        self.set.resume()
+        self.set.renumber()
     }
 
     /// Reads until the set holds exactly these objects.

@@ -82,7 +82,7 @@ impl Stage {
 
     /// Connects a client that holds `set`.
     pub fn connect(&mut self, avatar: u64, floor: u64, mut set: Set) -> Client {
-        let (ids, versions) = set.resume();
+        let (ids, versions) = set.renumber();
         let held = ids.into_iter().map(ObjectId).zip(versions.into_iter().map(Version)).collect();
         let viewer = self.view.add_viewer(ObjectId(avatar), Stamp(floor), held, 0);
         Client { viewer, set, written: Written::default(), entered: Vec::new(), left: Vec::new() }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cpu_time::ThreadTime;
 use meridian_feed::Scene;
-use meridian_view::{Config, Key, Scratch, Source, View, Viewer};
+use meridian_view::{Config, DigestKey, HeldSet, Key, Observation, Scratch, Source, View, Viewer};
 use meridian_world::{Area, HashMap, Object, ObjectId, Stamp, Threshold, World};
 
 use super::{Truth, witness::Witness};
@@ -45,7 +45,7 @@ pub struct Server {
 
 impl Server {
     pub fn new(world: &World, config: Config, area: Area) -> Self {
-        let (threshold, view) = (world.threshold, View::new(world, config));
+        let (threshold, view) = (world.threshold, View::new(world, config, DigestKey::default()));
         Self {
             area,
             threshold,
@@ -72,7 +72,7 @@ impl Server {
     }
 
     pub fn add_viewer(&mut self, avatar: ObjectId) {
-        self.viewers.push(self.view.add_viewer(avatar, Stamp(0), Vec::new(), 0));
+        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default()));
         if avatar.0.is_multiple_of(100) {
             self.witnesses.insert(avatar, Witness::new(avatar, self.threshold));
         }
@@ -94,7 +94,7 @@ impl Server {
             }
             (Some(&key), None) => {
                 self.news.retain(|news| news.0 != key);
-                self.view.remove(key);
+                self.view.remove(key, Observation::of(None), Stamp(0));
                 self.keys.remove(&id);
             }
             (None, None) => {}

@@ -106,13 +106,13 @@ impl<E: Eyes> Bot<E> {
 
     pub fn handle_news(&mut self, now: Moment, id: ConnectionId, news: News, books: &mut Books) {
         let message = match &news {
-            News::Opened => return self.session.handle_opened(id),
             News::Closed(problem) => return self.session.handle_closed(now, id, problem),
-            News::Ping(_) => return,
+            News::Opened | News::Ping(_) => return,
             News::Message(message) => message,
         };
-        let look = |eyes: &mut E, frame: &[u8]| eyes.look(now, frame, self.sights.as_mut());
-        books.tally.updates += self.session.handle_message(now, id, message, look).unwrap_or(0);
+        self.session.handle_message(now, id, message, |eyes, frame| {
+            eyes.look(now, frame, self.sights.as_mut()).map(|count| books.tally.updates += count)
+        });
         if self.avatar.is_some() {
             let bytes = wire_bytes(message);
             books.tally.bytes += bytes;

@@ -149,21 +149,20 @@ impl Simulation<'_> {
             return;
         };
         match segment {
-            Segment::Handshake => unreachable!("the pipe answers these itself"),
-            Segment::Open => session.handle_opened(id),
+            Segment::Handshake | Segment::Open => unreachable!("only a server is sent these"),
             Segment::Close => session.handle_closed(now, id, "the connection broke"),
             Segment::Message(message) => {
-                let record = |sight: Sight| match (sight, &mut *sights) {
-                    (Sight::Enter(object), Some(sights)) => sights.enter(object),
-                    (Sight::Update(object), Some(sights)) => sights.update(object),
-                    (Sight::Leave(id), Some(sights)) => sights.leave(id),
-                    (_, None) => panic!("a client with no avatar was sent a frame"),
-                };
-                let named = session
-                    .handle_message(now, id, &message, |set, frame| set.apply(frame, record));
-                if let (Some(version), Some(sights)) = (named, sights) {
+                session.handle_message(now, id, &message, |set, frame| {
+                    let sights =
+                        sights.as_mut().expect("only a client with an avatar is sent frames");
+                    let version = set.apply(frame, |sight| match sight {
+                        Sight::Enter(object) => sights.enter(object),
+                        Sight::Update(object) => sights.update(object),
+                        Sight::Leave(id) => sights.leave(id),
+                    })?;
                     sights.frame(now, version);
-                }
+                    Ok(())
+                });
             }
         }
         self.flush_client(index);

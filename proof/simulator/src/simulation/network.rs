@@ -8,14 +8,21 @@ use meridian_world::Moment;
 use super::{Simulation, agenda::Event, servers::Input};
 use crate::scenario::faults::Fault;
 
+/// Two servers' hosts have one link, and their fronts another. Faults strike both alike.
+#[derive(Clone, Copy)]
+pub(super) enum Lane {
+    Hosts,
+    Fronts,
+}
+
 pub(super) struct Network {
-    /// By sender and then receiver: when the last packet arrives, so that the next can follow it.
-    last_arrivals: Vec<Vec<Moment>>,
+    /// By sender, receiver and lane: when the last packet arrives, so that the next can follow it.
+    last_arrivals: Vec<Vec<[Moment; 2]>>,
 }
 
 impl Network {
     pub fn new(servers: usize) -> Self {
-        Self { last_arrivals: vec![vec![Moment(0); servers]; servers] }
+        Self { last_arrivals: vec![vec![[Moment(0); 2]; servers]; servers] }
     }
 }
 
@@ -24,7 +31,12 @@ impl Simulation<'_> {
         Duration::from_micros(self.dice.roll(20..=self.scenario.most_latency_us).into())
     }
 
-    pub(super) fn send_packet(&mut self, sender: usize, receiver: usize, packet: Bytes) {
+    pub(super) fn send_packet(
+        &mut self,
+        sender: usize,
+        (receiver, lane): (usize, Lane),
+        packet: Bytes,
+    ) {
         let mut leaves_at = self.agenda.now;
         let (mut copies, mut most_delay_ms) = (1, 0);
         for (span, fault) in self.mischief.active(self.scenario) {
@@ -48,11 +60,11 @@ impl Simulation<'_> {
                 _ => {}
             }
         }
-        let arrival =
-            (leaves_at + self.latency()).max(self.network.last_arrivals[sender][receiver]);
-        self.network.last_arrivals[sender][receiver] = arrival;
+        let arrival = (leaves_at + self.latency())
+            .max(self.network.last_arrivals[sender][receiver][lane as usize]);
+        self.network.last_arrivals[sender][receiver][lane as usize] = arrival;
         for _ in 0..copies {
-            let input = Input::Packet(sender, packet.clone());
+            let input = Input::Packet(sender, lane, packet.clone());
             let arrival = arrival + self.dice.millis(0..most_delay_ms);
             self.agenda.at(arrival, Event::Server { server: receiver, incarnation: None, input });
         }

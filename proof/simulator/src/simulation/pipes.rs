@@ -13,7 +13,7 @@ use meridian_node::Outlet;
 use meridian_workloads::Latency;
 use meridian_world::Moment;
 
-use super::{Simulation, agenda::Event};
+use super::{Simulation, agenda::Event, network::Lane};
 use crate::scenario::faults::Fault;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,9 +68,9 @@ pub(super) struct Spout {
 }
 
 impl Outlet for Spout {
-    fn send(&mut self, message: &[u8]) {
+    fn send(&mut self, message: [&[u8]; 2]) {
         self.written
-            .send((self.pipe, message.to_vec()))
+            .send((self.pipe, message.concat()))
             .expect("the simulation outlives its fronts");
     }
 
@@ -180,21 +180,29 @@ impl Simulation<'_> {
                 let spout =
                     Spout { pipe: index, written: self.pipes.written.0.clone(), is_backed_up };
                 pipe.at_server = Some(process.front.handle_connect(now, spout));
-                self.transmit(index, Way::ToClient, Segment::Open);
             }
             (Segment::Message(message), Some(id)) => {
                 process.front.handle_message(now, id, &message)
             }
             (Segment::Close, Some(id)) => {
                 pipe.at_server = None;
-                process.front.handle_disconnect(id);
+                process.front.handle_disconnect(now, id);
             }
             (_, None) => {}
         }
         self.flush_front(server);
+        self.flush_host(server);
     }
 
     pub(super) fn flush_front(&mut self, server: usize) {
+        let Some(process) = &mut self.servers[server].process else { return };
+        let now = process.clock(self.agenda.now);
+        while let Some(message) = process.front.poll_host(now) {
+            process.host.handle_front(now, message);
+        }
+        for (to, packet) in Vec::from_iter(std::iter::from_fn(|| process.front.poll_packet())) {
+            self.send_packet(server, (to.0 as usize, Lane::Fronts), packet);
+        }
         while let Ok((pipe, message)) = self.pipes.written.1.try_recv() {
             self.transmit(pipe, Way::ToClient, Segment::Message(message));
         }

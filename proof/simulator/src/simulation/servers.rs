@@ -7,7 +7,7 @@ use meridian_node::{Front, Host, Inline, Settings, ToFront};
 use meridian_replication::{MemoryDisk, Write};
 use meridian_world::{Moment, ServerId, Stamp};
 
-use super::{Simulation, agenda::Event, pipes::Spout};
+use super::{Simulation, agenda::Event, network::Lane, pipes::Spout};
 use crate::{dice::Dice, scenario::faults::Fault};
 
 /// Where wall clocks start: some time in 2027.
@@ -52,7 +52,7 @@ impl Process {
 }
 
 pub(super) enum Input {
-    Packet(usize, Bytes),
+    Packet(usize, Lane, Bytes),
     /// The directory has a newer map.
     Map,
     Timeout(Moment),
@@ -106,13 +106,13 @@ impl Simulation<'_> {
             return;
         }
         let waits_until = match input {
-            Input::Step => self.front_wakes_at(server),
+            Input::Step | Input::Packet(_, Lane::Fronts, _) => self.front_wakes_at(server),
             _ => self.host_wakes_at(server),
         };
         if let Some(until) = waits_until {
             return self.agenda.at(until, Event::Server { server, incarnation, input });
         }
-        if let Input::Packet(_, packet) = &input {
+        if let Input::Packet(_, _, packet) = &input {
             self.digest(packet);
         }
         if matches!(input, Input::Saved) && self.is_disk_failing(server) {
@@ -126,7 +126,11 @@ impl Simulation<'_> {
         };
         let now = process.clock(self.agenda.now);
         match input {
-            Input::Packet(from, packet) => {
+            Input::Packet(from, Lane::Fronts, packet) => {
+                process.front.handle_packet(now, ServerId(from as u32), packet);
+                self.flush_front(server);
+            }
+            Input::Packet(from, Lane::Hosts, packet) => {
                 process.host.handle_packet(now, ServerId(from as u32), packet)
             }
             Input::Map => {
@@ -153,16 +157,13 @@ impl Simulation<'_> {
         let now = process.clock(self.agenda.now);
         process.unread_news.drain(..).for_each(|news| process.front.handle_host(now, news));
         process.front.step(now, &Inline);
-        while let Some(message) = process.front.poll_host() {
-            process.host.handle_front(now, message);
-        }
         let next =
             Event::Server { server, incarnation: Some(process.incarnation), input: Input::Step };
         self.agenda.at(process.on_agenda(process.front.next_step()), next);
         self.flush_front(server);
     }
 
-    fn flush_host(&mut self, server: usize) {
+    pub(super) fn flush_host(&mut self, server: usize) {
         let (fsync, is_front_stalled) =
             (self.fsync_time(server), self.front_wakes_at(server).is_some());
         let Some(process) = &mut self.servers[server].process else { return };
@@ -181,9 +182,9 @@ impl Simulation<'_> {
             process.wakes_at = Some(wakes_at);
             self.agenda.at(wakes_at, event(Input::Timeout(wakes_at)));
         }
-        packets
-            .into_iter()
-            .for_each(|(to, packet)| self.send_packet(server, to.0 as usize, packet));
+        packets.into_iter().for_each(|(to, packet)| {
+            self.send_packet(server, (to.0 as usize, Lane::Hosts), packet)
+        });
     }
 
     fn fsync_time(&mut self, server: usize) -> Duration {
@@ -210,12 +211,15 @@ impl Simulation<'_> {
             ("handoffs: shipments ahead of a lost one", host.early_shipments),
             ("commands for a deposed owner", host.dropped_commands),
             ("packets relayed round a cut", host.relayed_packets),
-            ("batches retried", front.retried_batches),
-            ("errands that missed their object", front.misses),
-            ("viewers: redirected", front.redirects),
-            ("viewers: resumed on a new connection", front.resumes),
-            ("viewers: held back by their floor", front.holdbacks),
-            ("viewers: arrived without a region's feed", front.blind_arrivals),
+            ("batches retried", front.gateway.retried_batches),
+            ("errands that missed their object", front.gateway.misses),
+            ("clients: redirected", front.sessions.redirects),
+            ("viewers: resumed on a new connection", front.sessions.resumes),
+            ("viewers: held back by their floor", front.views.holdbacks),
+            ("views: opened", front.views.opened),
+            ("views: adopted by a new connection", front.views.adopted),
+            ("views: given up", front.sessions.lost_views),
+            ("views: objects read by id", front.views.lookups),
             ("crowds: teams joined", front.crowds.joined),
             ("crowds: viewers shed", front.crowds.shed),
             ("crowds: helpers retired", front.crowds.retired),

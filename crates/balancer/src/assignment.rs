@@ -1,0 +1,62 @@
+//! The regions whose viewers this server serves, crowds aside.
+//!
+//! The map names three servers for each region: its *primary*, and then two *standbys*. A server
+//! takes a region on if it is the first of those that is available, and gives it up once an earlier
+//! one is ready for it. So a mirror never holds more than the map names that server for, and what
+//! the last map named it for until the successor is ready.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_mesh::{Health, Presence};
+use meridian_placement::Map;
+use meridian_world::{RegionId, ServerId};
+
+/// Regions that another server is still serving are taken on over so many reviews. All in one step
+/// would hold up the viewers that are here already.
+const REVIEWS_TO_TAKE_OVER: usize = 8;
+
+pub(crate) struct Assignment {
+    me: ServerId,
+    regions: BTreeSet<RegionId>,
+}
+
+impl Assignment {
+    pub fn new(me: ServerId) -> Self {
+        Self { me, regions: BTreeSet::new() }
+    }
+
+    pub fn regions(&self) -> impl Iterator<Item = RegionId> {
+        self.regions.iter().copied()
+    }
+
+    /// `is_served` says whether some other server has a region ready.
+    pub fn review(
+        &mut self,
+        (map, health): (&Map, Health),
+        peers: &BTreeMap<ServerId, Presence>,
+        is_served: impl Fn(RegionId) -> bool,
+    ) {
+        let me = self.me;
+        let earlier = |region| map.servers_of(region).iter().take_while(move |&&it| it != me);
+        let said = |region| earlier(region).filter_map(|server| peers.get(server));
+        self.regions.retain(|&region| {
+            !said(region).any(|it| it.health == Health::Healthy && it.ready.contains(&region))
+        });
+
+        // A server on probation may not have heard from everyone yet, so it stands in for nobody.
+        let is_mine =
+            |&region: &RegionId| match map.servers_of(region).iter().position(|&it| it == me) {
+                None => false,
+                Some(0) => health >= Health::OnProbation,
+                Some(_) => {
+                    health == Health::Healthy
+                        && said(region).all(|it| it.health < Health::OnProbation)
+                }
+            };
+        let mine: Vec<_> = map.world.land.regions().filter(is_mine).collect();
+        let share = mine.len().div_ceil(REVIEWS_TO_TAKE_OVER);
+        let (can_wait, urgent): (Vec<_>, Vec<_>) =
+            mine.into_iter().filter(|it| !self.regions.contains(it)).partition(|&it| is_served(it));
+        self.regions.extend(urgent.into_iter().chain(can_wait.into_iter().take(share)));
+    }
+}

@@ -1,0 +1,90 @@
+//! Whether this server is fit to take viewers.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use meridian_mesh::Health;
+use meridian_placement::{Map, Standing};
+use meridian_world::{Moment, ServerId};
+
+/// A server that has just come back attracts no viewers until it has stayed this long.
+const PROBATION: Duration = Duration::from_millis(1500);
+/// A server that was stalled or cut off for longer has lost its viewers, and has logs to catch up on.
+/// It rests for half as long as it was away, so that they don't come back to a busy machine.
+const ABSENCE: Duration = Duration::from_millis(1500);
+const LONGEST_REST: Duration = Duration::from_secs(3);
+
+pub(crate) struct Availability {
+    me: ServerId,
+    is_cut_off: bool,
+    is_draining: bool,
+    /// The last step at which it wasn't cut off.
+    present_at: Option<Moment>,
+    rests_until: Moment,
+    available_since: Option<Moment>,
+    health: Health,
+}
+
+impl Availability {
+    pub fn new(me: ServerId) -> Self {
+        Self {
+            me,
+            is_cut_off: true,
+            is_draining: false,
+            present_at: None,
+            rests_until: Moment(0),
+            available_since: None,
+            health: Health::Unavailable,
+        }
+    }
+
+    /// Majorities are made of failure domains, however many servers each has. Servers that were
+    /// drained or lost are no part of them.
+    pub fn count_domains(&mut self, map: &Map, is_reachable: impl Fn(ServerId) -> bool) {
+        let domains = |is_meant: &dyn Fn(ServerId) -> bool| {
+            let members = map.members.iter().filter(|(id, _)| is_meant(**id) && serves(map, **id));
+            members.map(|(_, member)| &member.domain).collect::<BTreeSet<_>>().len()
+        };
+        self.is_cut_off = 2 * domains(&|id| id == self.me || is_reachable(id)) < domains(&|_| true);
+        self.is_draining = !serves(map, self.me);
+    }
+
+    /// Call it at every step. Reviews are too far apart: under overload they would pass for absences.
+    pub fn note_step(&mut self, now: Moment) {
+        if !self.is_cut_off
+            && let Some(absence) = self.present_at.replace(now).map(|then| now - then)
+            && absence > ABSENCE
+        {
+            self.rests_until = now + LONGEST_REST.min(absence / 2);
+        }
+        let is_available = !(self.is_cut_off || self.is_draining) && now >= self.rests_until;
+        self.available_since = is_available.then(|| self.available_since.unwrap_or(now));
+        self.health = match self.available_since {
+            None => Health::Unavailable,
+            Some(then) if now - then < PROBATION => Health::OnProbation,
+            Some(_) => Health::Healthy,
+        };
+    }
+
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Whether this server is just back from an absence, which may have begun after `then`.
+    pub fn is_back_since(&self, now: Moment, then: Moment) -> bool {
+        let has_just_woken = self.present_at.is_some_and(|present| now - present > ABSENCE);
+        now - then > ABSENCE && !self.is_cut_off && (has_just_woken || now < self.rests_until)
+    }
+}
+
+/// Whether the map means `server` to take work.
+pub(crate) fn serves(map: &Map, server: ServerId) -> bool {
+    map.members.get(&server).is_some_and(|member| member.standing == Standing::Serving)
+}

@@ -1,0 +1,144 @@
+//! Several balancers that hear each other's announcements, with no mirrors or sockets.
+
+use std::time::Duration;
+
+use meridian_placement::{Member, Standing};
+use meridian_world::World;
+
+use super::*;
+
+const HERE: Place = Place::new(1, 1, 0);
+const REVIEW: Duration = Duration::from_millis(100);
+
+/// A land of `regions` in a row, on the first `serving` of `servers` servers.
+fn map(regions: u32, serving: u32, servers: u32) -> Map {
+    let world =
+        format!("name = ''\nregions = [{regions}, 1]\nregion_side_m = 256\nthreshold = 0.02");
+    let member = |id: u32| {
+        let standing = if id < serving { Standing::Serving } else { Standing::Draining };
+        let [peer_address, client_url, domain] = [id; 3].map(|id| id.to_string());
+        (ServerId(id), Member { peer_address, client_url, domain, standing })
+    };
+    Map::found(
+        1,
+        World::from_toml(&world).unwrap(),
+        (0..servers).map(member).collect(),
+        BTreeMap::new(),
+    )
+}
+
+/// One region, whose primary and standbys are these.
+fn placed(servers: [u32; 3]) -> Arc<Map> {
+    Arc::new(Map { placement: vec![servers.map(ServerId).into_iter().collect()], ..map(1, 5, 5) })
+}
+
+struct Cluster {
+    servers: Vec<Balancer>,
+    now: Moment,
+    /// These take no steps, and nobody hears them.
+    down: Vec<u32>,
+    /// These are heard, and their fronts take no steps.
+    stalled: Vec<u32>,
+    /// These never get all that they ask to mirror.
+    starved: Vec<u32>,
+}
+
+impl Cluster {
+    fn new(map: Arc<Map>) -> Self {
+        let servers =
+            map.members.keys().map(|&id| Balancer::new(id, map.clone(), 1 << 20)).collect();
+        let mut cluster =
+            Self { servers, now: Moment(0), down: vec![], stalled: vec![], starved: vec![] };
+        cluster.run(2000);
+        cluster
+    }
+
+    fn run(&mut self, span_ms: u64) {
+        for _ in 0..span_ms / 100 {
+            self.now = self.now + REVIEW;
+            let say = |it: &Balancer| match self.stalled.contains(&it.me.0) {
+                true => (it.me, Presence::default()),
+                false => (it.me, it.presence().clone()),
+            };
+            let is_up = |id: ServerId| !self.down.contains(&id.0);
+            let said: Vec<_> = self.servers.iter().filter(|it| is_up(it.me)).map(say).collect();
+            for server in self
+                .servers
+                .iter_mut()
+                .filter(|it| is_up(it.me) && !self.stalled.contains(&it.me.0))
+            {
+                let mirrored: Vec<_> = server.mirrored_regions().collect();
+                let is_fed = !self.starved.contains(&server.me.0);
+                server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
+                server.note_step(self.now);
+                server.review(self.now, |region| is_fed && mirrored.contains(&region));
+            }
+        }
+    }
+
+    /// Where the last server would open a view, and which servers mirror anything.
+    fn state(&self) -> (Option<u32>, Vec<u32>) {
+        let mirroring = self.servers.iter().filter(|it| it.mirrored_regions().count() > 0);
+        let chosen = self.servers.last().unwrap().server_for(HERE, 0);
+        (chosen.map(|it| it.0), mirroring.map(|it| it.me.0).collect())
+    }
+}
+
+#[test]
+fn views_move_only_once_their_next_server_has_mirrored_their_region() {
+    let mut cluster = Cluster::new(placed([0, 1, 2]));
+    assert_eq!(cluster.state(), (Some(0), vec![0]));
+    cluster.starved = vec![3];
+    cluster.servers.iter_mut().for_each(|server| server.set_map(placed([3, 1, 2])));
+    cluster.run(5000);
+    assert_eq!(cluster.state(), (Some(0), vec![0, 3]));
+    assert_eq!(cluster.servers[0].judge(HERE, 0), Verdict::Belongs(RegionId(0)));
+    cluster.starved.clear();
+    cluster.run(300);
+    assert_eq!(cluster.state(), (Some(3), vec![3]));
+    assert_eq!(cluster.servers[0].judge(HERE, 0), Verdict::Elsewhere(ServerId(3)));
+}
+
+#[test]
+fn a_standby_serves_until_a_primary_that_was_paused_has_rested_and_stayed_a_while() {
+    let mut cluster = Cluster::new(placed([0, 1, 2]));
+    cluster.down = vec![0];
+    cluster.run(200);
+    assert_eq!(cluster.state(), (Some(1), vec![0, 1]));
+    cluster.run(3800);
+    cluster.down.clear();
+    cluster.run(3400);
+    assert_eq!(cluster.state(), (Some(1), vec![0, 1]));
+    cluster.run(500);
+    assert_eq!(cluster.state(), (Some(0), vec![0]));
+}
+
+#[test]
+fn a_region_whose_own_servers_have_all_stalled_goes_to_nobody() {
+    let mut cluster = Cluster::new(placed([0, 1, 2]));
+    cluster.stalled = vec![0, 1, 2];
+    cluster.run(5000);
+    assert_eq!(cluster.state(), (None, vec![0]));
+}
+
+#[test]
+fn however_many_peers_stall_a_server_mirrors_only_what_the_map_names_it_for() {
+    let mut cluster = Cluster::new(Arc::new(map(128, 32, 32)));
+    assert!(cluster.servers.iter().all(|server| server.mirrored_regions().count() == 4));
+    cluster.stalled = (1..32).collect();
+    cluster.run(5000);
+    let survivor = &cluster.servers[0];
+    assert!(
+        survivor.mirrored_regions().all(|it| survivor.map.servers_of(it).contains(&survivor.me))
+    );
+    assert!(survivor.mirrored_regions().count() > 4);
+}
+
+#[test]
+fn servers_that_were_drained_are_not_missed() {
+    for (serving, is_cut_off) in [(2, false), (5, true)] {
+        let mut balancer = Balancer::new(ServerId(0), Arc::new(map(1, serving, 5)), 1 << 20);
+        balancer.set_peers(vec![(ServerId(1), Presence::default())]);
+        assert_eq!(balancer.is_cut_off(), is_cut_off);
+    }
+}

@@ -1,0 +1,507 @@
+//! Carries clients' errands to whichever region has the object, through handoffs and failovers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_region::{Answer, Batch, Command, Errand, Request, WriterId};
+use meridian_world::{Edit, HashSet, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version};
+
+use crate::{
+    ConnectionId,
+    track::{Pending, Subject},
+    writers::{TrackKey, Writers},
+};
+
+/// So many tracks are fetched at a time.
+const LOOKAHEAD: usize = 32;
+const MAX_BATCH_REQUESTS: usize = 8192;
+/// The most errands of one track in one batch.
+const MAX_RUN: usize = 256;
+/// Each pursuit is a command of its own. Further tracks that have missed are sent again in batches.
+const MAX_PURSUITS_A_STEP: usize = 256;
+const PURSUIT_HOPS: u8 = 16;
+/// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
+const FIRST_PATIENCE: Duration = Duration::from_millis(400);
+const LAST_PATIENCE: Duration = Duration::from_secs(3);
+/// A region that takes longer over an answer than is promised for a change's whole way is slow,
+/// and counts as such for a while.
+const SLOW_ANSWER: Duration = Duration::from_millis(250);
+const SLOW_SPELL: Duration = Duration::from_secs(1);
+/// A batch is repeated this soon over a link that is known to be losing letters.
+const REPEAT_AFTER: Duration = Duration::from_millis(90);
+/// With more errands waiting, a loss is likely from a full queue, which repeats would keep full.
+const MAX_REPEATED_ERRANDS: usize = 8192;
+/// A region with no owner for longer than any failover takes has lost its majority.
+const STOPPED_AFTER: Duration = Duration::from_secs(5);
+
+/// What the gateway needs from the rest of the front.
+pub trait Clients {
+    /// Passes on `answer`, or with `None` a refusal because the region has stopped. Returns how
+    /// many changes had been answered on the connection before.
+    fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64;
+    /// A change of this client waits for a region that has stopped.
+    fn warn(&mut self, to: ConnectionId, stopped: RegionId);
+    /// Where the mirror last saw an object.
+    fn locate(&self, id: ObjectId) -> Option<Sighting>;
+    /// The server that owns a region, if it has one that can be reached.
+    fn owner(&self, region: RegionId) -> Option<ServerId>;
+}
+
+/// The region in which an object was last seen, and its version then.
+pub type Sighting = (RegionId, Version);
+/// A command to send, after its region's owner and its region.
+pub type Order = (ServerId, RegionId, Command);
+
+/// What a gateway has done since it started, and how it stands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GatewayCounters {
+    /// Batches sent again, for want of an answer.
+    pub retried_batches: u64,
+    /// Requests sent to a region that didn't have the object.
+    pub misses: u64,
+    /// Requests waiting for regions now.
+    pub waiting: usize,
+}
+
+/// All of one server's requests that have no answer yet.
+pub struct Gateway {
+    me: ServerId,
+    land: Land,
+    writers: Writers,
+    /// Each track with errands is either ready, or in exactly one flight.
+    ready: BTreeMap<RegionId, Vec<TrackKey>>,
+    flights: BTreeMap<u64, Flight>,
+    /// The ready tracks that have just missed their object.
+    outrun: HashSet<TrackKey>,
+    routes: Vec<Route>,
+    /// For each region, until when it counts as slow.
+    slow_until: Vec<Moment>,
+    /// The last known owner of each region.
+    owners: BTreeMap<RegionId, ServerId>,
+    next_batch: u64,
+    waiting: usize,
+    retries: u64,
+    misses: u64,
+}
+
+struct Flight {
+    region: RegionId,
+    owner: ServerId,
+    /// It may pass through any region, and not just the one that it was sent to.
+    is_pursuit: bool,
+    /// When its first copy left, and its last.
+    launched_at: Moment,
+    sent_at: Moment,
+    give_up_at: Moment,
+    runs: Vec<(TrackKey, usize)>,
+}
+
+impl Flight {
+    fn order(&self, batch: Batch) -> Order {
+        let command = match self.is_pursuit {
+            true => Command::Pursue { batch, hops_left: PURSUIT_HOPS },
+            false => Command::Serve(batch),
+        };
+        (self.owner, self.region, command)
+    }
+
+    /// The same requests again.
+    fn copy_requests(&self, writers: &mut Writers, clock: Stamp) -> Vec<Request> {
+        let mut requests = Vec::new();
+        for &(key, count) in &self.runs {
+            let (track, writer) = writers.with_writer(key);
+            track.doubt(count);
+            track.fill(&mut requests, count, writer, clock);
+        }
+        requests
+    }
+}
+
+#[derive(Clone)]
+struct Route {
+    patience: Duration,
+    ownerless_since: Option<Moment>,
+}
+
+const HEALTHY: Route = Route { patience: FIRST_PATIENCE, ownerless_since: None };
+
+impl Gateway {
+    /// `seed` is random for each process.
+    pub fn new(me: ServerId, land: Land, seed: u64) -> Self {
+        let (routes, next_batch) = (vec![HEALTHY; land.region_count()], seed >> 1);
+        Self {
+            me,
+            land,
+            writers: Writers::default(),
+            ready: BTreeMap::new(),
+            flights: BTreeMap::new(),
+            outrun: HashSet::default(),
+            routes,
+            slow_until: vec![Moment(0); land.region_count()],
+            owners: BTreeMap::new(),
+            next_batch,
+            waiting: 0,
+            retries: 0,
+            misses: 0,
+        }
+    }
+
+    /// A connection is `writer`'s from now on.
+    pub fn open(&mut self, connection: ConnectionId, writer: WriterId) {
+        self.writers.open(connection, writer);
+    }
+
+    /// A connection has ended. Its requests are carried a little longer.
+    pub fn close(&mut self, now: Moment, connection: ConnectionId) {
+        self.writers.close(now, connection);
+    }
+
+    /// Takes what a Submit says ahead of its changes, which are to these `objects`. If it names a
+    /// `timestamp`, the clock that is passed to [`Gateway::flush`] must be at least as high.
+    pub fn begin_submit(
+        &mut self,
+        connection: ConnectionId,
+        (answers_read, timestamp): (u64, Option<Stamp>),
+        objects: impl Iterator<Item = ObjectId>,
+    ) {
+        let Some(writer) = self.writers.get_mut(connection) else { return };
+        writer.answers_read = answers_read;
+        timestamp.into_iter().for_each(|stamp| writer.set_timestamp(stamp));
+        self.writers
+            .prefetch(objects.filter_map(|id| self.writers.find(connection, Subject::Object(id))));
+    }
+
+    /// A hint that these clients are about to go on as they did last.
+    pub fn prefetch(&self, connections: &[ConnectionId]) {
+        self.writers.prefetch_last_tracks(connections);
+    }
+
+    /// Forgets writers that have gone, and routes that aren't used.
+    pub fn tidy(&mut self, now: Moment) {
+        self.writers.tidy(now);
+    }
+
+    /// What has been done so far.
+    pub fn counters(&self) -> GatewayCounters {
+        GatewayCounters {
+            retried_batches: self.retries,
+            misses: self.misses,
+            waiting: self.waiting,
+        }
+    }
+
+    /// How many errands have no answer yet.
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    /// Whether errands have had to wait for `region` to have an owner, and it has had none since.
+    pub fn is_ownerless(&self, region: RegionId) -> bool {
+        self.routes[region.index()].ownerless_since.is_some()
+    }
+
+    /// How many errands of `connection` have no answer yet.
+    pub fn waiting_for(&self, connection: ConnectionId) -> usize {
+        self.writers.get(connection).map_or(0, |writer| writer.waiting)
+    }
+
+    /// How many of those are about one object.
+    pub fn waiting_on(&self, connection: ConnectionId, id: ObjectId) -> usize {
+        let key = self.writers.find(connection, Subject::Object(id));
+        key.map_or(0, |key| self.writers[key].queue.len())
+    }
+
+    /// Whether `region` has lately been late with its answers.
+    pub fn is_slow(&self, now: Moment, region: RegionId) -> bool {
+        now < self.slow_until[region.index()]
+    }
+
+    /// `seen_in` says where the mirror last saw an object.
+    pub fn submit(
+        &mut self,
+        now: Moment,
+        (connection, subject): (ConnectionId, Subject),
+        pending: Pending,
+        seen_in: impl Fn(ObjectId) -> Option<Sighting>,
+    ) {
+        let guess = || match subject {
+            Subject::Region(region) => region,
+            Subject::Object(id) => {
+                seen_in(id).map_or_else(|| guess(&self.land, id, &pending), |(region, _)| region)
+            }
+        };
+        let Some(key) = self.writers.find_or_start(now, (connection, subject), guess) else {
+            return;
+        };
+        let (track, writer) = self.writers.with_writer(key);
+        if track.queue.is_empty() {
+            if let (Some(_), Subject::Object(id)) = (track.chased, subject) {
+                track.chase(seen_in(id));
+            }
+            self.ready.entry(track.region).or_default().push(key);
+        }
+        track.push(pending, writer);
+        track.used_at = now;
+        writer.waiting += 1;
+        self.waiting += 1;
+    }
+
+    /// The commands to send now.
+    pub fn flush(
+        &mut self,
+        (now, clock): (Moment, Stamp),
+        clients: &mut impl Clients,
+    ) -> Vec<Order> {
+        let overdue = self.recall(|flight| now >= flight.give_up_at);
+        for region in overdue {
+            let patience = &mut self.routes[region.index()].patience;
+            *patience = LAST_PATIENCE.min(2 * *patience);
+            self.slow_until[region.index()] = now + SLOW_SPELL;
+        }
+        let mut batches = Vec::new();
+        for (region, mut tracks) in std::mem::take(&mut self.ready) {
+            let Some(owner) = clients.owner(region) else {
+                self.hold(now, region, tracks, clients);
+                continue;
+            };
+            for key in self.take_outrun(&mut tracks) {
+                batches.push(self.launch((now, clock), (region, owner), true, &mut vec![key]));
+            }
+            while !tracks.is_empty() {
+                batches.push(self.launch((now, clock), (region, owner), false, &mut tracks));
+            }
+        }
+        self.outrun.clear();
+        batches
+    }
+
+    /// Removes and returns the tracks that have just missed their object.
+    fn take_outrun(&mut self, tracks: &mut Vec<TrackKey>) -> Vec<TrackKey> {
+        if self.outrun.is_empty() {
+            return Vec::new();
+        }
+        tracks.extract_if(.., |key| self.outrun.remove(key)).collect()
+    }
+
+    fn launch(
+        &mut self,
+        (now, clock): (Moment, Stamp),
+        (region, owner): (RegionId, ServerId),
+        is_pursuit: bool,
+        tracks: &mut Vec<TrackKey>,
+    ) -> Order {
+        let room = tracks.len().min(MAX_BATCH_REQUESTS);
+        let (mut requests, mut runs) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        while let Some(key) = tracks.pop_if(|_| requests.len() < MAX_BATCH_REQUESTS) {
+            if runs.len().is_multiple_of(LOOKAHEAD) {
+                self.writers.prefetch(tracks.iter().rev().take(LOOKAHEAD).copied());
+            }
+            if !self.drop_if_forsaken(now, key) {
+                let (track, writer) = self.writers.with_writer(key);
+                runs.push((key, track.fill(&mut requests, MAX_RUN, writer, clock)));
+            }
+        }
+        let give_up_at = now + self.routes[region.index()].patience;
+        self.next_batch += 1;
+        let flight =
+            Flight { region, owner, is_pursuit, launched_at: now, sent_at: now, give_up_at, runs };
+        let order = flight.order(Batch {
+            gateway: self.me,
+            number: self.next_batch,
+            sent: clock,
+            requests,
+        });
+        self.flights.insert(self.next_batch, flight);
+        order
+    }
+
+    /// Drops a ready track's errands if its client went a while ago, and says whether it did.
+    fn drop_if_forsaken(&mut self, now: Moment, key: TrackKey) -> bool {
+        let (track, writer) = self.writers.with_writer(key);
+        let is_forsaken = writer.is_gone(now);
+        if is_forsaken {
+            let dropped = std::mem::take(&mut track.queue).len();
+            writer.waiting -= dropped;
+            self.waiting -= dropped;
+        }
+        is_forsaken
+    }
+
+    /// Keeps tracks whose region has no owner. Once it has stopped, refuses all that can be.
+    fn hold(&mut self, now: Moment, region: RegionId, keys: Vec<TrackKey>, out: &mut impl Clients) {
+        if now - *self.routes[region.index()].ownerless_since.get_or_insert(now) < STOPPED_AFTER {
+            return self.ready.entry(region).or_default().extend(keys);
+        }
+        let may_have_happened =
+            |it: &Pending| it.is_in_doubt && matches!(it.errand, Errand::Change { .. });
+        for key in keys {
+            if self.drop_if_forsaken(now, key) {
+                continue;
+            }
+            let (track, writer) = self.writers.with_writer(key);
+            let connection = writer.connection;
+            match track.subject {
+                // It was only a guess that the object is there.
+                Subject::Object(id) if !track.is_told && self.land.home_of(id) != region => {
+                    track.region = self.land.home_of(id);
+                }
+                _ if track.is_told && track.queue.iter().rev().all(may_have_happened) => {}
+                _ => {
+                    let (kept, refused): (_, Vec<_>) =
+                        track.queue.drain(..).partition(may_have_happened);
+                    track.queue = Vec::into(kept);
+                    track.is_told = !track.queue.is_empty();
+                    writer.waiting -= refused.len();
+                    self.waiting -= refused.len();
+                    refused.into_iter().for_each(|it| track.reply(writer, (it, None), out));
+                }
+            }
+            if !track.queue.is_empty() {
+                if track.region == region {
+                    out.warn(connection, region);
+                }
+                self.ready.entry(track.region).or_default().push(key);
+            }
+        }
+    }
+
+    /// A region has answered a batch.
+    pub fn handle_answers(
+        &mut self,
+        now: Moment,
+        batch: u64,
+        answers: Vec<Answer>,
+        clients: &mut impl Clients,
+    ) {
+        let is_whole = |f: &Flight| f.runs.iter().map(|run| run.1).sum::<usize>() == answers.len();
+        let Some((_, flight)) = self.flights.extract_if(batch..=batch, |_, f| is_whole(f)).next()
+        else {
+            return;
+        };
+        // A region that is slow but working must not be sent everything twice.
+        let patience = (3 * (now - flight.sent_at)).clamp(FIRST_PATIENCE, LAST_PATIENCE);
+        self.routes[flight.region.index()] = Route { patience, ..HEALTHY };
+        if now - flight.launched_at > SLOW_ANSWER {
+            self.slow_until[flight.region.index()] = now + SLOW_SPELL;
+        }
+        let mut answers = answers.into_iter();
+        for runs in flight.runs.chunks(LOOKAHEAD) {
+            self.writers.prefetch(runs.iter().map(|(key, _)| *key));
+            for &(key, count) in runs {
+                let mut run = answers.by_ref().take(count);
+                self.land_run(key, flight.region, &mut run, clients);
+                run.for_each(drop);
+            }
+        }
+    }
+
+    fn land_run(
+        &mut self,
+        key: TrackKey,
+        asked: RegionId,
+        answers: impl Iterator<Item = Answer>,
+        clients: &mut impl Clients,
+    ) {
+        let (track, writer) = self.writers.with_writer(key);
+        // A backlog may have thousands, which must not all shift up for each answer.
+        track.queue.reverse();
+        for answer in answers {
+            let was_told = std::mem::replace(&mut track.is_told, true);
+            if let (Answer::Elsewhere(next), Subject::Object(id)) = (&answer, track.subject) {
+                // "Ask the home" is all that a region can say of a record still on its way there.
+                let sighting = clients.locate(id);
+                let is_expected = !was_told && sighting.is_some_and(|(region, _)| region == asked);
+                track.region =
+                    if is_expected && *next == self.land.home_of(id) { asked } else { *next };
+                track.chase(sighting.filter(|(region, _)| *region != asked));
+                if self.outrun.len() < MAX_PURSUITS_A_STEP {
+                    self.outrun.insert(key);
+                }
+                self.misses += 1;
+                break;
+            }
+            if let Answer::Changed(outcome, region) = answer {
+                track.region = region;
+                track.chased =
+                    track.chased.map(|chased| outcome.map_or(chased, |made| made.max(chased)));
+            }
+            let pending = track.queue.pop().expect("a flight has no more errands than its track");
+            track.reply(writer, (pending, Some(answer)), clients);
+            writer.waiting -= 1;
+            self.waiting -= 1;
+        }
+        track.queue.reverse();
+        if track.queue.is_empty() {
+            // Or one slow commit would cost this track an extra cache miss for ever.
+            track.queue.shrink_to_fit();
+        } else {
+            self.ready.entry(track.region).or_default().push(key);
+        }
+    }
+
+    /// Whatever may have gone to an earlier owner of `region` is sent again at once.
+    pub fn handle_new_owner(&mut self, region: RegionId, owner: ServerId) {
+        (self.routes[region.index()], self.slow_until[region.index()]) = (HEALTHY, Moment(0));
+        let has_moved = self.owners.insert(region, owner) != Some(owner);
+        self.recall(|flight| {
+            (flight.region == region && flight.owner != owner) || (flight.is_pursuit && has_moved)
+        });
+    }
+
+    /// A letter to or from `server` was lost, so this returns copies of what may have been in it.
+    ///
+    /// The flights go on, and the first answer counts. If they were given up instead, then over a
+    /// link that is slow as well as lossy no answer would ever come in time.
+    pub fn handle_loss(&mut self, (now, clock): (Moment, Stamp), server: ServerId) -> Vec<Order> {
+        if self.waiting > MAX_REPEATED_ERRANDS {
+            return Vec::new();
+        }
+        let mut copies = Vec::new();
+        for (&number, flight) in &mut self.flights {
+            if (flight.owner == server || flight.is_pursuit) && now - flight.sent_at >= REPEAT_AFTER
+            {
+                let requests = flight.copy_requests(&mut self.writers, clock);
+                flight.sent_at = now;
+                copies.push(flight.order(Batch {
+                    gateway: self.me,
+                    number,
+                    sent: clock,
+                    requests,
+                }));
+            }
+        }
+        self.retries += copies.len() as u64;
+        copies
+    }
+
+    /// This server has rejoined the others. Regions that seemed stopped may only have been unheard.
+    pub fn forget_outages(&mut self) {
+        self.routes.fill(HEALTHY);
+    }
+
+    /// Gives up on some flights, and returns their regions.
+    fn recall(&mut self, is_lost: impl Fn(&Flight) -> bool) -> Vec<RegionId> {
+        let mut regions = Vec::new();
+        for (_, flight) in self.flights.extract_if(.., |_, flight| is_lost(flight)) {
+            for (key, count) in flight.runs {
+                self.writers[key].doubt(count);
+                self.ready.entry(flight.region).or_default().push(key);
+            }
+            self.retries += 1;
+            regions.push(flight.region);
+        }
+        regions.sort_unstable();
+        regions.dedup();
+        regions
+    }
+}
+
+/// Most moves stay in their region, so an update's new place is a good guess at the old one.
+fn guess(land: &Land, id: ObjectId, pending: &Pending) -> RegionId {
+    let place = match &pending.errand {
+        Errand::Change { change, .. } if matches!(change.edit, Edit::Update(_)) => {
+            change.edit.place()
+        }
+        _ => None,
+    };
+    place.map_or_else(|| land.home_of(id), |place| land.region_at(place))
+}

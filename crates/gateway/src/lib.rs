@@ -1,0 +1,13 @@
+//! Carries clients' changes and reads to whichever region has the object, and retries each until it
+//! is answered. It knows nothing of sockets, tokens or viewers.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod connection_id;
+mod gateway;
+mod track;
+mod writers;
+
+pub use connection_id::ConnectionId;
+pub use gateway::{Clients, Gateway, GatewayCounters, Order, Sighting};
+pub use track::{Pending, Subject};

@@ -1,0 +1,140 @@
+//! One writer's errands for one object, in order.
+//!
+//! A track has at most one batch in flight, and that batch starts with the oldest errand that has
+//! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
+//! prefix of the track. That is the whole of how a writer's changes stay in order.
+
+use meridian_region::{Answer, Batch, Errand, Request};
+use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
+use smallvec::SmallVec;
+
+use crate::{
+    gateway::{Clients, Sighting},
+    writers::Writer,
+};
+
+/// What a track is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Subject {
+    /// One object.
+    Object(ObjectId),
+    /// A whole region, for a scan.
+    Region(RegionId),
+}
+
+/// An errand that has no answer yet.
+#[derive(Debug)]
+pub struct Pending {
+    /// What is asked.
+    pub errand: Errand,
+    /// The client's number for it: a change's sequence, or a read's request.
+    pub number: u64,
+    /// No copy of it left the client before this. Only [`Track::push`] sets it.
+    born: Stamp,
+    /// A copy went to a region and was never heard of again, so it may have taken effect.
+    pub is_in_doubt: bool,
+}
+
+impl Pending {
+    /// `is_in_doubt` says whether it has been sent on another connection.
+    pub fn new(errand: Errand, number: u64, is_in_doubt: bool) -> Self {
+        Self { errand, number, born: Stamp(0), is_in_doubt }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Track {
+    pub subject: Subject,
+    /// Where to try next.
+    pub region: RegionId,
+    /// Whether a region said so, as against a guess.
+    pub is_told: bool,
+    /// Another writer moves the object too: the newest version that the mirror was followed to.
+    pub chased: Option<Version>,
+    pub queue: SmallVec<[Pending; 1]>,
+    /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
+    /// Both rise. An answer is left out once a later one is to an earlier change.
+    unread: SmallVec<[(u64, u64); 2]>,
+    pub used_at: Moment,
+}
+
+impl Track {
+    pub fn new(now: Moment, subject: Subject, guess: RegionId) -> Self {
+        Self {
+            subject,
+            region: guess,
+            is_told: false,
+            chased: None,
+            queue: SmallVec::new(),
+            unread: SmallVec::new(),
+            used_at: now,
+        }
+    }
+
+    /// Pointers lead through every place where a contested object has been, a round trip each.
+    /// The mirror is a short cut. Each version is tried once, since the mirror may be old.
+    pub fn chase(&mut self, sighting: Option<Sighting>) {
+        if let Some((region, version)) =
+            sighting.filter(|(_, version)| Some(*version) > self.chased)
+        {
+            (self.region, self.chased) = (region, Some(version));
+        }
+    }
+
+    /// Queues an errand under the timestamp that its client last named, be it new or resent.
+    pub fn push(&mut self, pending: Pending, writer: &Writer) {
+        self.queue.push(Pending { born: writer.timestamp(), ..pending });
+    }
+
+    /// Appends the front of the queue to a batch, and returns how much of it.
+    pub fn fill(
+        &mut self,
+        requests: &mut Vec<Request>,
+        most: usize,
+        writer: &Writer,
+        clock: Stamp,
+    ) -> usize {
+        self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
+        let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
+        let run = &self.queue[..self.queue.len().min(most)];
+        requests.extend(run.iter().map(|pending| {
+            let mut errand = pending.errand.clone();
+            if let Errand::Change { sequence, retry_depth, age_ms, .. } = &mut errand {
+                oldest_retry = oldest_retry.min(*sequence);
+                *retry_depth = *sequence - oldest_retry;
+                *age_ms = Batch::age_ms(clock, pending.born);
+            }
+            Request { writer: writer.id, errand }
+        }));
+        run.len()
+    }
+
+    /// A copy of the first `count` errands may take effect without the gateway hearing of it.
+    pub fn doubt(&mut self, count: usize) {
+        self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
+    }
+
+    /// Passes on an answer, or with `None` the refusal of a stopped region.
+    ///
+    /// Until the client has read either, it may send the change to another gateway, and its receipt
+    /// must be kept. Even one that is refused here may be made through that other gateway.
+    pub fn reply(
+        &mut self,
+        writer: &Writer,
+        (pending, answer): (Pending, Option<Answer>),
+        clients: &mut impl Clients,
+    ) {
+        let sequence = matches!(pending.errand, Errand::Change { .. }).then_some(pending.number);
+        let ordinal = clients.reply(writer.connection, pending, answer);
+        if let Some(sequence) = sequence {
+            self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));
+            self.unread.push((ordinal, sequence));
+        }
+    }
+
+    /// Whether forgetting this track would lose only its route.
+    pub fn is_spent(&self, answers_read: u64) -> bool {
+        self.queue.is_empty()
+            && self.unread.last().is_none_or(|(ordinal, _)| *ordinal < answers_read)
+    }
+}

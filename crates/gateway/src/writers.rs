@@ -1,0 +1,192 @@
+//! The clients whose errands the gateway carries, and their tracks.
+//!
+//! A track is visited three times for each change, and is cold each time. So only the first visit
+//! searches for it, and the others go by its key, which lets them be fetched ahead.
+
+use std::{
+    ops::{Index, IndexMut},
+    time::Duration,
+};
+
+use meridian_index::prefetch;
+use meridian_region::WriterId;
+use meridian_world::{HashMap, Moment, RegionId, Stamp};
+use slab::Slab;
+
+use crate::{
+    ConnectionId,
+    track::{Subject, Track},
+};
+
+/// How long the route to an object that isn't being changed is remembered.
+const TRACK_LIFE: Duration = Duration::from_secs(120);
+/// How long the errands of a client that has gone are still carried.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// Names a track for as long as it has errands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct TrackKey(u32);
+
+#[derive(Default)]
+pub(crate) struct Writers {
+    writers: Slab<Writer>,
+    /// By [`ConnectionId::index`], the last writer to have had that number.
+    by_connection: Vec<usize>,
+    /// Each with its writer.
+    tracks: Slab<(usize, Track)>,
+}
+
+pub(crate) struct Writer {
+    pub id: WriterId,
+    pub connection: ConnectionId,
+    pub answers_read: u64,
+    /// The client had read this before it first sent the changes that it is sending now.
+    timestamp: Stamp,
+    /// How many of its errands have no answer yet.
+    pub waiting: usize,
+    closed_at: Option<Moment>,
+    tracks: HashMap<Subject, TrackKey>,
+    /// The track that it last used. Most writers only ever move their avatar.
+    last: Option<(Subject, TrackKey)>,
+}
+
+impl Writer {
+    pub fn timestamp(&self) -> Stamp {
+        self.timestamp
+    }
+
+    /// Takes the timestamp that a Submit names. The gateway's clock must be at least as high.
+    pub fn set_timestamp(&mut self, stamp: Stamp) {
+        self.timestamp = stamp;
+    }
+
+    /// Whether its client went so long ago that its errands are to be dropped.
+    pub fn is_gone(&self, now: Moment) -> bool {
+        self.closed_at.is_some_and(|then| now - then > LINGER)
+    }
+
+    fn find(&self, subject: Subject) -> Option<TrackKey> {
+        let last = self.last.filter(|(last, _)| *last == subject);
+        last.map(|(_, key)| key).or_else(|| self.tracks.get(&subject).copied())
+    }
+}
+
+impl Writers {
+    pub fn open(&mut self, connection: ConnectionId, id: WriterId) {
+        let tracks = HashMap::default();
+        let writer = Writer {
+            id,
+            connection,
+            answers_read: 0,
+            timestamp: Stamp(0),
+            waiting: 0,
+            closed_at: None,
+            tracks,
+            last: None,
+        };
+        self.by_connection.resize(self.by_connection.len().max(connection.index() + 1), 0);
+        self.by_connection[connection.index()] = self.writers.insert(writer);
+    }
+
+    pub fn close(&mut self, now: Moment, connection: ConnectionId) {
+        if let Some(writer) = self.get_mut(connection) {
+            writer.closed_at = Some(now);
+        }
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<&Writer> {
+        let writer = self.writers.get(*self.by_connection.get(connection.index())?);
+        writer.filter(|writer| writer.connection == connection)
+    }
+
+    pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Writer> {
+        let writer = self.writers.get_mut(*self.by_connection.get(connection.index())?);
+        writer.filter(|writer| writer.connection == connection)
+    }
+
+    pub fn find(&self, connection: ConnectionId, subject: Subject) -> Option<TrackKey> {
+        self.get(connection)?.find(subject)
+    }
+
+    /// A writer's track for `subject`. A new one starts from the region that `guess` gives.
+    pub fn find_or_start(
+        &mut self,
+        now: Moment,
+        (connection, subject): (ConnectionId, Subject),
+        guess: impl FnOnce() -> RegionId,
+    ) -> Option<TrackKey> {
+        let known = self.get(connection)?.find(subject);
+        let at = self.by_connection[connection.index()];
+        let writer = &mut self.writers[at];
+        let key = known.unwrap_or_else(|| {
+            let key = TrackKey(self.tracks.insert((at, Track::new(now, subject, guess()))) as u32);
+            writer.tracks.insert(subject, key);
+            key
+        });
+        writer.last = Some((subject, key));
+        Some(key)
+    }
+
+    pub fn with_writer(&mut self, key: TrackKey) -> (&mut Track, &mut Writer) {
+        let (writer, track) = &mut self.tracks[key.0 as usize];
+        (track, &mut self.writers[*writer])
+    }
+
+    /// A hint that these tracks are about to be used.
+    pub fn prefetch(&self, keys: impl Iterator<Item = TrackKey>) {
+        keys.for_each(|key| prefetch(&self.tracks[key.0 as usize]));
+    }
+
+    /// A hint that these clients are about to go on as they did last.
+    pub fn prefetch_last_tracks(&self, connections: &[ConnectionId]) {
+        let last = |&connection| Some(self.get(connection)?.last?.1);
+        self.prefetch(connections.iter().filter_map(last));
+    }
+
+    /// Forgets writers that have gone, and routes that aren't used.
+    pub fn tidy(&mut self, now: Moment) {
+        let is_done = |writer: &Writer| writer.is_gone(now) && writer.waiting == 0;
+        self.tracks.retain(|_, (writer, track)| {
+            let writer = &mut self.writers[*writer];
+            let is_idle = now - track.used_at > TRACK_LIFE && track.is_spent(writer.answers_read);
+            if is_idle {
+                writer.tracks.remove(&track.subject);
+                writer.last = None;
+            }
+            !is_idle && !is_done(writer)
+        });
+        self.writers.retain(|_, writer| {
+            writer.tracks.shrink_to(2 * writer.tracks.len());
+            !is_done(writer)
+        });
+        if self.tracks.capacity() > 4 * self.tracks.len() {
+            self.compact();
+        }
+    }
+
+    /// Gives back the memory of tracks that have gone. Only those with errands must keep their keys.
+    fn compact(&mut self) {
+        self.tracks.compact(|(writer, track), _, key| {
+            let writer = &mut self.writers[*writer];
+            if track.queue.is_empty() {
+                writer.tracks.insert(track.subject, TrackKey(key as u32));
+                writer.last = None;
+            }
+            track.queue.is_empty()
+        });
+    }
+}
+
+impl Index<TrackKey> for Writers {
+    type Output = Track;
+
+    fn index(&self, key: TrackKey) -> &Track {
+        &self.tracks[key.0 as usize].1
+    }
+}
+
+impl IndexMut<TrackKey> for Writers {
+    fn index_mut(&mut self, key: TrackKey) -> &mut Track {
+        &mut self.tracks[key.0 as usize].1
+    }
+}

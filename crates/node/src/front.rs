@@ -1,0 +1,383 @@
+//! The half of a server that faces clients: its sessions, gateway, views and balancer, wired together.
+
+mod counters;
+#[cfg(test)]
+mod hostile_tests;
+mod parts;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use meridian_balancer::{Balancer, OverloadLevel};
+use meridian_gateway::{ConnectionId, Order};
+use meridian_mesh::{Health, Presence};
+use meridian_placement::Map;
+use meridian_session::{Outlet, Sessions};
+use meridian_view_server::ViewServer;
+use meridian_world::{Moment, RegionId, ServerId, Stamp, Timings, Workers};
+
+pub use self::counters::FrontCounters;
+use self::parts::Parts;
+use crate::{
+    Settings, ToFront, ToHost, mesh,
+    message::{ForFront, ForHost, Instruction, News},
+};
+
+/// Each session, each view and the balancer are reviewed once in this many steps.
+const STEPS_PER_REVIEW: usize = 5;
+const STEPS_PER_TIDY: usize = 100;
+/// At most this many missed steps are made up for at once.
+const MAX_MISSED_STEPS: u32 = 100;
+/// Either takes over a millisecond. With less of one, a second thread isn't worth waking.
+const HEAVY_FEED_BYTES: usize = 64 << 10;
+const MANY_READS: usize = 400;
+/// Twice what a server of a busy city sends.
+const HEAVY_STEP_BYTES: u64 = 1 << 20;
+
+/// One server's clients and views.
+pub struct Front<O> {
+    parts: Parts<O>,
+    steps: usize,
+    next_step: Moment,
+    /// The size of all of a step's frames, smoothed.
+    sent_bytes_a_step: u64,
+    feed_lag: Timings,
+    to_host: VecDeque<ToHost>,
+}
+
+impl<O: Outlet> Front<O> {
+    /// A front with no clients, and nothing mirrored yet.
+    pub fn new(settings: &Settings, map: Arc<Map>, now: Moment) -> Self {
+        Self {
+            parts: Parts::new(settings, map, now),
+            steps: 0,
+            next_step: now.next_beat(settings.view.step_length(), Duration::ZERO),
+            sent_bytes_a_step: 0,
+            feed_lag: Timings::default(),
+            to_host: VecDeque::new(),
+        }
+    }
+
+    /// The directory has a new map.
+    pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
+        self.parts.balancer.set_map(map.clone());
+        if std::mem::replace(&mut self.parts.map, map).members != self.parts.map.members {
+            self.parts.with_sessions(now, |sessions, cx| sessions.handle_new_members(cx));
+        }
+    }
+
+    /// This server's host has something to say.
+    pub fn handle_host(&mut self, now: Moment, ToFront { clock, news }: ToFront) {
+        let parts = &mut self.parts;
+        parts.clock = parts.clock.max(clock);
+        match news {
+            News::Message(from, sent, ForFront::Feed(delivery)) => {
+                let lag_us = parts.clock.max(parts.wall_clock).0.saturating_sub(sent.0);
+                self.feed_lag.record(Duration::from_micros(lag_us));
+                parts.views.handle_delivery(from, delivery);
+            }
+            News::Message(_, _, ForFront::Answers { batch, answers }) => {
+                parts.with_gateway(now, |gateway, to| {
+                    gateway.handle_answers(now, batch, answers, to)
+                });
+            }
+            News::Message(from, _, ForFront::Usage(usage)) => {
+                if let Some(answer) = parts.sessions.accounts_mut().handle_usage(now, usage) {
+                    self.tell_host(Instruction::ShareUsage(from, answer));
+                }
+            }
+            News::Loss(server) => self.mend_loss(now, server),
+            News::Peers(peers) => self.handle_peers(now, peers),
+        }
+    }
+
+    /// Each peer comes with the first hop toward it.
+    fn handle_peers(&mut self, now: Moment, peers: Vec<(ServerId, ServerId, Presence)>) {
+        let is_fed_by_all = self.is_fed_by_all();
+        let Parts { me, views, balancer, gateway, relay, overload, .. } = &mut self.parts;
+        let servers: Vec<_> = peers.iter().map(|(server, ..)| *server).chain([*me]).collect();
+        views.set_publishers(now, &servers);
+        relay.set_routes(now, peers.iter().map(|(server, first_hop, _)| (*server, *first_hop)));
+        if !balancer.is_hard_pressed() {
+            if balancer.peers().any(|old| !servers.contains(&old)) {
+                views.view_mut().expect_late_changes();
+            }
+            if !is_fed_by_all && !overload.is_overloaded() {
+                views.view_mut().note_outage();
+            }
+        }
+        let was_cut_off = balancer.is_cut_off();
+        balancer.set_peers(peers.into_iter().map(|(server, _, said)| (server, said)).collect());
+        if was_cut_off && !balancer.is_cut_off() {
+            gateway.forget_outages();
+        }
+    }
+
+    /// A packet has come from another server's front.
+    pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
+        self.parts.handle_packet(now, from, packet);
+    }
+
+    /// What the wall clock reads, which matters only to tokens and caps. It may jump.
+    pub fn handle_wall_clock(&mut self, wall_clock: Stamp) {
+        self.parts.wall_clock = wall_clock;
+    }
+
+    /// A client's WebSocket is open.
+    pub fn handle_connect(&mut self, now: Moment, outlet: O) -> ConnectionId {
+        self.parts.with_sessions(now, |sessions, cx| sessions.handle_connect(cx, outlet))
+    }
+
+    /// A client has sent a message. If it is bad, the connection ends with the reason.
+    pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
+        self.parts.with_sessions(now, |sessions, cx| sessions.handle_message(cx, id, message));
+        self.parts.deliver(now);
+    }
+
+    /// A client has gone. Its avatar stays for the grace period.
+    pub fn handle_disconnect(&mut self, now: Moment, id: ConnectionId) -> Option<O> {
+        let outlet =
+            self.parts.with_sessions(now, |sessions, cx| sessions.handle_disconnect(cx, id));
+        self.parts.deliver(now);
+        outlet
+    }
+
+    /// How long the last step took, with the reading before it.
+    pub fn handle_step_time(&mut self, took: Duration) {
+        self.parts.effort.note_step(took);
+    }
+
+    /// When to call [`Front::step`] next.
+    pub fn next_step(&self) -> Moment {
+        self.next_step
+    }
+
+    /// Takes in the feeds, and sends the frames that are due to their viewers.
+    pub fn step(&mut self, now: Moment, workers: &impl Workers) {
+        let Parts { views, balancer, clock, .. } = &mut self.parts;
+        balancer.note_step(now);
+        views.note_step(now, *clock, balancer.health());
+        views.take_feeds(now);
+        self.forward(now);
+        self.steps += 1;
+        let missed = self.keep_time(now);
+        self.review_cluster(now);
+        self.parts.make_rounds(now, (self.steps, STEPS_PER_REVIEW), missed);
+        let sent = self.parts.write_frames(now, workers);
+        self.sent_bytes_a_step = (15 * self.sent_bytes_a_step + sent) / 16;
+        self.parts.look_up_missing_objects(now);
+        self.ask_feeds(now);
+    }
+
+    /// Plans the next step, and returns how many were missed.
+    ///
+    /// Steps are the view's clock. After a hiccup the missed ones are counted, and all the viewers
+    /// who were due in them are served at once. Under overload that would make every step a long one,
+    /// with nothing read meanwhile. So then the view's clock runs slow instead.
+    fn keep_time(&mut self, now: Moment) -> usize {
+        let Parts { config, overload, gateway, views, .. } = &mut self.parts;
+        let (step, was_overloaded) = (config.step_length(), overload.is_overloaded());
+        overload.note_step(now, Sessions::<O>::has_backlog(gateway));
+        let missed = ((now - self.next_step).as_micros() / step.as_micros()) as u32;
+        self.next_step = self.next_step + step * (1 + missed);
+        let counted = if was_overloaded { 0 } else { missed.min(MAX_MISSED_STEPS) };
+        (0..counted).for_each(|_| views.view_mut().step(&mut []));
+        missed as usize
+    }
+
+    /// Decides what to mirror, and tells the host and the other servers how this one stands.
+    fn review_cluster(&mut self, now: Moment) {
+        let Parts { me, views, balancer, gateway, sessions, overload, .. } = &mut self.parts;
+        let is_review_due = self.steps % STEPS_PER_REVIEW == 1;
+        if is_review_due {
+            views.reassign(now, balancer);
+        }
+        let mut instructions = Vec::new();
+        // The host would take a slow front for a stuck one, and have its viewers served elsewhere.
+        if is_review_due || overload.is_behind() {
+            // A crowd's sets may be taking the network from its region's log. That shows in no step.
+            let is_choking = self.sent_bytes_a_step > HEAVY_STEP_BYTES
+                && balancer.crowded_regions().any(|region| gateway.is_slow(now, region));
+            balancer.set_pressure(
+                overload.is_behind(),
+                is_choking || overload.level() >= OverloadLevel::RefusingLogins,
+            );
+            instructions.push(Instruction::Announce(balancer.presence().clone()));
+        }
+        let usage = sessions.accounts_mut().poll_usage(now, balancer.peers().chain([*me]));
+        instructions
+            .extend(usage.into_iter().map(|(to, usage)| Instruction::ShareUsage(to, usage)));
+        if self.steps.is_multiple_of(STEPS_PER_TIDY) {
+            gateway.tidy(now);
+            instructions
+                .push(Instruction::Owners { owners: self.owners().collect(), are_new: false });
+        }
+        instructions.into_iter().for_each(|instruction| self.tell_host(instruction));
+    }
+
+    /// Sends clients' changes to their regions. [`Front::step`] does so too, for regions that it
+    /// finds to have new owners. A shell that calls this and [`Front::poll_host`] first lets the
+    /// changes be committed during the step.
+    pub fn forward(&mut self, now: Moment) {
+        let owners = self.parts.views.drain_new_owners();
+        if !owners.is_empty() {
+            owners
+                .iter()
+                .for_each(|&(region, owner)| self.parts.gateway.handle_new_owner(region, owner));
+            // An owner that has won its region back has dropped what came meanwhile.
+            owners.iter().for_each(|&(_, owner)| self.mend_loss(now, owner));
+            self.tell_host(Instruction::Owners { owners, are_new: true });
+        }
+        let clock = self.parts.clock;
+        let batches = self.parts.with_gateway(now, |gateway, to| gateway.flush((now, clock), to));
+        self.dispatch(batches);
+    }
+
+    fn ask_feeds(&mut self, now: Moment) {
+        let silence = 3 * mesh::beat_interval(self.parts.map.members.len());
+        for (server, request) in self.parts.views.poll_requests(now, silence) {
+            self.tell_host(Instruction::Send(server, ForHost::Feed(request)));
+        }
+    }
+
+    fn mend_loss(&mut self, now: Moment, server: ServerId) {
+        let copies = self.parts.gateway.handle_loss((now, self.parts.clock), server);
+        self.dispatch(copies);
+    }
+
+    fn dispatch(&mut self, orders: Vec<Order>) {
+        for (owner, region, command) in orders {
+            self.tell_host(Instruction::Send(
+                owner,
+                ForHost::Propose(region, command.encode().into()),
+            ));
+        }
+    }
+
+    fn tell_host(&mut self, instruction: Instruction) {
+        self.to_host.push_back(ToHost { clock: self.parts.clock, instruction });
+    }
+
+    /// The next thing to tell this server's host.
+    pub fn poll_host(&mut self, now: Moment) -> Option<ToHost> {
+        // A view that has opened since the last step has its feeds ready a step sooner for this.
+        if self.parts.views.has_questions() {
+            self.ask_feeds(now);
+        }
+        self.to_host.pop_front()
+    }
+
+    /// The next packet for another server's front.
+    pub fn poll_packet(&mut self) -> Option<(ServerId, Bytes)> {
+        self.parts.relay.poll_packet()
+    }
+
+    /// The next connection to close, once its last message has been given a moment to leave.
+    pub fn poll_closed(&mut self) -> Option<O> {
+        self.parts.sessions.poll_closed()
+    }
+}
+
+/// What a shell needs in order to read its sockets well.
+impl<O: Outlet> Front<O> {
+    /// The way to a client, while its connection is open.
+    pub fn outlet_mut(&mut self, id: ConnectionId) -> Option<&mut O> {
+        self.parts.sessions.get_mut(id).map(|connection| connection.outlet_mut())
+    }
+
+    /// Whether to read from this client. Not reading is how writers are pushed back.
+    pub fn wants_input(&self, id: ConnectionId) -> bool {
+        let Parts { sessions, gateway, overload, .. } = &self.parts;
+        sessions.wants_input(self.next_step, id, gateway, overload.level())
+    }
+
+    /// A hint that these clients have sent something. All that is kept for each is cold, and this
+    /// lets the cache misses overlap.
+    pub fn prefetch(&self, ids: &[ConnectionId]) {
+        self.parts.sessions.prefetch(ids);
+        self.parts.gateway.prefetch(ids);
+    }
+
+    /// An offer to `read` the outlets of these clients on another thread, while this one takes in
+    /// the feeds. It is taken up only if there is much of both, as there is in a crowd.
+    pub fn read_beside_feeds(
+        &mut self,
+        now: Moment,
+        workers: &impl Workers,
+        ids: &[ConnectionId],
+        mut read: impl FnMut(&mut O) + Send,
+    ) {
+        let Parts { views, sessions, effort, .. } = &mut self.parts;
+        let [bytes, reads] =
+            [views.queued_feed_bytes(), ids.len()].map(|it| effort.for_threads(it));
+        if bytes < HEAVY_FEED_BYTES || reads < MANY_READS {
+            return;
+        }
+        let mut take_feeds = || views.take_feeds(now);
+        let mut read_all = || {
+            for &id in ids {
+                sessions.get_mut(id).into_iter().for_each(|open| read(open.outlet_mut()));
+            }
+        };
+        let mut jobs: [&mut (dyn FnMut() + Send); 2] = [&mut take_feeds, &mut read_all];
+        workers.run(&mut jobs, |job| job());
+    }
+}
+
+/// What an operator can look at.
+impl<O: Outlet> Front<O> {
+    /// The clients.
+    pub fn sessions(&self) -> &Sessions<O> {
+        &self.parts.sessions
+    }
+
+    /// The mirror and the views.
+    pub fn views(&self) -> &ViewServer {
+        &self.parts.views
+    }
+
+    /// Who serves what.
+    pub fn balancer(&self) -> &Balancer {
+        &self.parts.balancer
+    }
+
+    /// Whether this server takes clients, and has all that it is to mirror from every region that
+    /// has not stopped.
+    pub fn is_open(&self) -> bool {
+        self.parts.balancer.health() == Health::Healthy && self.parts.views.mirror().is_complete()
+    }
+
+    /// Whether it is open, every region feeds it, and it knows of a server for every view.
+    pub fn is_ready(&self) -> bool {
+        self.is_open()
+            && self.is_fed_by_all()
+            && self.parts.balancer.view_servers().iter().all(Option::is_some)
+    }
+
+    fn is_fed_by_all(&self) -> bool {
+        self.owners().count() == self.parts.map.world.land.region_count()
+    }
+
+    /// Each region that has an owner, as far as this server can tell.
+    pub fn owners(&self) -> impl Iterator<Item = (RegionId, ServerId)> {
+        let owner = |region| Some((region, self.parts.views.mirror().owner(region)?));
+        self.parts.map.world.land.regions().filter_map(owner)
+    }
+
+    /// What has been done so far, and how things stand.
+    pub fn counters(&self) -> FrontCounters {
+        let Parts { sessions, views, gateway, balancer, overload, .. } = &self.parts;
+        FrontCounters {
+            sessions: sessions.counters(),
+            views: views.counters(),
+            gateway: gateway.counters(),
+            crowds: balancer.crowd_counters(),
+            overload: overload.level(),
+            mirrored_objects: views.mirror().object_count(),
+            feed_gaps: views.mirror().gaps(),
+            feed_lag: self.feed_lag,
+        }
+    }
+}

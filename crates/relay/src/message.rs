@@ -1,0 +1,175 @@
+//! The messages.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use meridian_gateway::ConnectionId;
+use meridian_region::WriterId;
+use meridian_view::{HeldSet, Known, Observation};
+use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version};
+use serde::{Deserialize, Serialize};
+
+/// Names one view among those of one server's sessions.
+///
+/// A session ignores every view but its newest, so it is always safe to give one up for dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewId {
+    /// The session's connection.
+    pub connection: ConnectionId,
+    /// Counts on from a number that is random for each process.
+    pub number: u64,
+}
+
+/// One message about one view.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Message {
+    /// The view, as its session's server names it.
+    pub view: ViewId,
+    /// What is said.
+    pub body: Body,
+}
+
+/// Which way a message goes.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// From the session.
+    ToView(ToView),
+    /// To the session.
+    FromView(FromView),
+}
+
+/// From a session to its view.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToView {
+    /// Start. Answered by frames, or by [`FromView::Ended`].
+    Open(Box<Opening>),
+    /// Take over a view that runs on this very server for the same session's earlier connection.
+    /// Answered by [`FromView::Adopted`] or [`FromView::Unknown`].
+    Adopt {
+        /// The server of that connection, and its number for the view.
+        from: (ServerId, u64),
+        /// The session.
+        writer: WriterId,
+    },
+    /// Sent ten times a second. Unless frames are flowing, it is answered by [`FromView::Status`].
+    Poll {
+        /// The view may write the frames that are numbered below this.
+        credit: u64,
+        /// How the client wants to be served now.
+        terms: Terms,
+    },
+    /// Whether the viewer sees this object. Answered by [`FromView::Seen`].
+    Sees(ObjectId),
+    /// Write one last frame at once, and end.
+    Stop,
+    /// End without a word.
+    Close,
+}
+
+/// All that a new view is told.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Opening {
+    /// The session.
+    pub writer: WriterId,
+    /// The avatar to see from.
+    pub avatar: ObjectId,
+    /// Where it is expected. No region need have accepted that, so it only picks the server.
+    pub place: Place,
+    /// Older news of the avatar is no reason for the view to end.
+    pub version: Version,
+    /// What the client holds.
+    pub held: Arc<HeldSet>,
+    /// As in [`ToView::Poll`].
+    pub credit: u64,
+    /// As in [`ToView::Poll`].
+    pub terms: Terms,
+}
+
+/// How one client wants to be served.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The budget that it asked for, or 0.
+    pub budget_bytes_per_s: u32,
+    /// How far away it is.
+    pub round_trip: Duration,
+}
+
+/// From a view to its session.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromView {
+    /// A frame for the client.
+    Frame(FrameHeader, Bytes),
+    /// The view is running, and has written this many frames. So the loss of the last one shows.
+    Status {
+        /// How many.
+        frames: u64,
+    },
+    /// Where the viewer stands if it sees this object, and otherwise `None`.
+    Seen(ObjectId, Option<Place>),
+    /// The view has ended, and the session should open another.
+    Ended(Box<Ending>),
+    /// The session has adopted the view from another connection, after this many frames.
+    Moved {
+        /// How many.
+        frames: u64,
+    },
+    /// The view is this connection's from here on.
+    Adopted {
+        /// How many frames it has written so far.
+        frames: u64,
+        /// What it knows of the avatar.
+        avatar: Option<Observation>,
+    },
+    /// There is no such view here.
+    Unknown,
+}
+
+/// What a session must know of a frame.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FrameHeader {
+    /// Counts the view's frames from 0.
+    pub number: u64,
+    /// As high as anything that the client has been shown, with this frame.
+    pub floor: Stamp,
+    /// Of the set as this frame leaves it.
+    pub digest: u64,
+    /// Whether distant objects are being slowed.
+    pub is_throttled: bool,
+}
+
+/// A view's last word.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    /// How many frames it wrote.
+    pub frames: u64,
+    /// What the client holds after those, unless there were none.
+    pub held: Option<Arc<HeldSet>>,
+    /// The view's newest news of the avatar.
+    pub avatar: Option<Observation>,
+    /// The server that should have the next view, if this one has a say in that.
+    pub next: Option<ServerId>,
+}
+
+impl Message {
+    /// Peers are trusted not to lie, but not to be free of bugs: one server's nonsense must not
+    /// bring down the rest.
+    pub(crate) fn is_sound(&self, land: &Land) -> bool {
+        let fits = |seen: &Observation| seen.pose.is_none_or(|pose| pose.fits(land));
+        let is_sound = |held: &Arc<HeldSet>| {
+            held.objects.is_sorted_by(|(a, _), (b, _)| a < b)
+                && held.objects.iter().all(|(_, known)| match known {
+                    Known::AtLeast(_) => true,
+                    Known::Observed { last, .. } => fits(last),
+                })
+        };
+        match &self.body {
+            Body::ToView(ToView::Open(it)) => land.contains(it.place) && is_sound(&it.held),
+            Body::FromView(FromView::Ended(it)) => {
+                it.avatar.iter().all(fits) && it.held.iter().all(is_sound)
+            }
+            Body::FromView(FromView::Adopted { avatar, .. }) => avatar.iter().all(fits),
+            Body::FromView(FromView::Seen(_, place)) => place.is_none_or(|it| land.contains(it)),
+            _ => true,
+        }
+    }
+}

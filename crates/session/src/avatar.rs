@@ -1,0 +1,227 @@
+//! What a session knows of its avatar: where it is or is about to be, and whether it is still its own.
+
+use std::time::Duration;
+
+use meridian_protocol::wire::close::Reason;
+use meridian_view::Observation;
+use meridian_world::{
+    Change, Edit, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version,
+};
+
+use crate::farewell::Farewell;
+
+/// After a move has been refused, the client's moves count only once accepted, for this long. So
+/// a player can't have its view carried to and fro by teleports that it isn't allowed.
+const DISTRUST: Duration = Duration::from_secs(5);
+/// How often a region is asked where an avatar is that no view has found.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A session is promised to hear of a newer login within 2 s.
+const MAX_TOUCH_INTERVAL: Duration = Duration::from_millis(1700);
+/// A touch this recent needn't be repeated when the client goes.
+const FRESH_TOUCH: Duration = Duration::from_millis(200);
+/// How long a session may go without its avatar before it has logged in.
+const LOGIN_TIME: Duration = Duration::from_secs(10);
+/// How long a session that has lost its avatar may wait for its last answers.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
+
+pub(crate) struct Avatar {
+    id: ObjectId,
+    /// Where it was last known to be. Until a region has said, that is the client's hint.
+    place: Option<Place>,
+    /// The newest version heard of.
+    version: Version,
+    /// The client's last move that has no answer yet, with its sequence number.
+    pending_move: Option<(u64, Place)>,
+    /// The highest sequence number answered.
+    answered: u64,
+    distrusted_until: Moment,
+    /// When its region was last sent word that the client is there.
+    touched_at: Option<Moment>,
+    login: Login,
+}
+
+#[derive(Clone, Copy)]
+enum Login {
+    /// No region has said, on this connection, whose it is. It is given until then.
+    Awaited {
+        until: Moment,
+        is_absent: bool,
+    },
+    Owned,
+    Lost {
+        why: Refusal,
+        since: Moment,
+    },
+}
+
+/// Where to open a view.
+#[derive(Clone, Copy)]
+pub(crate) struct Destination {
+    pub place: Place,
+    /// The least version of the avatar that can be there.
+    pub version: Version,
+    /// The change that is to put it there, or 0 if it is there already.
+    pub sequence: u64,
+}
+
+impl Avatar {
+    pub fn new(now: Moment, id: ObjectId, near: Option<Place>) -> Self {
+        Self {
+            id,
+            place: near,
+            version: Version(0),
+            pending_move: None,
+            answered: 0,
+            distrusted_until: now,
+            touched_at: None,
+            login: Login::Awaited { until: now + LOGIN_TIME, is_absent: false },
+        }
+    }
+
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    pub fn place(&self) -> Option<Place> {
+        self.place
+    }
+
+    /// Where a move that has no answer yet would put it.
+    pub fn pending_place(&self) -> Option<Place> {
+        self.pending_move.map(|(_, place)| place)
+    }
+
+    pub fn destination(&self) -> Option<Destination> {
+        let version = self.version;
+        let pending = self.pending_move.map(|(sequence, place)| Destination {
+            place,
+            version: version.next(),
+            sequence,
+        });
+        pending.or(self.place.map(|place| Destination { place, version, sequence: 0 }))
+    }
+
+    pub fn has_answered(&self, sequence: u64) -> bool {
+        sequence <= self.answered
+    }
+
+    /// Whether a region has said that there is no such avatar, or that it is another session's.
+    pub fn is_absent(&self) -> bool {
+        matches!(self.login, Login::Awaited { is_absent: true, .. } | Login::Lost { .. })
+    }
+
+    /// The client has submitted a legal change to it.
+    pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
+        self.touched_at = Some(now);
+        if let Some(place) = change.edit.place().filter(|_| now >= self.distrusted_until) {
+            self.pending_move = Some((sequence, place));
+        }
+    }
+
+    /// `region` has the avatar after the change, unless the change was never served.
+    pub fn note_answer(
+        &mut self,
+        now: Moment,
+        (sequence, change): (u64, &Change),
+        outcome: Outcome,
+        region: Option<(RegionId, &Land)>,
+    ) {
+        self.answered = self.answered.max(sequence);
+        self.pending_move.take_if(|(pending, _)| *pending <= sequence);
+        let is_logout = change.edit == Edit::Delete && outcome.is_ok();
+        self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });
+        match outcome {
+            Ok(version) if version >= self.version => {
+                self.version = version;
+                let place = change.edit.place().or_else(|| region.map(|it| self.place_within(it)));
+                self.place = place.filter(|_| !is_logout);
+            }
+            Err(_) if change.edit.place().is_some() => {
+                (self.pending_move, self.distrusted_until) = (None, now + DISTRUST);
+            }
+            _ => {}
+        }
+    }
+
+    /// Where it was last known to be, unless someone else has since moved it to another region.
+    fn place_within(&self, (region, land): (RegionId, &Land)) -> Place {
+        let [x, y] = land.area_of(region).min.map(|low| low + land.region_side_mm / 2);
+        self.place.filter(|&it| land.region_at(it) == region).unwrap_or(Place::new(x, y, 0))
+    }
+
+    /// A region has answered a touch. `None` means that it knows nothing of this session.
+    pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
+        match (answer, &mut self.login) {
+            (Some(result), _) => {
+                self.note_verdict(now, result.err());
+                self.place = result.ok().or(self.place);
+            }
+            (None, Login::Awaited { is_absent, .. }) => *is_absent = true,
+            (None, _) => self.note_verdict(now, Some(Refusal::UnknownId)),
+        }
+    }
+
+    /// A view has seen it. Returns whether that is news.
+    pub fn observe(&mut self, Observation { version, pose }: Observation) -> bool {
+        let is_news = version > self.version;
+        if is_news {
+            (self.version, self.place) = (version, pose.map(|pose| pose.place));
+        }
+        is_news
+    }
+
+    fn note_verdict(&mut self, now: Moment, refusal: Option<Refusal>) {
+        self.login = match (refusal, self.login) {
+            (None, _) => Login::Owned,
+            (Some(why @ (Refusal::UnknownId | Refusal::Superseded)), Login::Lost { since, .. }) => {
+                Login::Lost { why, since }
+            }
+            (Some(why @ (Refusal::UnknownId | Refusal::Superseded)), _) => {
+                Login::Lost { why, since: now }
+            }
+            (Some(_), login) => login,
+        };
+    }
+
+    /// Fails once the session should end for want of its avatar. Of its requests that have no
+    /// answer yet, `waiting` gives the count of all, and of those about the avatar.
+    pub fn check(
+        &self,
+        now: Moment,
+        waiting: impl FnOnce() -> (usize, usize),
+    ) -> Result<(), Farewell> {
+        let (why, since) = match self.login {
+            Login::Lost { why, since } => (why, since),
+            Login::Awaited { until, is_absent: true } if now > until => (Refusal::UnknownId, until),
+            _ => return Ok(()),
+        };
+        // A client that is still moving a lost avatar always has another such change under way.
+        let (all, about_it) = waiting();
+        let futile = if why == Refusal::Superseded { about_it } else { 0 };
+        match why {
+            _ if all > futile && now - since <= LAST_ANSWERS => Ok(()),
+            Refusal::Superseded => Err(Farewell(Reason::Superseded, why.to_string())),
+            _ => Err(Farewell::new(Reason::AvatarGone, "the avatar is not logged in")),
+        }
+    }
+
+    /// Whether its region should be told that the client is there, and be asked where it is.
+    pub fn is_touch_due(&self, now: Moment, grace: Duration, is_in_view: bool) -> bool {
+        let interval = if is_in_view { MAX_TOUCH_INTERVAL.min(grace / 4) } else { SEARCH_INTERVAL };
+        self.touched_at.is_none_or(|then| now - then >= interval)
+    }
+
+    /// Its grace runs from when its client went, which may be long after the last touch.
+    pub fn is_owed_a_last_touch(&self, now: Moment) -> bool {
+        !self.is_absent() && self.touched_at.is_none_or(|then| now - then > FRESH_TOUCH)
+    }
+
+    pub fn note_touch_sent(&mut self, now: Moment) {
+        self.touched_at = Some(now);
+    }
+
+    /// Its view has lost sight of it, so the next touch can't wait.
+    pub fn hasten_touch(&mut self) {
+        self.touched_at = None;
+    }
+}

@@ -1,0 +1,190 @@
+//! One client's connection, from its upgrade to its end.
+
+use std::time::Duration;
+
+use meridian_gateway::ConnectionId;
+use meridian_mesh::Health;
+use meridian_protocol::{
+    Malformed,
+    wire::{self, close::Reason, request::Kind},
+};
+use meridian_relay::FrameHeader;
+use meridian_view::prefetch;
+use meridian_world::{Moment, ServerId};
+use prost::Message;
+
+use crate::{
+    Context, Outlet, Signer, context::Shared, farewell::Farewell, greeter, line::Line,
+    session::Session, view_link::Address,
+};
+
+/// A server that isn't healthy keeps its Greeting back this long. A client dials several servers
+/// at once, so it gets a healthy one if there is any, and this one if there is not.
+const RELUCTANCE: Duration = Duration::from_secs(1);
+
+/// One client's connection.
+pub struct Connection<O> {
+    id: ConnectionId,
+    line: Line<O>,
+    heard_at: Moment,
+    stage: Stage,
+}
+
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly all are sessions, and a box would cost each a cache miss"
+)]
+enum Stage {
+    Ungreeted { since: Moment },
+    Greeted { at: Moment },
+    Session(Session),
+}
+
+impl<O: Outlet> Connection<O> {
+    pub(crate) fn new(now: Moment, id: ConnectionId, outlet: O) -> Self {
+        Self {
+            id,
+            line: Line::new(now, outlet),
+            heard_at: now,
+            stage: Stage::Ungreeted { since: now },
+        }
+    }
+
+    /// Its name.
+    pub fn id(&self) -> ConnectionId {
+        self.id
+    }
+
+    /// The client's socket.
+    pub fn outlet_mut(&mut self) -> &mut O {
+        self.line.outlet_mut()
+    }
+
+    /// Whether the client is too far behind for a frame.
+    pub fn is_backed_up(&self) -> bool {
+        self.line.is_backed_up()
+    }
+
+    /// A hint that it is about to be sent a frame.
+    pub fn prefetch(&self) {
+        prefetch(self);
+    }
+
+    /// Sends a frame of the session's view, which runs on this very server. `buffer` is scratch space.
+    pub fn send_frame(
+        &mut self,
+        sender: (Moment, ServerId, &Signer),
+        frame: (FrameHeader, &[u8]),
+        buffer: &mut Vec<u8>,
+    ) {
+        self.line.prefetch();
+        if let Stage::Session(session) = &mut self.stage {
+            // No frame is lost within one process. If one were, the next poll would show it.
+            _ = session.send_frame(sender, frame, &mut self.line, buffer);
+        }
+    }
+
+    pub(crate) fn session(&self) -> Option<&Session> {
+        if let Stage::Session(session) = &self.stage { Some(session) } else { None }
+    }
+
+    pub(crate) fn session_mut(&mut self) -> Option<(&mut Session, &mut Line<O>)> {
+        if let Stage::Session(session) = &mut self.stage {
+            Some((session, &mut self.line))
+        } else {
+            None
+        }
+    }
+
+    /// The one view that it listens to.
+    pub(crate) fn view(&self) -> Option<Address> {
+        self.session()?.viewing()?.link().address()
+    }
+
+    pub(crate) fn needs_attention(&self) -> bool {
+        self.session().and_then(Session::viewing).is_some_and(|viewing| viewing.needs_attention())
+    }
+
+    /// Greets the client when it is time, and fails if no Hello has followed within `patience`.
+    pub(crate) fn await_hello(
+        &mut self,
+        patience: Duration,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        match self.stage {
+            Stage::Ungreeted { since }
+                if cx.balancer.health() == Health::Healthy || cx.now - since >= RELUCTANCE =>
+            {
+                greeter::greet(&mut self.line.notice, cx, shared);
+                self.line.speak(cx.now);
+                self.stage = Stage::Greeted { at: cx.now };
+            }
+            Stage::Greeted { at } if cx.now - at > patience => {
+                return Err(Farewell::new(Reason::TooSlow, "no Hello came in time; send it first"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        bytes: &[u8],
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        let heard_at = std::mem::replace(&mut self.heard_at, cx.now);
+        if cx.balancer.is_back_since(cx.now, heard_at) {
+            // This is seconds of changes from a client that has most likely gone, and has sent them
+            // again elsewhere. All clients' together would hold up every region.
+            return Err(Farewell::new(
+                Reason::Unavailable,
+                "the server was paused or cut off; connect again",
+            ));
+        }
+        let greeted_at = match &mut self.stage {
+            Stage::Session(session) => return session.serve(bytes, &mut self.line, cx, shared),
+            Stage::Ungreeted { since: at } | Stage::Greeted { at } => *at,
+        };
+        let Some(Kind::Hello(hello)) = wire::Request::decode(bytes).map_err(Malformed::from)?.kind
+        else {
+            return Err(Farewell::malformed("a connection starts with a Hello"));
+        };
+        self.stage = Stage::Session(greeter::welcome(
+            (self.id, greeted_at),
+            &hello,
+            &mut self.line.notice,
+            cx,
+            shared,
+        )?);
+        self.line.speak(cx.now);
+        Ok(())
+    }
+
+    /// Sends what has waited long enough for a frame, or a sign of life.
+    pub(crate) fn end_step(&mut self, now: Moment, buffer: &mut Vec<u8>) {
+        if let Stage::Session(session) = &self.stage {
+            self.line.end_step(now, session.viewing().is_some(), buffer);
+        }
+    }
+
+    /// Ends the connection, telling the client why if there is a `farewell`.
+    pub(crate) fn end(
+        mut self,
+        farewell: Option<Farewell>,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> O {
+        if let Some(farewell) = farewell {
+            tracing::debug!(?farewell, "closed a connection");
+            shared.counters.count_close(farewell.0);
+            self.line.notice.close = Some(farewell.into());
+            self.line.speak(cx.now);
+        }
+        if let Stage::Session(session) = &mut self.stage {
+            session.leave(cx, shared);
+        }
+        self.line.into_outlet()
+    }
+}

@@ -1,0 +1,139 @@
+//! What a session needs from the rest of its server.
+
+use std::collections::VecDeque;
+
+use meridian_access::{Accounts, Authenticator, Caps, TokenKey};
+use meridian_balancer::{Balancer, OverloadLevel};
+use meridian_gateway::{ConnectionId, Gateway, Pending, Sighting, Subject};
+use meridian_placement::Map;
+use meridian_region::Errand;
+use meridian_relay::{ToView, ViewId};
+use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
+
+use crate::{SessionCounters, Signer};
+
+/// What a server's sessions are started with.
+pub struct Config {
+    /// Which server this is.
+    pub me: ServerId,
+    /// Random for each process.
+    pub seed: u64,
+    /// Signs what clients carry from one server to another.
+    pub signer: Signer,
+    /// A login token must be signed with one of these. With none, anyone may do anything.
+    pub token_keys: Vec<TokenKey>,
+    /// What no player may exceed.
+    pub caps: Caps,
+    /// A planted bug: the floor that a client brings is ignored.
+    pub drops_floors: bool,
+}
+
+/// The other parts of the server, lent for one call.
+pub struct Context<'a> {
+    /// The steady clock.
+    pub now: Moment,
+    /// The highest stamp heard of. A stamp that a client brings raises it.
+    pub clock: &'a mut Stamp,
+    /// The wall clock, which matters only to tokens and caps. It may jump.
+    pub wall_clock: Stamp,
+    /// The cluster.
+    pub map: &'a Map,
+    /// Where views belong.
+    pub balancer: &'a mut Balancer,
+    /// The way to the regions.
+    pub gateway: &'a mut Gateway,
+    /// Where this server's mirror last saw an object.
+    pub locate: &'a dyn Fn(ObjectId) -> Option<Sighting>,
+    /// What is giving way now.
+    pub overload: OverloadLevel,
+}
+
+impl Context<'_> {
+    /// Gives the gateway a request. If the mirror lacks the object, it is first sought `near` there.
+    pub(crate) fn submit(
+        &mut self,
+        of: (ConnectionId, Subject),
+        pending: Pending,
+        near: Option<Place>,
+    ) {
+        let hint = || near.map(|place| (self.map.world.land.region_at(place), Version(0)));
+        self.gateway.submit(self.now, of, pending, |id| (self.locate)(id).or_else(hint));
+    }
+
+    /// The same, for a request that changes nothing.
+    pub(crate) fn ask(
+        &mut self,
+        of: (ConnectionId, Subject),
+        (number, errand): (u64, Errand),
+        near: Option<Place>,
+    ) {
+        self.submit(of, Pending::new(errand, number, false), near);
+    }
+
+    /// The stamp to give a client for its coming changes.
+    pub(crate) fn timestamp(&mut self) -> Stamp {
+        // A server that has just woken may not have heard any other's clock yet.
+        *self.clock = self.wall_clock.max(*self.clock);
+        *self.clock
+    }
+
+    /// Where clients reach `server`.
+    pub(crate) fn url_of(&self, server: ServerId) -> Option<&str> {
+        self.map.members.get(&server).map(|member| member.client_url.as_str())
+    }
+
+    /// The different addresses of `servers`.
+    pub(crate) fn urls(&self, servers: impl IntoIterator<Item = ServerId>) -> Vec<String> {
+        let mut urls = Vec::<String>::new();
+        for url in servers.into_iter().filter_map(|server| self.url_of(server)) {
+            if !urls.iter().any(|known| known == url) {
+                urls.push(url.to_owned());
+            }
+        }
+        urls
+    }
+}
+
+/// What all of one server's sessions have in common.
+pub(crate) struct Shared {
+    pub me: ServerId,
+    pub signer: Signer,
+    pub authenticator: Authenticator,
+    pub accounts: Accounts,
+    pub caps: Caps,
+    pub drops_floors: bool,
+    pub counters: SessionCounters,
+    pub to_views: VecDeque<((ServerId, ViewId), ToView)>,
+    /// How many more clients may be asked to move before the next step.
+    pub spare_redirects: usize,
+    /// How many more changes heavy writers may bring before the next step.
+    pub spare_intake: usize,
+    last_number: u64,
+}
+
+impl Shared {
+    pub fn new(
+        Config { me, seed, signer, token_keys, caps, drops_floors }: Config,
+        world: &str,
+    ) -> Self {
+        Self {
+            me,
+            signer,
+            authenticator: Authenticator::new(token_keys, world),
+            accounts: Accounts::new(caps),
+            caps,
+            drops_floors,
+            counters: SessionCounters::default(),
+            to_views: VecDeque::new(),
+            spare_redirects: 0,
+            spare_intake: usize::MAX,
+            last_number: seed,
+        }
+    }
+
+    /// An odd stride from a random start: no repeat here, and almost surely none elsewhere.
+    pub fn fresh_number(&mut self) -> u64 {
+        self.last_number = self.last_number.wrapping_add(0x9E37_79B9_7F4A_7C15);
+        self.last_number
+    }
+}

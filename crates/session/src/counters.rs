@@ -1,0 +1,58 @@
+//! What a server counts of its sessions.
+
+use meridian_protocol::wire::{self, close::Reason};
+use meridian_world::Refusal;
+
+/// More than any of the protocol's codes.
+const CODES: usize = 32;
+
+/// What a server's sessions have done since it started, and how they stand.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SessionCounters {
+    /// Legal changes taken from clients.
+    pub changes: u64,
+    /// Clients asked to move their connection.
+    pub redirects: u64,
+    /// Viewers that came from another connection with their sets, after losing it.
+    pub resumes: u64,
+    /// Views that were given up, since their server failed or a frame was lost.
+    pub lost_views: u64,
+    /// Logins refused for overload.
+    pub refused_logins: u64,
+    /// Connections open now.
+    pub connections: usize,
+    /// Those of them whose frames come from another server.
+    pub relayed: usize,
+    /// Those of them that want frames, and have no view that writes any.
+    pub unplaced: usize,
+    refusals: [u64; CODES],
+    closes: [u64; CODES],
+}
+
+impl SessionCounters {
+    /// Changes, reads and scans refused, under each of the protocol's codes.
+    pub fn refusals(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        by_name(self.refusals, wire::Refusal::as_str_name)
+    }
+
+    /// Connections closed, under each of the protocol's reasons.
+    pub fn closes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        by_name(self.closes, Reason::as_str_name)
+    }
+
+    pub(crate) fn count_refusal(&mut self, refusal: Option<Refusal>) {
+        refusal.into_iter().for_each(|it| self.refusals[wire::Refusal::from(it) as usize] += 1);
+    }
+
+    pub(crate) fn count_close(&mut self, reason: Reason) {
+        self.closes[reason as usize] += 1;
+    }
+}
+
+fn by_name<Code: TryFrom<i32>>(
+    counts: [u64; CODES],
+    name: fn(&Code) -> &'static str,
+) -> impl Iterator<Item = (&'static str, u64)> {
+    let named = move |(code, count)| Some((name(&Code::try_from(code).ok()?), count));
+    (0..).zip(counts).skip(1).filter_map(named)
+}

@@ -1,0 +1,89 @@
+//! How a connection starts: the Greeting, and the Hello that makes it a session's.
+
+use meridian_balancer::OverloadLevel;
+use meridian_gateway::ConnectionId;
+use meridian_protocol::{
+    PROTOCOL,
+    wire::{self, Notice, close::Reason},
+};
+use meridian_region::WriterId;
+use meridian_world::{Moment, ObjectId, Place, Refusal};
+
+use crate::{
+    Context, avatar::Avatar, context::Shared, farewell::Farewell, redirects::read_transfer,
+    round_trip::RoundTrip, session::Session, signer::Ticket, viewing::Viewing,
+};
+
+/// Puts the Greeting in `notice`.
+pub(crate) fn greet(notice: &mut Notice, cx: &mut Context, shared: &mut Shared) {
+    let ticket = Ticket { number: shared.fresh_number(), bearer: None };
+    notice.greeting =
+        Some(wire::Greeting { protocol: PROTOCOL, ticket: shared.signer.sign_ticket(ticket) });
+    notice.timestamp = shared.signer.sign_timestamp(cx.timestamp());
+}
+
+/// Judges a Hello on a connection that was greeted at some time, and puts the Welcome in `notice`.
+pub(crate) fn welcome(
+    (id, greeted_at): (ConnectionId, Moment),
+    hello: &wire::Hello,
+    notice: &mut Notice,
+    cx: &mut Context,
+    shared: &mut Shared,
+) -> Result<Session, Farewell> {
+    if hello.protocol != PROTOCOL {
+        let problem = format!("this server speaks protocol {PROTOCOL}, not {}", hello.protocol);
+        return Err(Farewell(Reason::WrongProtocol, problem));
+    }
+    let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
+    let who = shared.authenticator.authenticate((cx.now, cx.wall_clock), &hello.token, avatar)?;
+    shared.accounts.charge_hello(cx.now, &who)?;
+    if avatar > Some(ObjectId::MAX) {
+        return Err(Farewell::malformed(&format!("the avatar's id is bad: {}", Refusal::BadId)));
+    }
+    let bearer = (who.fingerprint(), avatar);
+    let ticket = shared
+        .signer
+        .check_ticket(&hello.ticket)
+        .filter(|it| it.bearer.is_none_or(|it| it == bearer));
+    let problem = "the ticket is not this cluster's, or not this login's; start a new session";
+    let ticket = ticket.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
+    let transfer = match &hello.transfer[..] {
+        [] => None,
+        transfer => {
+            Some(read_transfer(transfer).filter(|_| avatar.is_some()).ok_or_else(|| {
+                Farewell::malformed("the transfer is not from a Redirect to this viewer")
+            })?)
+        }
+    };
+    let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));
+    if ticket.bearer.is_none() && avatar.is_some() && refuses_logins(near, ticket.number >> 16, cx)
+    {
+        shared.counters.refused_logins += 1;
+        return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));
+    }
+
+    notice.servers = cx.urls(cx.balancer.fallbacks());
+    notice.welcome = Some(wire::Welcome {
+        ticket: shared.signer.sign_ticket(Ticket { bearer: Some(bearer), ..ticket }),
+        world: Some((&cx.map.world).into()),
+        window: who.window(),
+        copies: cx.map.copies() as u32,
+        features: 0,
+    });
+    let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
+    let mut viewing = avatar.map(|avatar| {
+        let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
+        Viewing::new(cx.now, (id, writer), Avatar::new(cx.now, avatar, near), round_trip)
+    });
+    viewing.iter_mut().zip(transfer).for_each(|(viewing, from)| viewing.adopt(from, shared));
+    shared.accounts.connect(&who);
+    cx.gateway.open(id, writer);
+    Ok(Session::new(cx.now, id, who, viewing))
+}
+
+/// Whether this server, or the one that would compute the view, is too overloaded for a new player.
+fn refuses_logins(near: Option<Place>, lot: u64, cx: &Context) -> bool {
+    let view_server =
+        near.and_then(|place| cx.balancer.presence_of(cx.balancer.server_for(place, lot)?));
+    cx.overload >= OverloadLevel::RefusingLogins || view_server.is_some_and(|it| it.refuses_logins)
+}

@@ -1,0 +1,32 @@
+//! Clients' connections: their logins, their requests, and where their views are.
+//!
+//! Any server can hold any session. A session sends its changes through the gateway, and passes on
+//! the frames of a view that may run on any server. It never mirrors anything, so nothing that a
+//! client says or does can make a mirror larger.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod avatar;
+mod connection;
+mod context;
+mod counters;
+mod farewell;
+mod greeter;
+mod line;
+mod redirects;
+mod requests;
+mod round_trip;
+mod session;
+mod sessions;
+mod sight_checks;
+mod signer;
+mod table;
+mod view_link;
+mod viewing;
+
+pub use connection::Connection;
+pub use context::{Config, Context};
+pub use counters::SessionCounters;
+pub use line::Outlet;
+pub use sessions::Sessions;
+pub use signer::Signer;

@@ -1,0 +1,110 @@
+//! The way to one client, and what is waiting to go out on it.
+
+use std::time::Duration;
+
+use meridian_protocol::{join_notice, wire::Notice};
+use meridian_view::prefetch;
+use meridian_world::Moment;
+
+/// A client this far behind gets no more frames until it has caught up, and then the newest state.
+const MAX_BACKLOG_BYTES: usize = 32 << 10;
+/// A viewer's answers wait this many steps for a frame to ride with, which is just over a tick.
+const PATIENCE_STEPS: u32 = 6;
+/// A client hears something at least this often, so that it can tell when it has lost its server.
+/// It is counted in steps, so that slow steps make no more messages.
+const KEEP_ALIVE_STEPS: u32 = 9;
+/// However slow the steps are, this is well under the silence that a client puts up with.
+const LONGEST_SILENCE: Duration = Duration::from_millis(500);
+
+/// One client's socket.
+pub trait Outlet: Send {
+    /// Sends one message, which is its parts joined. It never blocks, and keeps what the network
+    /// won't take yet.
+    fn send(&mut self, message: [&[u8]; 2]);
+    /// How much has been kept.
+    fn backlog_bytes(&self) -> usize;
+}
+
+pub(crate) struct Line<O> {
+    outlet: O,
+    /// What goes out with the next message.
+    pub notice: Notice,
+    spoke_at: Moment,
+    silent_steps: u32,
+    backed_up_since: Option<Moment>,
+    /// The client has been sent its last message.
+    is_muted: bool,
+}
+
+impl<O> Line<O> {
+    pub fn new(now: Moment, outlet: O) -> Self {
+        Self {
+            outlet,
+            notice: Notice::default(),
+            spoke_at: now,
+            silent_steps: 0,
+            backed_up_since: None,
+            is_muted: false,
+        }
+    }
+
+    pub fn outlet_mut(&mut self) -> &mut O {
+        &mut self.outlet
+    }
+
+    pub fn into_outlet(self) -> O {
+        self.outlet
+    }
+
+    /// For how long the client has been too far behind for frames, if it is.
+    pub fn backed_up_for(&self, now: Moment) -> Option<Duration> {
+        self.backed_up_since.map(|then| now - then)
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(self.notice.answered.as_slice());
+        prefetch(self.notice.outcomes.as_slice());
+    }
+}
+
+impl<O: Outlet> Line<O> {
+    pub fn is_backed_up(&self) -> bool {
+        self.outlet.backlog_bytes() > MAX_BACKLOG_BYTES
+    }
+
+    /// Sends the notice now, followed by `frame`, which may be empty.
+    pub fn send(&mut self, now: Moment, frame: &[u8], buffer: &mut Vec<u8>) {
+        if !self.is_muted {
+            buffer.clear();
+            join_notice(&self.notice, buffer);
+            self.outlet.send([buffer, frame]);
+        }
+        prost::Message::clear(&mut self.notice);
+        (self.spoke_at, self.silent_steps) = (now, 0);
+    }
+
+    /// Sends the notice now, with no frame.
+    pub fn speak(&mut self, now: Moment) {
+        self.send(now, &[], &mut Vec::new());
+    }
+
+    /// Sends the notice, and nothing ever after.
+    pub fn speak_last(&mut self, now: Moment) {
+        self.speak(now);
+        self.is_muted = true;
+    }
+
+    /// A step has ended. Sends the notice if it has waited long enough, or a sign of life.
+    pub fn end_step(&mut self, now: Moment, expects_frames: bool, buffer: &mut Vec<u8>) {
+        self.silent_steps += 1;
+        let is_backed_up = self.is_backed_up();
+        self.backed_up_since = is_backed_up.then(|| self.backed_up_since.unwrap_or(now));
+        let has_waited = !expects_frames || self.silent_steps > PATIENCE_STEPS;
+        let is_due = self.silent_steps > KEEP_ALIVE_STEPS
+            || now - self.spoke_at >= LONGEST_SILENCE
+            || has_waited && self.notice != Notice::default();
+        if is_due && !is_backed_up {
+            self.send(now, &[], buffer);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! When a client is asked to move its connection. Nothing depends on its doing so.
+
+use std::time::Duration;
+
+use meridian_mesh::{Health, Work};
+use meridian_protocol::wire::Redirect;
+use meridian_world::{Moment, ServerId};
+
+use crate::{Context, context::Shared, view_link::ViewLink};
+
+/// A view is followed once it has stayed on one server this long.
+const SETTLED_AFTER: Duration = Duration::from_millis(500);
+/// A client gives a move up after 4 s. One that has stayed is asked again after this long, and
+/// then after twice as long each time.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+const LAST_PATIENCE: Duration = Duration::from_secs(160);
+/// A client that ought to leave is reminded this often, each time of other servers.
+const REMINDER: Duration = Duration::from_secs(1);
+/// A client that has just arrived is not sent on for the sake of load.
+const SETTLING_IN: Duration = Duration::from_secs(1);
+/// The most servers in one Redirect.
+const MAX_URLS: usize = 3;
+
+pub(crate) struct Redirects {
+    /// The view that the client was last asked to follow, and when to ask that again.
+    following: Option<(ServerId, Moment)>,
+    patience: Duration,
+    /// Until then it isn't asked to leave.
+    stays_until: Moment,
+}
+
+impl Redirects {
+    pub fn new(now: Moment) -> Self {
+        Self { following: None, patience: FIRST_PATIENCE, stays_until: now + SETTLING_IN }
+    }
+
+    /// The Redirect that is due, if any. A viewer has a `link`, and `work` is that of its changes.
+    pub fn review(
+        &mut self,
+        link: Option<&ViewLink>,
+        work: Work,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Option<Redirect> {
+        let lot = shared.fresh_number() >> 16;
+        if cx.balancer.is_cut_off() {
+            return self.leave(cx.balancer.refuges(), lot, cx);
+        } else if shared.spare_redirects == 0 {
+            return None;
+        }
+        let redirect = match link {
+            Some(link) => self.review_viewer(link, lot, cx, shared.me),
+            None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
+            None if cx.now < self.stays_until => None,
+            None => {
+                let lighter = cx.balancer.shed_writer(cx.now, work, lot);
+                self.leave(
+                    lighter
+                        .filter(|&it| cx.url_of(it) != cx.url_of(shared.me))
+                        .into_iter()
+                        .collect(),
+                    lot,
+                    cx,
+                )
+            }
+        };
+        redirect.inspect(|_| shared.spare_redirects -= 1)
+    }
+
+    fn review_viewer(
+        &mut self,
+        link: &ViewLink,
+        lot: u64,
+        cx: &Context,
+        me: ServerId,
+    ) -> Option<Redirect> {
+        let (server, id) = match link {
+            ViewLink::Live(live) if live.at.0 == me || cx.now - live.since < SETTLED_AFTER => {
+                return None;
+            }
+            ViewLink::Live(live) => live.at,
+            ViewLink::Idle { .. } if cx.balancer.is_draining() => {
+                return self.leave(cx.balancer.refuges(), lot, cx);
+            }
+            _ => return None,
+        };
+        let is_healthy =
+            cx.balancer.presence_of(server).is_some_and(|it| it.health == Health::Healthy);
+        let url = cx.url_of(server).filter(|&url| is_healthy && Some(url) != cx.url_of(me));
+        let asked_until =
+            self.following.filter(|(asked, _)| *asked == server).map(|(_, until)| until);
+        let has_stayed = asked_until.is_some_and(|until| cx.now >= until);
+        if cx.balancer.is_draining() && (url.is_none() || has_stayed) {
+            return self.leave(cx.balancer.refuges(), lot, cx);
+        }
+        let url = url.filter(|_| asked_until.is_none() || has_stayed)?;
+        self.patience =
+            if has_stayed { LAST_PATIENCE.min(2 * self.patience) } else { FIRST_PATIENCE };
+        self.following = Some((server, cx.now + self.patience));
+        let transfer = postcard::to_stdvec(&(me, id.number)).expect("plain data");
+        Some(Redirect { urls: vec![url.to_owned()], transfer })
+    }
+
+    fn leave(&mut self, mut servers: Vec<ServerId>, lot: u64, cx: &Context) -> Option<Redirect> {
+        let first = lot.checked_rem(servers.len() as u64).filter(|_| cx.now >= self.stays_until)?;
+        servers.rotate_left(first as usize);
+        self.stays_until = cx.now + REMINDER;
+        Some(Redirect { urls: cx.urls(servers.into_iter().take(MAX_URLS)), transfer: Vec::new() })
+    }
+}
+
+/// The server and the view that a Redirect's `transfer` names.
+pub(crate) fn read_transfer(transfer: &[u8]) -> Option<(ServerId, u64)> {
+    postcard::from_bytes(transfer).ok()
+}

@@ -1,0 +1,209 @@
+//! One connection's changes, reads and scans, from the client to the gateway and back.
+
+use meridian_access::Identity;
+use meridian_gateway::{ConnectionId, Pending, Subject};
+use meridian_mesh::Work;
+use meridian_protocol::wire::{self, Notice, close::Reason};
+use meridian_region::{Contents, Errand, Pace};
+use meridian_world::{Change, Edit, Moment, Object, Outcome, Refusal};
+
+use crate::{Context, SessionCounters, avatar::Avatar, context::Shared, farewell::Farewell};
+
+const MAX_READS_WAITING: usize = 256;
+/// Carrying one change keeps the front's own thread as busy as this many bytes of frames do.
+const CHANGE_WORK: Work = 1000;
+/// Work is counted for so many seconds.
+const WORK_PERIOD_S: f32 = 0.1;
+
+pub(crate) struct Requests {
+    connection: ConnectionId,
+    has_named_a_timestamp: bool,
+    last_sequence: u64,
+    changes_taken: u64,
+    answers_given: u64,
+    reads_waiting: usize,
+    /// When it was last weighed, and how many changes had been taken by then.
+    weighed: (Moment, u64),
+    /// The work of its recent changes, smoothed.
+    work: Work,
+}
+
+impl Requests {
+    pub fn new(now: Moment, connection: ConnectionId) -> Self {
+        Self {
+            connection,
+            has_named_a_timestamp: false,
+            last_sequence: 0,
+            changes_taken: 0,
+            answers_given: 0,
+            reads_waiting: 0,
+            weighed: (now, 0),
+            work: 0,
+        }
+    }
+
+    /// Checks all of a Submit before any of it is sent on, since a bad message changes nothing.
+    pub fn accept(
+        &mut self,
+        who: &Identity,
+        submit: wire::Submit,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<Vec<(u64, Change)>, Farewell> {
+        if submit.answers_read > self.answers_given {
+            return Err(Farewell::malformed("a Submit counts more answers than were sent"));
+        }
+        self.changes_taken += submit.changes.len() as u64;
+        let window = who.window();
+        if self.changes_taken - submit.answers_read > window.into() {
+            let problem =
+                format!("more than {window} changes await their answers; read those first");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        let timestamp = shared.signer.check_timestamp(&submit.timestamp);
+        self.has_named_a_timestamp |= timestamp.is_some();
+        if timestamp.is_none() && !submit.timestamp.is_empty() {
+            let problem = "the timestamp was not signed by this cluster; start a new session";
+            return Err(Farewell::new(Reason::BadTicket, problem));
+        } else if !self.has_named_a_timestamp && !submit.changes.is_empty() {
+            return Err(Farewell::malformed("the first Submit on a connection names a timestamp"));
+        }
+        *cx.clock = timestamp.unwrap_or_default().max(*cx.clock);
+        let mut changes = Vec::with_capacity(submit.changes.len());
+        for change in submit.changes {
+            if change.sequence <= std::mem::replace(&mut self.last_sequence, change.sequence) {
+                return Err(Farewell::malformed("sequence numbers must rise, starting from 1"));
+            }
+            changes.push((change.sequence, Change::try_from(change)?));
+        }
+        shared.accounts.charge_changes(cx.now, who, changes.iter().map(|(_, change)| change))?;
+        shared.spare_intake = shared.spare_intake.saturating_sub(changes.len());
+        cx.gateway.begin_submit(
+            self.connection,
+            (submit.answers_read, timestamp),
+            changes.iter().map(|(_, it)| it.id),
+        );
+        Ok(changes)
+    }
+
+    /// Sends a change on to its region, or says why it is refused here and now.
+    pub fn forward(
+        &self,
+        (who, avatar): (&Identity, Option<&mut Avatar>),
+        (sequence, change, is_resent): (u64, Change, bool),
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Refusal> {
+        let permit = shared.accounts.permit(who, avatar.as_deref().map(Avatar::id), &change);
+        let avatar = avatar.filter(|avatar| avatar.id() == change.id);
+        let as_avatar = avatar.is_some();
+        change.validate(&cx.map.world.land)?;
+        // Every server refuses the same changes for any other reason, but caps may differ. So a
+        // change over a cap goes to its region, which knows whether an earlier copy was made.
+        let is_over_limit = match (&change.edit, permit) {
+            (Edit::Login(..), _) if !as_avatar => return Err(Refusal::Forbidden),
+            (_, Err(Refusal::OverLimit)) => true,
+            (_, permit) => permit.map(|()| false)?,
+        };
+        // A login starts at the id's home, wherever the avatar is to appear.
+        let near = avatar
+            .as_deref()
+            .and_then(Avatar::place)
+            .filter(|_| !matches!(change.edit, Edit::Login(..)));
+        avatar
+            .into_iter()
+            .filter(|_| !is_over_limit)
+            .for_each(|avatar| avatar.note_change(cx.now, sequence, &change));
+        let caps = &shared.caps;
+        let pace =
+            caps.speed_mm_per_s.filter(|_| as_avatar && who.is_player()).map(|speed_mm_per_s| {
+                let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
+                Box::new(Pace { at: cx.wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst })
+            });
+        let subject = Subject::Object(change.id);
+        let errand = Errand::Change {
+            change,
+            sequence,
+            retry_depth: 0,
+            age_ms: 0,
+            as_avatar,
+            pace,
+            is_over_limit,
+        };
+        cx.submit((self.connection, subject), Pending::new(errand, sequence, is_resent), near);
+        shared.counters.changes += 1;
+        Ok(())
+    }
+
+    /// Gives the answer to a change, and returns how many were given before it.
+    pub fn answer(
+        &mut self,
+        sequence: u64,
+        outcome: Outcome,
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) -> u64 {
+        notice.push_answer(sequence, outcome);
+        counters.count_refusal(outcome.err());
+        self.answers_given += 1;
+        self.answers_given - 1
+    }
+
+    /// Counts a read or a scan until its answer is given.
+    pub fn begin_read(&mut self, notice: &Notice) -> Result<(), Farewell> {
+        self.reads_waiting += 1;
+        if self.reads_waiting + notice.readings.len() + notice.scans.len() > MAX_READS_WAITING {
+            let problem = format!("more than {MAX_READS_WAITING} reads await their answers");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        Ok(())
+    }
+
+    pub fn answer_read(
+        &mut self,
+        request: u64,
+        result: Result<&Object, Refusal>,
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) {
+        let (refusal, object) =
+            (self.end_read(result.err(), counters), result.ok().map(Into::into));
+        notice.readings.push(wire::Reading { request, refusal, object });
+    }
+
+    pub fn answer_scan(
+        &mut self,
+        request: u64,
+        result: Result<&Contents, Refusal>,
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) {
+        let nothing = Contents::default();
+        let Contents { owned, departed, away, avatars, .. } = result.unwrap_or(&nothing);
+        notice.scans.push(wire::Scanned {
+            request,
+            refusal: self.end_read(result.err(), counters),
+            owned: owned.iter().map(Into::into).collect(),
+            departed: departed.iter().map(Into::into).collect(),
+            away: away.iter().map(|id| id.0).collect(),
+            avatars: avatars.iter().map(|id| id.0).collect(),
+        });
+    }
+
+    /// Returns the refusal's code.
+    fn end_read(&mut self, refusal: Option<Refusal>, counters: &mut SessionCounters) -> i32 {
+        self.reads_waiting -= 1;
+        counters.count_refusal(refusal);
+        refusal.map_or(wire::Refusal::None, Into::into).into()
+    }
+
+    /// The work of its recent changes. Call it once for each review.
+    pub fn weigh(&mut self, now: Moment) -> Work {
+        let (then, taken) = std::mem::replace(&mut self.weighed, (now, self.changes_taken));
+        // Slow steps gather more changes between two reviews, which doesn't make the writer heavier.
+        let periods = ((now - then).as_secs_f32() / WORK_PERIOD_S).max(1.0);
+        let changes = ((self.changes_taken - taken) as f32 / periods).round() as Work;
+        self.work = (7 * self.work + changes * CHANGE_WORK) / 8;
+        self.work
+    }
+}

@@ -1,0 +1,446 @@
+//! One welcomed client: what it may say, and what it is told.
+
+use std::{mem, time::Duration};
+
+use meridian_access::Identity;
+use meridian_gateway::{ConnectionId, Pending, Subject};
+use meridian_protocol::{
+    Malformed,
+    wire::{self, Notice, close::Reason, request::Kind},
+};
+use meridian_region::{Answer, Errand};
+use meridian_relay::{FrameHeader, FromView};
+use meridian_world::{Moment, Object, ObjectId, Place, Refusal, RegionId, ServerId, World};
+use prost::Message;
+
+use crate::{
+    Context, Outlet, SessionCounters, Signer,
+    context::Shared,
+    farewell::Farewell,
+    line::Line,
+    redirects::Redirects,
+    requests::Requests,
+    sight_checks::SightChecks,
+    view_link::{Gap, ViewLink},
+    viewing::Viewing,
+};
+
+/// A request can take fifty times as much memory once it is decoded.
+const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
+const MAX_BACKED_UP: Duration = Duration::from_secs(15);
+const TIMESTAMP_EVERY: Duration = Duration::from_secs(10);
+
+pub(crate) struct Session {
+    id: ConnectionId,
+    who: Identity,
+    requests: Requests,
+    viewing: Option<Viewing>,
+    sight_checks: SightChecks,
+    redirects: Redirects,
+    next_timestamp: Moment,
+    /// What the client was last told.
+    is_throttled: bool,
+    is_pushed_back: bool,
+    warned_of: Vec<RegionId>,
+}
+
+/// A request in which all but a Watch is skipped unread.
+#[derive(prost::Message)]
+struct OnlyWatch {
+    #[prost(message, optional, tag = "2")]
+    watch: Option<wire::Watch>,
+}
+
+impl Session {
+    pub fn new(now: Moment, id: ConnectionId, who: Identity, viewing: Option<Viewing>) -> Self {
+        Self {
+            id,
+            who,
+            requests: Requests::new(now, id),
+            viewing,
+            sight_checks: SightChecks::default(),
+            redirects: Redirects::new(now),
+            next_timestamp: now + TIMESTAMP_EVERY,
+            is_throttled: false,
+            is_pushed_back: false,
+            warned_of: Vec::new(),
+        }
+    }
+
+    pub fn who(&self) -> &Identity {
+        &self.who
+    }
+
+    pub fn viewing(&self) -> Option<&Viewing> {
+        self.viewing.as_ref()
+    }
+
+    /// Takes any message after the Hello.
+    pub fn serve<O: Outlet>(
+        &mut self,
+        bytes: &[u8],
+        line: &mut Line<O>,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        shared.accounts.charge_message(cx.now, &self.who, bytes.len())?;
+        match (self.decode(bytes)?, &mut self.viewing) {
+            (Some(Kind::Submit(submit)), _) => self.submit(submit, &mut line.notice, cx, shared)?,
+            (Some(Kind::Read(read)), _) => self.read(read, &mut line.notice, cx, shared)?,
+            (Some(Kind::Scan(scan)), _) => self.scan(scan, &mut line.notice, cx, shared)?,
+            (Some(Kind::Renew(renew)), _) => self.renew(&renew.token, cx, shared)?,
+            (Some(Kind::Watch(watch)), Some(viewing)) => {
+                shared.accounts.charge_watch(cx.now, &self.who)?;
+                viewing.watch(watch, cx, shared)?;
+            }
+            (Some(Kind::SetBudget(it)), Some(viewing)) => viewing.set_budget(it.bytes_per_s),
+            (Some(Kind::Pong(it)), Some(viewing)) => {
+                viewing.round_trip.handle_pong(cx.now, it.ping)
+            }
+            (Some(Kind::SetBudget(_) | Kind::Pong(_)), None) => {}
+            (Some(Kind::Watch(_)), None) => {
+                return Err(Farewell::malformed("only a client with an avatar sends a Watch"));
+            }
+            (Some(Kind::Hello(_)), _) => {
+                return Err(Farewell::malformed("a connection has one Hello"));
+            }
+            (None, _) => {
+                return Err(Farewell::malformed("a request is empty, or of an unknown kind"));
+            }
+        }
+        // A teleport can't wait for the next review, or for its own commit.
+        self.viewing.iter_mut().for_each(|viewing| viewing.steer(line.is_backed_up(), cx, shared));
+        Ok(())
+    }
+
+    /// Nothing that a player sends may be long, but for its one Watch.
+    fn decode(&self, bytes: &[u8]) -> Result<Option<Kind>, Farewell> {
+        if bytes.len() <= MAX_PLAYER_REQUEST_BYTES || !self.who.is_player() {
+            return Ok(wire::Request::decode(bytes).map_err(Malformed::from)?.kind);
+        }
+        if !matches!(self.viewing().map(Viewing::link), Some(ViewLink::Unwatched { .. })) {
+            let problem =
+                format!("a player's request may have {MAX_PLAYER_REQUEST_BYTES} bytes; split it");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        Ok(OnlyWatch::decode(bytes).map_err(Malformed::from)?.watch.map(Kind::Watch))
+    }
+
+    fn submit(
+        &mut self,
+        submit: wire::Submit,
+        notice: &mut Notice,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        let is_resent = submit.resent;
+        for (sequence, change) in self.requests.accept(&self.who, submit, cx, shared)? {
+            let from = (&self.who, self.viewing.as_mut().map(|viewing| &mut viewing.avatar));
+            if let Err(refusal) =
+                self.requests.forward(from, (sequence, change, is_resent), cx, shared)
+            {
+                self.requests.answer(sequence, Err(refusal), notice, &mut shared.counters);
+            }
+        }
+        Ok(())
+    }
+
+    fn read(
+        &mut self,
+        wire::Read { request, id }: wire::Read,
+        notice: &mut Notice,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        self.requests.begin_read(notice)?;
+        let id = ObjectId(id);
+        if self.who.grant().may_read(id) {
+            cx.ask((self.id, Subject::Object(id)), (request, Errand::Read(id)), None);
+        } else if let Some(viewing) = &self.viewing {
+            self.sight_checks.push(cx.now, request, id);
+            viewing.ask_if_seen(id, shared);
+        } else {
+            self.requests.answer_read(
+                request,
+                Err(Refusal::Forbidden),
+                notice,
+                &mut shared.counters,
+            );
+        }
+        Ok(())
+    }
+
+    fn scan(
+        &mut self,
+        wire::Scan { request, region }: wire::Scan,
+        notice: &mut Notice,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        if !cx.map.world.land.has(RegionId(region)) {
+            return Err(Farewell::malformed("a Scan names a region that is not on the land"));
+        }
+        self.requests.begin_read(notice)?;
+        if self.who.grant().may_scan() {
+            cx.ask((self.id, Subject::Region(RegionId(region))), (request, Errand::Scan), None);
+        } else {
+            self.requests.answer_scan(
+                request,
+                Err(Refusal::Forbidden),
+                notice,
+                &mut shared.counters,
+            );
+        }
+        Ok(())
+    }
+
+    fn renew(&mut self, token: &str, cx: &Context, shared: &mut Shared) -> Result<(), Farewell> {
+        let avatar = self.viewing().map(|viewing| viewing.avatar.id());
+        let who = shared.authenticator.authenticate((cx.now, cx.wall_clock), token, avatar)?;
+        if who.fingerprint() != self.who.fingerprint() {
+            return Err(Farewell::new(
+                Reason::BadTicket,
+                "the new token has other claims; start a new session",
+            ));
+        }
+        self.who = who;
+        Ok(())
+    }
+
+    /// Passes on a region's answer, or with `None` the news that the region has stopped. Returns how
+    /// many changes had been answered before.
+    pub fn reply(
+        &mut self,
+        (now, world): (Moment, &World),
+        (pending, answer): (Pending, Option<Answer>),
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) -> u64 {
+        let (request, avatar) = (pending.number, self.viewing.as_mut().map(|it| &mut it.avatar));
+        match (pending.errand, answer) {
+            (Errand::Change { change, as_avatar, .. }, answer) => {
+                let (outcome, region) = match answer {
+                    Some(Answer::Changed(outcome, region)) => {
+                        (outcome, Some((region, &world.land)))
+                    }
+                    _ => (Err(Refusal::Unavailable), None),
+                };
+                if let Some(avatar) = avatar.filter(|_| as_avatar) {
+                    avatar.note_answer(now, (request, &change), outcome, region);
+                }
+                return self.requests.answer(request, outcome, notice, counters);
+            }
+            (Errand::Touch(_), Some(Answer::Touched(it))) => {
+                avatar.into_iter().for_each(|avatar| avatar.note_touch(now, Some(it)))
+            }
+            (Errand::Touch(_), Some(Answer::Unmet)) => {
+                avatar.into_iter().for_each(|avatar| avatar.note_touch(now, None))
+            }
+            (Errand::Touch(_), _) => {}
+            (Errand::Read(id), Some(Answer::Read(found))) => {
+                let result = self.judge_reading(id, found.as_deref(), world);
+                self.requests.answer_read(request, result, notice, counters);
+            }
+            (Errand::Read(_), _) => {
+                self.requests.answer_read(request, Err(Refusal::Unavailable), notice, counters)
+            }
+            (Errand::Scan, Some(Answer::Scanned(all))) => {
+                self.requests.answer_scan(request, Ok(&all), notice, counters)
+            }
+            (Errand::Scan, _) => {
+                self.requests.answer_scan(request, Err(Refusal::Unavailable), notice, counters)
+            }
+        }
+        0
+    }
+
+    /// An object may have left a player's sight since its view was asked.
+    fn judge_reading<'a>(
+        &self,
+        id: ObjectId,
+        found: Option<&'a Object>,
+        world: &World,
+    ) -> Result<&'a Object, Refusal> {
+        if self.who.grant().may_read(id) {
+            return found.ok_or(Refusal::UnknownId);
+        }
+        let is_seen = |it: &&Object| {
+            self.sight_checks.eye().is_some_and(|from| world.threshold.is_visible(&it.pose, from))
+        };
+        found.filter(is_seen).ok_or(Refusal::Forbidden)
+    }
+
+    /// Tells the client, once, that a region has stopped.
+    pub fn warn(&mut self, stopped: RegionId, notice: &mut Notice) {
+        if !self.warned_of.contains(&stopped) {
+            self.warned_of.push(stopped);
+            notice.stopped_regions.push(stopped.0);
+        }
+    }
+
+    /// Takes a message from the session's newest view.
+    pub fn hear<O: Outlet>(
+        &mut self,
+        message: FromView,
+        line: &mut Line<O>,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        let Some(viewing) = &mut self.viewing else { return Ok(()) };
+        let outcome = match message {
+            FromView::Frame(header, frame) => {
+                *cx.clock = header.floor.max(*cx.clock);
+                self.send_frame(
+                    (cx.now, shared.me, &shared.signer),
+                    (header, &frame),
+                    line,
+                    &mut Vec::new(),
+                )
+            }
+            FromView::Status { frames } => viewing.link().expect(frames),
+            FromView::Ended(ending) => Ok(viewing.handle_ending(cx.now, *ending)?),
+            FromView::Adopted { frames, avatar } => {
+                Ok(viewing.handle_adoption(cx.now, frames, avatar))
+            }
+            FromView::Moved { frames } => viewing.link().expect(frames).map(|()| {
+                viewing.handle_move(cx.now);
+                line.notice.moved = true;
+                line.speak_last(cx.now);
+            }),
+            FromView::Seen(id, from) => {
+                Ok(self.finish_sight_check(id, from, &mut line.notice, cx, shared))
+            }
+            FromView::Unknown => Err(Gap),
+        };
+        if outcome.is_err() {
+            self.abandon_view(line, cx, shared)
+        } else {
+            self.attend(line, cx, shared)
+        }
+    }
+
+    fn finish_sight_check(
+        &mut self,
+        id: ObjectId,
+        from: Option<Place>,
+        notice: &mut Notice,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) {
+        for request in self.sight_checks.take(id, from) {
+            match from {
+                Some(_) => {
+                    cx.ask((self.id, Subject::Object(id)), (request, Errand::Read(id)), from)
+                }
+                None => self.requests.answer_read(
+                    request,
+                    Err(Refusal::Forbidden),
+                    notice,
+                    &mut shared.counters,
+                ),
+            }
+        }
+    }
+
+    /// Sends the client its view's next frame, with whatever else is waiting.
+    pub fn send_frame<O: Outlet>(
+        &mut self,
+        (now, me, signer): (Moment, ServerId, &Signer),
+        (header, frame): (FrameHeader, &[u8]),
+        line: &mut Line<O>,
+        buffer: &mut Vec<u8>,
+    ) -> Result<(), Gap> {
+        let viewing = self.viewing.as_mut().ok_or(Gap)?;
+        viewing.take_frame((now, me), &header, frame)?;
+        let notice = &mut line.notice;
+        viewing.round_trip.ping(now, notice);
+        notice.renumber = header.number == 0;
+        signer.sign_floor(header.floor, header.digest, &mut notice.floor);
+        if mem::replace(&mut self.is_throttled, header.is_throttled) != header.is_throttled {
+            notice.throttled = Some(header.is_throttled);
+        }
+        line.send(now, frame, buffer);
+        Ok(())
+    }
+
+    /// Gives the view up for dead, and opens another.
+    pub fn abandon_view<O: Outlet>(
+        &mut self,
+        line: &Line<O>,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        self.viewing.iter_mut().try_for_each(|viewing| viewing.abandon(cx.now, shared))?;
+        self.attend(line, cx, shared)
+    }
+
+    /// Does what can't wait for a review, if the viewer has no view or no avatar.
+    pub fn attend<O: Outlet>(
+        &mut self,
+        line: &Line<O>,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        let Some(viewing) = self.viewing.as_mut().filter(|it| it.needs_attention()) else {
+            return Ok(());
+        };
+        viewing.steer(line.is_backed_up(), cx, shared);
+        viewing.mind_avatar(cx)
+    }
+
+    /// Called ten times a second: is the client well, and in the right place?
+    pub fn review<O: Outlet>(
+        &mut self,
+        is_pushed_back: bool,
+        line: &mut Line<O>,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        if line.backed_up_for(cx.now) > Some(MAX_BACKED_UP) {
+            let problem = "the client reads too slowly; lower its budget, and connect again";
+            return Err(Farewell::new(Reason::TooSlow, problem));
+        }
+        self.who.check_expiry(cx.now)?;
+        if mem::replace(&mut self.is_pushed_back, is_pushed_back) != is_pushed_back {
+            line.notice.pushed_back = Some(is_pushed_back);
+        }
+        if cx.now >= self.next_timestamp {
+            self.next_timestamp = cx.now + TIMESTAMP_EVERY;
+            line.notice.timestamp = shared.signer.sign_timestamp(cx.timestamp());
+        }
+        self.warned_of.retain(|&region| cx.gateway.is_ownerless(region));
+        if let Some(viewing) = &mut self.viewing {
+            viewing.poll(line.is_backed_up(), cx, shared)?;
+            viewing.steer(line.is_backed_up(), cx, shared);
+            viewing.mind_avatar(cx)?;
+            // A player with no avatar sees nothing.
+            let is_blind = viewing.avatar.is_absent();
+            let refusal = if is_blind { Refusal::Forbidden } else { Refusal::Unavailable };
+            for request in self.sight_checks.take_overdue(cx.now, is_blind) {
+                self.requests.answer_read(
+                    request,
+                    Err(refusal),
+                    &mut line.notice,
+                    &mut shared.counters,
+                );
+            }
+            self.sight_checks.objects().for_each(|id| viewing.ask_if_seen(id, shared));
+        }
+        let work = self.requests.weigh(cx.now);
+        cx.balancer.count(None, work);
+        if let Some(redirect) =
+            self.redirects.review(self.viewing.as_ref().map(Viewing::link), work, cx, shared)
+        {
+            line.notice.redirect = Some(redirect);
+            shared.counters.redirects += 1;
+        }
+        Ok(())
+    }
+
+    /// The client has gone.
+    pub fn leave(&mut self, cx: &mut Context, shared: &mut Shared) {
+        self.viewing.iter_mut().for_each(|viewing| viewing.leave(cx, shared));
+        cx.gateway.close(cx.now, self.id);
+        shared.accounts.disconnect(&self.who);
+    }
+}

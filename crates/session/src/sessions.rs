@@ -1,0 +1,281 @@
+//! All of one server's connections, and the rounds that it makes of them.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use meridian_access::Accounts;
+use meridian_balancer::OverloadLevel;
+use meridian_gateway::{ConnectionId, Gateway, Pending};
+use meridian_region::Answer;
+use meridian_relay::{FromView, ToView, ViewId};
+use meridian_world::{Moment, RegionId, ServerId, World};
+
+use crate::{
+    Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
+    line::Line, session::Session, table::Table, view_link::ViewLink,
+};
+
+/// So many connections are fetched at a time.
+const LOOKAHEAD: usize = 16;
+/// Each costs two servers a handshake.
+const REDIRECTS_PER_STEP: usize = 10;
+/// How long a client has for its Hello: usually, and while so many others have yet to send theirs.
+const HELLO_TIME: Duration = Duration::from_secs(5);
+const HELLO_TIME_IN_A_FLOOD: Duration = Duration::from_secs(1);
+const FLOOD: usize = 2048;
+/// So many requests waiting for regions are an overload, and so many more are the limit.
+const BACKLOG_REQUESTS: usize = 1 << 17;
+const MAX_WAITING_REQUESTS: usize = 1 << 18;
+/// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
+/// waiting for the other. In pieces, they all work at the same time.
+const CHANGES_PER_STEP: usize = 16_384;
+const MAX_STEPS_OF_INTAKE: usize = 3;
+/// A writer with fewer than this waiting is never pushed back.
+const LIGHT_WRITER_REQUESTS: usize = 64;
+
+/// One server's clients.
+pub struct Sessions<O> {
+    table: Table<O>,
+    shared: Shared,
+    /// Connections that have yet to say Hello.
+    strangers: BTreeSet<ConnectionId>,
+    /// Viewers that may have no view or no avatar. Their sets are growing old, so they are attended
+    /// to in every step.
+    unplaced: BTreeSet<ConnectionId>,
+    closed: Vec<O>,
+}
+
+impl<O: Outlet> Sessions<O> {
+    /// No clients yet.
+    pub fn new(config: Config, world: &World) -> Self {
+        let shared = Shared::new(config, &world.name);
+        Self {
+            table: Table::new(),
+            shared,
+            strangers: BTreeSet::new(),
+            unplaced: BTreeSet::new(),
+            closed: Vec::new(),
+        }
+    }
+
+    /// A client's WebSocket is open.
+    pub fn handle_connect(&mut self, cx: &mut Context, outlet: O) -> ConnectionId {
+        let id = self.table.insert(cx.now, outlet);
+        self.strangers.insert(id);
+        self.act(cx, id, |connection, cx, shared| connection.await_hello(HELLO_TIME, cx, shared));
+        id
+    }
+
+    /// A client has sent a message. If it is bad, the connection ends with the reason.
+    pub fn handle_message(&mut self, cx: &mut Context, id: ConnectionId, message: &[u8]) {
+        self.strangers.remove(&id);
+        self.act(cx, id, |connection, cx, shared| connection.handle_message(message, cx, shared));
+    }
+
+    /// A client has gone. Its avatar stays for the grace period.
+    pub fn handle_disconnect(&mut self, cx: &mut Context, id: ConnectionId) -> Option<O> {
+        self.end(cx, id, None)
+    }
+
+    /// A view has something to say. One that no session listens to is closed.
+    pub fn handle_view(&mut self, cx: &mut Context, from: (ServerId, ViewId), message: FromView) {
+        let id = from.1.connection;
+        if self.table.get(id).and_then(Connection::view) == Some(from) {
+            self.act_on_session(cx, id, |session, line, cx, shared| {
+                session.hear(message, line, cx, shared)
+            });
+        } else if matches!(message, FromView::Frame(..)) {
+            self.shared.to_views.push_back((from, ToView::Close));
+        }
+    }
+
+    /// `server` has restarted, so the views that were there are gone.
+    pub fn handle_restart(&mut self, cx: &mut Context, server: ServerId) {
+        let was_there = |it: &&Connection<O>| it.view().is_some_and(|(at, _)| at == server);
+        for id in Vec::from_iter(self.table.iter().filter(was_there).map(Connection::id)) {
+            self.act_on_session(cx, id, |session, line, cx, shared| {
+                session.abandon_view(line, cx, shared)
+            });
+        }
+    }
+
+    /// Passes on a region's answer, or with `None` a refusal because the region has stopped.
+    /// Returns how many changes had been answered on the connection before.
+    pub fn handle_answer(
+        &mut self,
+        at: (Moment, &World),
+        to: ConnectionId,
+        reply: (Pending, Option<Answer>),
+    ) -> u64 {
+        // An answer that nobody was sent is never read.
+        let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut) else {
+            return u64::MAX;
+        };
+        let ordinal = session.reply(at, reply, &mut line.notice, &mut self.shared.counters);
+        if session.viewing().is_some_and(|viewing| viewing.needs_attention()) {
+            self.unplaced.insert(to);
+        }
+        ordinal
+    }
+
+    /// A change of this client waits for a region that has stopped.
+    pub fn handle_stopped_region(&mut self, to: ConnectionId, stopped: RegionId) {
+        if let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut) {
+            session.warn(stopped, &mut line.notice);
+        }
+    }
+
+    /// The cluster has other members now, so clients are told where else they can go.
+    pub fn handle_new_members(&mut self, cx: &Context) {
+        let urls = cx.urls(cx.balancer.fallbacks());
+        let lines = self.table.iter_mut().filter_map(Connection::session_mut);
+        lines.for_each(|(_, line)| line.notice.servers.clone_from(&urls));
+    }
+
+    /// Attends to strangers and unplaced viewers, and reviews one in every `of` sessions: a
+    /// different share for each `turn`. So many steps were `missed` before this one.
+    pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
+        self.shared.spare_redirects = REDIRECTS_PER_STEP;
+        // Slow steps must not slow the writers too.
+        self.shared.spare_intake = CHANGES_PER_STEP * MAX_STEPS_OF_INTAKE.min(1 + missed);
+        let patience =
+            if self.strangers.len() >= FLOOD { HELLO_TIME_IN_A_FLOOD } else { HELLO_TIME };
+        for id in self.strangers.clone() {
+            self.act(cx, id, |connection, cx, shared| connection.await_hello(patience, cx, shared));
+        }
+        for id in mem::take(&mut self.unplaced) {
+            self.act_on_session(cx, id, |session, line, cx, shared| {
+                session.attend(line, cx, shared)
+            });
+        }
+        for ids in self.table.share(turn, of).chunks(LOOKAHEAD) {
+            self.prefetch(ids);
+            for &id in ids {
+                let is_pushed_back = !self.wants_input(cx.now, id, cx.gateway, cx.overload);
+                self.act_on_session(cx, id, |session, line, cx, shared| {
+                    session.review(is_pushed_back, line, cx, shared)
+                });
+            }
+        }
+    }
+
+    /// Sends what has waited long enough for a frame, and signs of life.
+    pub fn end_step(&mut self, now: Moment) {
+        let mut buffer = Vec::new();
+        self.table.iter_mut().for_each(|connection| connection.end_step(now, &mut buffer));
+    }
+
+    /// Whether to read from this client. Not reading is how writers are pushed back.
+    pub fn wants_input(
+        &self,
+        now: Moment,
+        id: ConnectionId,
+        gateway: &Gateway,
+        overload: OverloadLevel,
+    ) -> bool {
+        let room = if overload < OverloadLevel::PushingBack {
+            MAX_WAITING_REQUESTS
+        } else {
+            BACKLOG_REQUESTS
+        };
+        let has_room = (gateway.waiting() < room && self.shared.spare_intake > 0)
+            || gateway.waiting_for(id) < LIGHT_WRITER_REQUESTS;
+        let session = self.table.get(id).and_then(Connection::session);
+        has_room && !session.is_some_and(|it| self.shared.accounts.is_ahead_of_rate(now, it.who()))
+    }
+
+    /// Whether so many requests are waiting for regions that the server counts as overloaded.
+    pub fn has_backlog(gateway: &Gateway) -> bool {
+        gateway.waiting() > BACKLOG_REQUESTS
+    }
+
+    /// The next message for a view.
+    pub fn poll_message(&mut self) -> Option<((ServerId, ViewId), ToView)> {
+        self.shared.to_views.pop_front()
+    }
+
+    /// The next connection to close, once its last message has been given a moment to leave.
+    pub fn poll_closed(&mut self) -> Option<O> {
+        self.closed.pop()
+    }
+
+    /// A connection, while it is open.
+    pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut Connection<O>> {
+        self.table.get_mut(id)
+    }
+
+    /// Lends out each connection at most once, so that several threads can write frames.
+    pub fn lend<'a>(&'a mut self) -> impl FnMut(ConnectionId) -> Option<&'a mut Connection<O>> {
+        self.table.lend()
+    }
+
+    /// A hint that these connections are about to be used.
+    pub fn prefetch(&self, ids: &[ConnectionId]) {
+        ids.iter().for_each(|&id| self.table.prefetch(id));
+    }
+
+    /// Whether this client has yet to say Hello.
+    pub fn is_stranger(&self, id: ConnectionId) -> bool {
+        self.strangers.contains(&id)
+    }
+
+    /// How many have yet to.
+    pub fn stranger_count(&self) -> usize {
+        self.strangers.len()
+    }
+
+    /// The players' accounts, which servers compare with each other.
+    pub fn accounts_mut(&mut self) -> &mut Accounts {
+        &mut self.shared.accounts
+    }
+
+    /// What has been done so far, and how things stand.
+    pub fn counters(&self) -> SessionCounters {
+        let mut counters = self.shared.counters;
+        counters.connections = self.table.len();
+        for viewing in self.table.iter().filter_map(|it| it.session()?.viewing()) {
+            match viewing.link() {
+                ViewLink::Live(live) => {
+                    counters.relayed += usize::from(live.at.0 != self.shared.me)
+                }
+                ViewLink::Idle { .. } | ViewLink::Opening { .. } => counters.unplaced += 1,
+                _ => {}
+            }
+        }
+        counters
+    }
+
+    fn act_on_session(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        act: impl FnOnce(&mut Session, &mut Line<O>, &mut Context, &mut Shared) -> Result<(), Farewell>,
+    ) {
+        self.act(cx, id, |connection, cx, shared| {
+            connection
+                .session_mut()
+                .map_or(Ok(()), |(session, line)| act(session, line, cx, shared))
+        });
+    }
+
+    /// Does something to a connection if it is open, and ends it if that fails.
+    fn act(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        act: impl FnOnce(&mut Connection<O>, &mut Context, &mut Shared) -> Result<(), Farewell>,
+    ) {
+        let Some(connection) = self.table.get_mut(id) else { return };
+        match act(connection, cx, &mut self.shared) {
+            Ok(()) => self.unplaced.extend(connection.needs_attention().then_some(id)),
+            Err(farewell) => {
+                let outlet = self.end(cx, id, Some(farewell));
+                self.closed.extend(outlet);
+            }
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context, id: ConnectionId, farewell: Option<Farewell>) -> Option<O> {
+        self.strangers.remove(&id);
+        Some(self.table.remove(id)?.end(farewell, cx, &mut self.shared))
+    }
+}

@@ -1,0 +1,47 @@
+//! A player's reads of other people's objects, which are allowed only for what it can see.
+//!
+//! Its view is asked first, and an unseen object is refused without going to a region, since even
+//! the time that a region takes would tell something.
+
+use std::time::Duration;
+
+use meridian_world::{Moment, ObjectId, Place};
+
+/// A view that has not answered by then is waiting for a region that has stopped.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct SightChecks {
+    /// Reads that wait for the view's word: each request's number, its object, and when it came.
+    waiting: Vec<(u64, ObjectId, Moment)>,
+    eye: Option<Place>,
+}
+
+impl SightChecks {
+    pub fn push(&mut self, now: Moment, request: u64, id: ObjectId) {
+        self.waiting.push((request, id, now));
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
+        self.waiting.iter().map(|(_, id, _)| *id)
+    }
+
+    /// Where the viewer stood when its view last allowed a read.
+    pub fn eye(&self) -> Option<Place> {
+        self.eye
+    }
+
+    /// The view has said that it sees `id` `from` there, or doesn't. Returns the requests for it.
+    pub fn take(&mut self, id: ObjectId, from: Option<Place>) -> Vec<u64> {
+        self.eye = from.or(self.eye);
+        self.waiting.extract_if(.., |(_, it, _)| *it == id).map(|(request, ..)| request).collect()
+    }
+
+    /// Removes and returns the requests that have waited too long, or with `all` every one.
+    pub fn take_overdue(&mut self, now: Moment, all: bool) -> Vec<u64> {
+        self.waiting
+            .extract_if(.., |(.., came)| all || now - *came > PATIENCE)
+            .map(|(request, ..)| request)
+            .collect()
+    }
+}

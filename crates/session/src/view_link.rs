@@ -1,0 +1,129 @@
+//! Where a session's view is, and how the client's set passes from one view to the next.
+//!
+//! A login, a teleport, a walk across a boundary, shedding and a server's death all take one path:
+//! the session comes to have the set, and opens a view with it wherever the avatar now is. A view
+//! that ends hands the set back. For one that may die instead, the session follows the enters and
+//! leaves in the frames that it relays.
+
+use std::{mem, sync::Arc};
+
+use meridian_protocol::{frame::Skimmer, wire::close::Reason};
+use meridian_relay::{Ending, FrameHeader, ViewId};
+use meridian_view::HeldSet;
+use meridian_world::{Moment, ServerId, Stamp};
+
+use crate::{avatar::Destination, farewell::Farewell};
+
+/// A view's server, and this session's name for it.
+pub(crate) type Address = (ServerId, ViewId);
+
+pub(crate) enum ViewLink {
+    /// The client has yet to send its Watch, which it must by then.
+    Unwatched { until: Moment },
+    /// There is no view. One is opened as soon as a server offers room, but not before `not_before`.
+    Idle { held: Arc<HeldSet>, not_before: Moment, advice: Option<ServerId> },
+    /// A view has been asked for, and has yet to write a frame. It can be given up at no cost.
+    Opening { at: Address, held: Arc<HeldSet>, destination: Destination },
+    /// The view of the session's earlier connection has been asked for.
+    Adopting { at: Address },
+    /// Frames are coming.
+    Live(Live),
+    /// Another connection has adopted the view. This one only takes changes until it is closed.
+    Moved { since: Moment },
+}
+
+pub(crate) struct Live {
+    pub at: Address,
+    pub since: Moment,
+    pub frames: u64,
+    /// It has been told to end, and to hand the set back.
+    pub is_stopping: bool,
+    floor: Stamp,
+    /// The set, if the view is on another server. One here can't die alone.
+    copy: Option<Box<Skimmer>>,
+}
+
+/// A frame is missing, so the view is of no more use.
+pub(crate) struct Gap;
+
+impl ViewLink {
+    pub fn idle(now: Moment, held: Arc<HeldSet>) -> Self {
+        Self::Idle { held, not_before: now, advice: None }
+    }
+
+    pub fn adopted(now: Moment, at: Address, frames: u64) -> Self {
+        Self::Live(Live { at, since: now, frames, is_stopping: false, floor: Stamp(0), copy: None })
+    }
+
+    /// The one view that is listened to.
+    pub fn address(&self) -> Option<Address> {
+        match self {
+            Self::Opening { at, .. } | Self::Adopting { at } | Self::Live(Live { at, .. }) => {
+                Some(*at)
+            }
+            Self::Unwatched { .. } | Self::Idle { .. } | Self::Moved { .. } => None,
+        }
+    }
+
+    pub fn live(&self) -> Option<&Live> {
+        if let Self::Live(live) = self { Some(live) } else { None }
+    }
+
+    /// How many frames that view has brought.
+    pub fn frames(&self) -> u64 {
+        self.live().map_or(0, |live| live.frames)
+    }
+
+    /// Checks that no frame is missing, given how many the view says that it has written.
+    pub fn expect(&self, frames: u64) -> Result<(), Gap> {
+        if frames == self.frames() { Ok(()) } else { Err(Gap) }
+    }
+
+    /// Takes the view's next frame, which must then be sent to the client.
+    pub fn take_frame(
+        &mut self,
+        (now, me): (Moment, ServerId),
+        header: &FrameHeader,
+        frame: &[u8],
+    ) -> Result<(), Gap> {
+        self.expect(header.number)?;
+        if let Self::Opening { at, held, .. } = self {
+            let set = held.objects.iter().map(|&(id, known)| (id, known.least_version()));
+            let copy = (at.0 != me).then(|| Box::new(Skimmer::holding(set)));
+            *self = Self::Live(Live {
+                at: *at,
+                since: now,
+                frames: 0,
+                is_stopping: false,
+                floor: held.floor,
+                copy,
+            });
+        }
+        let Self::Live(live) = self else { return Err(Gap) };
+        if live.copy.as_mut().is_some_and(|copy| copy.apply(frame).is_err()) {
+            live.copy = None;
+            return Err(Gap);
+        }
+        (live.frames, live.floor) = (header.number + 1, header.floor);
+        Ok(())
+    }
+
+    /// The view has ended, or with `None` is given up. Returns whether it had written any frame.
+    pub fn end(&mut self, now: Moment, ending: Option<Ending>) -> Result<bool, Farewell> {
+        let ending = ending.filter(|it| self.expect(it.frames).is_ok());
+        let (handed_back, advice) = ending.map_or((None, None), |it| (it.held, it.next));
+        let (held, was_live) = match mem::replace(self, Self::Moved { since: now }) {
+            Self::Opening { held, .. } => (Some(held), false),
+            Self::Live(Live { copy, floor, .. }) => {
+                let followed =
+                    || copy.map(|mut it| Arc::new(HeldSet::claimed(floor, it.renumber())));
+                (handed_back.or_else(followed), true)
+            }
+            _ => (None, false),
+        };
+        let problem = "this connection can't carry on the frames; connect again, and send a Watch";
+        let held = held.ok_or_else(|| Farewell::new(Reason::Unavailable, problem))?;
+        *self = Self::Idle { held, not_before: now, advice };
+        Ok(was_live)
+    }
+}

@@ -1,0 +1,283 @@
+//! Keeps a viewer's view on a server that mirrors the place where its avatar is.
+
+use std::{sync::Arc, time::Duration};
+
+use meridian_gateway::{ConnectionId, Subject};
+use meridian_protocol::wire::{self, close::Reason};
+use meridian_region::{Errand, WriterId};
+use meridian_relay::{Ending, FrameHeader, Opening, Terms, ToView, ViewId};
+use meridian_view::{HeldSet, Observation};
+use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp};
+
+use crate::{
+    Context,
+    avatar::Avatar,
+    context::Shared,
+    farewell::Farewell,
+    round_trip::RoundTrip,
+    view_link::{Address, Gap, Live, ViewLink},
+};
+
+/// How long a viewer has to follow its Hello with a Watch, and to close a connection that has moved.
+const HANDSHAKE: Duration = Duration::from_secs(10);
+const MAX_HELD: usize = 250_000;
+/// A view may write this many frames beyond those that have come. That lasts for two polls at the
+/// fastest, and is all that a slow client can have waiting for it between servers.
+const CREDIT_FRAMES: u64 = 12;
+/// A server that has turned a view down is asked again after about a heartbeat.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
+
+/// The part of a session that only a viewer has.
+pub(crate) struct Viewing {
+    connection: ConnectionId,
+    writer: WriterId,
+    pub avatar: Avatar,
+    pub round_trip: RoundTrip,
+    link: ViewLink,
+    budget_bytes_per_s: u32,
+}
+
+impl Viewing {
+    pub fn new(
+        now: Moment,
+        (connection, writer): (ConnectionId, WriterId),
+        avatar: Avatar,
+        round_trip: RoundTrip,
+    ) -> Self {
+        let link = ViewLink::Unwatched { until: now + HANDSHAKE };
+        Self { connection, writer, avatar, round_trip, link, budget_bytes_per_s: 0 }
+    }
+
+    pub fn link(&self) -> &ViewLink {
+        &self.link
+    }
+
+    pub fn set_budget(&mut self, bytes_per_s: u32) {
+        self.budget_bytes_per_s = bytes_per_s;
+    }
+
+    /// Whether it can't wait for its turn to be reviewed, since its set is growing old.
+    pub fn needs_attention(&self) -> bool {
+        matches!(self.link, ViewLink::Idle { .. } | ViewLink::Opening { .. })
+            || self.avatar.is_absent()
+    }
+
+    /// Asks for the view that the session's earlier connection has on this server.
+    pub fn adopt(&mut self, from: (ServerId, u64), shared: &mut Shared) {
+        let at = self.fresh_address(shared.me, shared);
+        shared.to_views.push_back((at, ToView::Adopt { from, writer: self.writer }));
+        self.link = ViewLink::Adopting { at };
+    }
+
+    pub fn watch(
+        &mut self,
+        watch: wire::Watch,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        let wire::Watch { floor, held_ids: ids, held_versions: versions } = watch;
+        if !matches!(self.link, ViewLink::Unwatched { .. }) {
+            return Err(Farewell::malformed("a viewer sends one Watch, and none after a transfer"));
+        } else if ids.len() != versions.len() || !ids.is_sorted_by(|a, b| a < b) {
+            return Err(Farewell::malformed(
+                "a Watch lists ids in rising order, and a version for each",
+            ));
+        } else if ids.len() > MAX_HELD {
+            let problem = format!("a Watch may list {MAX_HELD} objects; start a new session");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        let mut held = HeldSet::claimed(Stamp(0), (ids, versions));
+        if !(floor.is_empty() && held.objects.is_empty()) {
+            let problem =
+                "the floor was not signed by this cluster for this set; start a new session";
+            let floor = shared.signer.check_floor(&floor, shared.signer.digest_key().digest(&held));
+            held.floor = floor.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
+            *cx.clock = held.floor.max(*cx.clock);
+            shared.counters.resumes += 1;
+        }
+        if shared.drops_floors {
+            held.floor = Stamp(0);
+        }
+        self.link = ViewLink::idle(cx.now, Arc::new(held));
+        Ok(())
+    }
+
+    /// Opens a view if there is none, and moves one that the avatar has left or is about to.
+    pub fn steer(&mut self, is_backed_up: bool, cx: &Context, shared: &mut Shared) {
+        let (avatar, balancer) = (&self.avatar, &*cx.balancer);
+        match &mut self.link {
+            // The move begins while the change commits. A walker is left to its view, which can
+            // move between two frames.
+            ViewLink::Live(Live { at, is_stopping: is_stopping @ false, .. }) => {
+                let is_covered = |place: Place| balancer.covers(at.0, place);
+                let is_leaving =
+                    |&to: &Place| !is_covered(to) && avatar.place().is_some_and(is_covered);
+                if avatar
+                    .pending_place()
+                    .filter(is_leaving)
+                    .is_some_and(|to| balancer.server_for(to, 0).is_some())
+                {
+                    *is_stopping = true;
+                    shared.to_views.push_back((*at, ToView::Stop));
+                }
+            }
+            // It is left alone until the avatar has been there. Otherwise a viewer that teleported
+            // faster than changes commit would never get a frame.
+            ViewLink::Opening { at, held, destination }
+                if avatar.has_answered(destination.sequence) =>
+            {
+                let is_elsewhere =
+                    |place| place != destination.place && !balancer.covers(at.0, place);
+                if avatar.place().is_some_and(is_elsewhere) {
+                    shared.to_views.push_back((*at, ToView::Close));
+                    self.link = ViewLink::idle(cx.now, held.clone());
+                }
+            }
+            _ => {}
+        }
+        if !is_backed_up {
+            self.open(cx, shared);
+        }
+    }
+
+    fn open(&mut self, cx: &Context, shared: &mut Shared) {
+        let ViewLink::Idle { held, not_before, advice } = &self.link else { return };
+        let Some(destination) = self.avatar.destination().filter(|_| cx.now >= *not_before) else {
+            return;
+        };
+        let (place, version, lot) =
+            (destination.place, destination.version, shared.fresh_number() >> 16);
+        let is_good = |&server: &ServerId| {
+            cx.balancer.is_running(server) && cx.balancer.covers(server, place)
+        };
+        let Some(server) = advice.filter(is_good).or_else(|| cx.balancer.server_for(place, lot))
+        else {
+            return;
+        };
+        let (at, held, avatar) =
+            (self.fresh_address(server, shared), held.clone(), self.avatar.id());
+        let (writer, credit, terms) = (self.writer, CREDIT_FRAMES, self.terms());
+        let opening = Opening { writer, avatar, place, version, held: held.clone(), credit, terms };
+        shared.to_views.push_back((at, ToView::Open(Box::new(opening))));
+        self.link = ViewLink::Opening { at, held, destination };
+    }
+
+    fn fresh_address(&self, server: ServerId, shared: &mut Shared) -> Address {
+        (server, ViewId { connection: self.connection, number: shared.fresh_number() })
+    }
+
+    fn terms(&self) -> Terms {
+        Terms { budget_bytes_per_s: self.budget_bytes_per_s, round_trip: self.round_trip.get() }
+    }
+
+    /// Renews the view's credit, or gives the view up if its server has failed.
+    pub fn poll(
+        &mut self,
+        is_backed_up: bool,
+        cx: &Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        match self.link {
+            ViewLink::Unwatched { until } if cx.now > until => {
+                return Err(Farewell::new(
+                    Reason::TooSlow,
+                    "no Watch followed the Hello; connect again",
+                ));
+            }
+            ViewLink::Moved { since } if cx.now - since > HANDSHAKE => {
+                return Err(Farewell::new(
+                    Reason::TooSlow,
+                    "the session has moved; close this connection",
+                ));
+            }
+            _ => {}
+        }
+        let Some(at) = self.link.address() else { return Ok(()) };
+        if !cx.balancer.is_running(at.0) {
+            return self.abandon(cx.now, shared);
+        }
+        let credit = self.link.frames() + if is_backed_up { 0 } else { CREDIT_FRAMES };
+        shared.to_views.push_back((at, ToView::Poll { credit, terms: self.terms() }));
+        // The first may have been lost.
+        shared
+            .to_views
+            .extend(self.link.live().filter(|it| it.is_stopping).map(|_| (at, ToView::Stop)));
+        Ok(())
+    }
+
+    /// Keeps the avatar alive and its place known, and fails if the session has lost it.
+    pub fn mind_avatar(&mut self, cx: &mut Context) -> Result<(), Farewell> {
+        if matches!(self.link, ViewLink::Unwatched { .. } | ViewLink::Moved { .. }) {
+            return Ok(());
+        }
+        let about_it = || cx.gateway.waiting_on(self.connection, self.avatar.id());
+        self.avatar.check(cx.now, || (cx.gateway.waiting_for(self.connection), about_it()))?;
+        let grace = Duration::from_millis(cx.map.world.avatar_grace_ms.into());
+        if self.avatar.is_touch_due(cx.now, grace, self.link.live().is_some()) && about_it() == 0 {
+            self.touch(cx);
+        }
+        Ok(())
+    }
+
+    fn touch(&mut self, cx: &mut Context) {
+        let id = self.avatar.id();
+        self.avatar.note_touch_sent(cx.now);
+        cx.ask((self.connection, Subject::Object(id)), (0, Errand::Touch(id)), self.avatar.place());
+    }
+
+    /// Asks the view whether it sees `id`, if there is a view that can say.
+    pub fn ask_if_seen(&self, id: ObjectId, shared: &mut Shared) {
+        shared.to_views.extend(self.link.live().map(|live| (live.at, ToView::Sees(id))));
+    }
+
+    pub fn take_frame(
+        &mut self,
+        now_and_here: (Moment, ServerId),
+        header: &FrameHeader,
+        frame: &[u8],
+    ) -> Result<(), Gap> {
+        self.link.take_frame(now_and_here, header, frame)
+    }
+
+    pub fn handle_ending(&mut self, now: Moment, ending: Ending) -> Result<(), Farewell> {
+        let (seen, has_advice) = (ending.avatar, ending.next.is_some());
+        let is_news = seen.is_some_and(|seen| self.avatar.observe(seen));
+        if seen.is_none_or(|seen| seen.pose.is_none()) {
+            self.avatar.hasten_touch();
+        }
+        let was_live = self.link.end(now, Some(ending))?;
+        if let ViewLink::Idle { not_before, .. } = &mut self.link
+            && !(was_live || is_news || has_advice)
+        {
+            *not_before = now + REFUSAL_PAUSE;
+        }
+        Ok(())
+    }
+
+    pub fn handle_adoption(&mut self, now: Moment, frames: u64, avatar: Option<Observation>) {
+        if let ViewLink::Adopting { at } = self.link {
+            avatar.into_iter().for_each(|seen| _ = self.avatar.observe(seen));
+            self.link = ViewLink::adopted(now, at, frames);
+        }
+    }
+
+    pub fn handle_move(&mut self, now: Moment) {
+        self.link = ViewLink::Moved { since: now };
+    }
+
+    /// Gives the view up for dead, which is safe even if it is not.
+    pub fn abandon(&mut self, now: Moment, shared: &mut Shared) -> Result<(), Farewell> {
+        shared.to_views.extend(self.link.address().map(|at| (at, ToView::Close)));
+        shared.counters.lost_views += 1;
+        self.link.end(now, None).map(drop)
+    }
+
+    /// The client has gone. Its avatar stays for the grace period.
+    pub fn leave(&mut self, cx: &mut Context, shared: &mut Shared) {
+        shared.to_views.extend(self.link.address().map(|at| (at, ToView::Close)));
+        if !matches!(self.link, ViewLink::Moved { .. }) && self.avatar.is_owed_a_last_touch(cx.now)
+        {
+            self.touch(cx);
+        }
+    }
+}

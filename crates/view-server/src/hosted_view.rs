@@ -1,0 +1,258 @@
+//! One view that runs here: its session, its credit, and when it ends.
+
+use std::{sync::Arc, time::Duration};
+
+use meridian_balancer::{Balancer, Verdict};
+use meridian_mesh::Work;
+use meridian_region::WriterId;
+use meridian_relay::{Ending, FrameHeader, Opening, Terms, ViewId};
+use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
+use meridian_world::{Moment, Place, ServerId, Stamp, Version};
+
+use crate::{Conditions, mirror_state::MirrorState, tick::steps_per_tick};
+
+/// Writing to a socket at all costs about as much as this many bytes of frame.
+const WRITE_WORK_BYTES: usize = 8 << 10;
+/// A guess at the frame that fills a set.
+const FIRST_FRAME_BYTES: usize = 64 << 10;
+/// A larger frame is a set being filled, which says nothing of the frames to come.
+const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
+/// What a viewer is taken to cost until its frames say otherwise.
+const NEWCOMER_WORK: Work = 16 << 10;
+/// Enough for a crowded viewer's nearest objects.
+const OVERLOADED_BUDGET_BYTES_PER_S: u32 = 40_000;
+/// A view that has just arrived is not shed again.
+const SETTLING_IN: Duration = Duration::from_secs(1);
+/// A view whose session has said nothing for this long is forgotten. It has long had no credit.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+
+pub(crate) struct HostedView {
+    /// The session's server, and its name for this view.
+    session: (ServerId, ViewId),
+    writer: WriterId,
+    viewer: Viewer,
+    /// Where the avatar was last seen on covered land, or until then where it is expected.
+    place: Place,
+    /// Older news of the avatar is no reason to end before the first frame.
+    expected_version: Version,
+    floor: Stamp,
+    frames: u64,
+    credit: u64,
+    /// When the session last polled, and how many frames had been written by then.
+    polled: (Moment, u64),
+    opened_at: Moment,
+    steps_per_tick: u32,
+    /// The size of the last frame, which predicts the work of the next.
+    frame_bytes: usize,
+    /// The work of its recent frames, smoothed.
+    work: Work,
+    is_rationed: bool,
+    /// It ends after its next frame.
+    leaving: Option<Departure>,
+}
+
+#[derive(Clone, Copy)]
+struct Departure {
+    to: Option<ServerId>,
+}
+
+/// Whether a view can go on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Footing {
+    /// Its avatar stands on covered land.
+    Firm,
+    /// Its avatar has yet to get here.
+    Waiting,
+    /// Its avatar has left, or is deleted.
+    Lost,
+}
+
+impl HostedView {
+    pub fn new(
+        now: Moment,
+        session: (ServerId, ViewId),
+        opening: &Opening,
+        state: &mut MirrorState,
+    ) -> Self {
+        let fresh = HeldSet { floor: state.least_floor(now), objects: Vec::new() };
+        let held = if *opening.held == HeldSet::default() { &fresh } else { &*opening.held };
+        // Asked now, so that the answers are here by the time that the avatar is.
+        state.mirror.await_stamp_everywhere(held.floor);
+        Self {
+            session,
+            writer: opening.writer,
+            viewer: state.view.add_viewer(opening.avatar, held),
+            place: opening.place,
+            expected_version: opening.version,
+            floor: held.floor,
+            frames: 0,
+            credit: 0,
+            polled: (now, 0),
+            opened_at: now,
+            steps_per_tick: 1,
+            frame_bytes: FIRST_FRAME_BYTES,
+            work: NEWCOMER_WORK,
+            is_rationed: false,
+            leaving: None,
+        }
+    }
+
+    pub fn session(&self) -> (ServerId, ViewId) {
+        self.session
+    }
+
+    pub fn viewer(&self) -> &Viewer {
+        &self.viewer
+    }
+
+    pub fn viewer_mut(&mut self) -> &mut Viewer {
+        &mut self.viewer
+    }
+
+    pub fn into_viewer(self) -> Viewer {
+        self.viewer
+    }
+
+    pub fn frames(&self) -> u64 {
+        self.frames
+    }
+
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    /// Whether the same session's new connection may take it over.
+    pub fn is_adoptable_by(&self, writer: WriterId) -> bool {
+        self.writer == writer && self.frames > 0
+    }
+
+    pub fn set_session(&mut self, now: Moment, session: (ServerId, ViewId)) {
+        (self.session, self.polled.0) = (session, now);
+    }
+
+    /// Returns whether the view has written nothing since the last poll.
+    pub fn handle_poll(
+        &mut self,
+        now: Moment,
+        (credit, terms): (u64, Terms),
+        config: &Config,
+        is_overloaded: bool,
+    ) -> bool {
+        (self.credit, self.is_rationed) = (credit, is_overloaded);
+        self.steps_per_tick = steps_per_tick(config, terms.round_trip);
+        self.viewer.set_steps_per_tick(self.steps_per_tick);
+        self.viewer.set_budget(match terms.budget_bytes_per_s {
+            0 | OVERLOADED_BUDGET_BYTES_PER_S.. if is_overloaded => OVERLOADED_BUDGET_BYTES_PER_S,
+            asked => asked,
+        });
+        std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
+    }
+
+    /// Has it write one last frame in the coming step.
+    pub fn stop(&mut self) {
+        self.leaving.get_or_insert(Departure { to: None });
+        self.viewer.hurry();
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.is_some()
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.is_rationed || self.viewer.is_throttled()
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.frames < self.credit
+    }
+
+    pub fn is_abandoned(&self, now: Moment) -> bool {
+        now - self.polled.0 > ABANDONED_AFTER
+    }
+
+    /// What its next frame is likely to cost, in bytes.
+    pub fn next_frame_work(&self) -> usize {
+        WRITE_WORK_BYTES + self.frame_bytes
+    }
+
+    /// Looks where the avatar is now.
+    pub fn footing(&mut self, MirrorState { view, coverage, .. }: &MirrorState) -> Footing {
+        let place = view.place_of(&self.viewer);
+        if let Some(place) = place.filter(|&place| coverage.covers(place, self.viewer.looked())) {
+            self.place = place;
+            return Footing::Firm;
+        }
+        let has_passed_by = || {
+            view.observe(self.viewer.avatar()).is_some_and(|it| it.version >= self.expected_version)
+        };
+        if self.frames > 0 || has_passed_by() { Footing::Lost } else { Footing::Waiting }
+    }
+
+    /// Writes the next frame to `out`, unless there is nothing to say. The mirror has shown
+    /// nothing above `horizon`.
+    pub fn write_frame(
+        &mut self,
+        (view, horizon): (&View, Stamp),
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Option<FrameHeader> {
+        out.clear();
+        self.frame_bytes = view.write_frame(&mut self.viewer, scratch, out).bytes;
+        if self.frame_bytes == 0 {
+            return None;
+        }
+        self.floor = self.floor.max(self.viewer.floor()).max(horizon);
+        self.frames += 1;
+        let (number, floor, digest) = (self.frames - 1, self.floor, self.viewer.digest());
+        Some(FrameHeader { number, floor, digest, is_throttled: self.is_throttled() })
+    }
+
+    /// Counts its work, and has it leave if it belongs elsewhere. A move between two frames costs
+    /// the next server a whole set, so each takes one of the `spare_moves`.
+    pub fn review(
+        &mut self,
+        conditions: &Conditions,
+        balancer: &mut Balancer,
+        state: &mut MirrorState,
+        spare_moves: &mut usize,
+    ) {
+        let Conditions { now, config, effort, .. } = *conditions;
+        let frames_a_tick =
+            |work: Work| work * Work::from(config.steps_per_tick) / Work::from(self.steps_per_tick);
+        let mut work = frames_a_tick(
+            (WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(self.frame_bytes)) as Work,
+        );
+        if self.is_rationed {
+            // A cut budget must not make an overloaded server look like one with room to spare.
+            work = work.max(self.work);
+        }
+        self.work = (7 * self.work + work) / 8;
+        let burden = effort.for_crowds(self.work);
+        let lot = (self.writer.0 ^ now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 16;
+        let verdict = balancer.judge(self.place, lot);
+        let to = if let Verdict::Belongs(region) = verdict {
+            balancer.count(Some(region), burden);
+            let may_go = now - self.opened_at > SETTLING_IN && !self.is_leaving();
+            may_go.then(|| balancer.shed_viewer(region, burden, lot)).flatten()
+        } else {
+            state.coverage.keep(now, self.place);
+            let Verdict::Elsewhere(server) = verdict else { return };
+            let may_go = !self.is_leaving() && *spare_moves > 0;
+            *spare_moves -= usize::from(may_go);
+            may_go.then_some(server)
+        };
+        self.leaving = self.leaving.or(to.map(|server| Departure { to: Some(server) }));
+    }
+
+    /// What the session needs to open the next view. Its advice on where holds only if the avatar
+    /// is still where it was.
+    pub fn ending(&self, view: &View, footing: Footing) -> Ending {
+        let held = (self.frames > 0).then(|| view.export(&self.viewer, self.floor)).flatten();
+        Ending {
+            frames: self.frames,
+            held: held.map(Arc::new),
+            avatar: view.observe(self.viewer.avatar()),
+            next: self.leaving.and_then(|it| it.to).filter(|_| footing != Footing::Lost),
+        }
+    }
+}

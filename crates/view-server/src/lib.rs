@@ -1,0 +1,19 @@
+//! One server's mirror, and the views that run on it for sessions anywhere in the cluster.
+//!
+//! A view writes frames only while its avatar stands on land that this server was assigned. When the
+//! avatar leaves that land, or the balancer wants the view elsewhere, it ends and gives the client's
+//! set back to the session. It knows nothing of sockets, tokens or changes.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod coverage;
+mod frames;
+mod hosted_view;
+mod lookups;
+mod mirror_state;
+mod server;
+mod tick;
+mod view_table;
+
+pub use frames::FrameSink;
+pub use server::{Conditions, ViewCounters, ViewServer};

@@ -1,0 +1,114 @@
+//! The mirror, the index over it, and what keeps both fed.
+
+use std::time::Duration;
+
+use meridian_feed::{Delivery, Mirror, Observation};
+use meridian_view::{Config, DigestKey, Key, Reading, View};
+use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId, Stamp, World};
+
+use crate::{
+    coverage::Coverage,
+    lookups::{Lookup, Lookups},
+};
+
+/// A little less than it takes other servers to give this one up.
+const STALL: Duration = Duration::from_millis(600);
+
+/// All that this server's views share.
+pub(crate) struct MirrorState {
+    pub mirror: Mirror<Key>,
+    pub view: View,
+    pub coverage: Coverage,
+    pub lookups: Lookups,
+    /// What the feeds have brought since the last step.
+    deliveries: Vec<(ServerId, Delivery)>,
+    /// When the last step began, and the cluster's clock then.
+    last_step: (Moment, Stamp),
+    /// The mirror may hold objects from before an outage that ended at about this stamp.
+    outage_ended: Stamp,
+}
+
+impl MirrorState {
+    pub fn new(
+        world: &World,
+        config: Config,
+        (digest_key, seed): (DigestKey, u64),
+        now: Moment,
+    ) -> Self {
+        Self {
+            mirror: Mirror::new(world, seed),
+            view: View::new(world, config, digest_key),
+            coverage: Coverage::new(world.land),
+            lookups: Lookups::default(),
+            deliveries: Vec::new(),
+            last_step: (now, Stamp(0)),
+            outage_ended: Stamp(0),
+        }
+    }
+
+    pub fn queue(&mut self, from: ServerId, delivery: Delivery) {
+        self.deliveries.push((from, delivery));
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.deliveries.iter().map(|(_, delivery)| delivery.bytes()).sum()
+    }
+
+    pub fn take_feeds(&mut self, now: Moment) {
+        for (from, delivery) in self.deliveries.drain(..) {
+            self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
+        }
+    }
+
+    /// After a long stall the mirror is old, and publishers may have given up on it.
+    pub fn note_step(&mut self, now: Moment, clock: Stamp, is_healthy: bool) {
+        if now - self.last_step.0 > STALL {
+            self.outage_ended = self.least_floor(now);
+            self.mirror.request_again();
+        }
+        if !is_healthy {
+            self.outage_ended = self.outage_ended.max(clock);
+        }
+        self.last_step = (now, clock);
+    }
+
+    /// The floor for a client that brings none, so that it is shown nothing from before an outage.
+    pub fn least_floor(&self, now: Moment) -> Stamp {
+        let (away, clock) = (now - self.last_step.0, self.last_step.1);
+        let about_now = Stamp(clock.0.saturating_add(away.as_micros() as u64));
+        if away > STALL { about_now.max(self.outage_ended) } else { self.outage_ended }
+    }
+
+    /// Returns whether that changed what is mirrored.
+    pub fn assign(&mut self, now: Moment, regions: impl Iterator<Item = RegionId>) -> bool {
+        self.coverage.assign((now, self.view.steps()), regions, |it| self.mirror.set_interest(it))
+    }
+
+    /// Asks for the mirror's orphans, and for objects that viewers hold and the mirror lacks.
+    pub fn look_up(&mut self, missing: impl Iterator<Item = ObjectId>) {
+        let asked = self.view.steps();
+        self.lookups.end_rests(asked);
+        for orphan in self.mirror.orphans() {
+            self.lookups.ask(orphan.id, Lookup { asked, orphan: Some(orphan) });
+        }
+        missing.for_each(|id| self.lookups.ask(id, Lookup { asked, orphan: None }));
+    }
+
+    /// `found` is `None` if the object's region has stopped.
+    pub fn handle_lookup(
+        &mut self,
+        (now, clock): (Moment, Stamp),
+        id: ObjectId,
+        found: Option<Option<&Object>>,
+    ) {
+        let in_vain = |lookup: &Lookup| found.is_none() || lookup.orphan.is_some();
+        let lookup = self.lookups.finish(id, self.view.steps(), in_vain);
+        let Some((Lookup { asked, orphan }, found)) = lookup.zip(found.map(Observation::of)) else {
+            return;
+        };
+        self.view.handle_reading(id, Reading { found, asked, clock });
+        if let Some(orphan) = orphan {
+            self.mirror.resolve(now, orphan, (found, clock), &mut self.view);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The views that run here, found by their sessions' names for them.
+
+use meridian_relay::ViewId;
+use meridian_world::{HashMap, Moment, ServerId};
+use slab::Slab;
+
+use crate::hosted_view::HostedView;
+
+/// A session's server, and its number for a view.
+pub(crate) type Name = (ServerId, u64);
+
+#[derive(Default)]
+pub(crate) struct ViewTable {
+    views: Slab<HostedView>,
+    slots: HashMap<Name, usize>,
+}
+
+pub(crate) fn name_of((server, id): (ServerId, ViewId)) -> Name {
+    (server, id.number)
+}
+
+impl ViewTable {
+    /// Returns any view that had the same name.
+    pub fn insert(&mut self, view: HostedView) -> Option<HostedView> {
+        let old = self.slots.insert(name_of(view.session()), self.views.insert(view));
+        old.map(|slot| self.views.remove(slot))
+    }
+
+    pub fn remove(&mut self, name: Name) -> Option<HostedView> {
+        self.slots.remove(&name).map(|slot| self.views.remove(slot))
+    }
+
+    pub fn get_mut(&mut self, name: Name) -> Option<&mut HostedView> {
+        self.slots.get(&name).map(|&slot| &mut self.views[slot])
+    }
+
+    /// Gives a view to another connection of its session.
+    pub fn rename(&mut self, now: Moment, old: Name, session: (ServerId, ViewId)) {
+        if let Some(slot) = self.slots.remove(&old) {
+            self.views[slot].set_session(now, session);
+            self.slots.insert(name_of(session), slot);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.views.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &HostedView> {
+        self.views.iter().map(|(_, view)| view)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut HostedView> {
+        self.views.iter_mut().map(|(_, view)| view)
+    }
+
+    /// One in every `of` views: a different share for each `turn`.
+    pub fn share(&mut self, turn: usize, of: usize) -> impl Iterator<Item = &mut HostedView> {
+        self.views.iter_mut().filter(move |(slot, _)| slot % of == turn % of).map(|(_, view)| view)
+    }
+}
