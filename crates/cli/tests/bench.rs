@@ -17,8 +17,8 @@ use serde_json::Value;
 use tempfile::tempdir;
 
 const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
-const NEVER_BROKEN: [&str; 7] =
-    ["lost", "two_owners", "replayed", "order", "stream", "wrong_state", "diverged"];
+const NEVER_BROKEN: [&str; 8] =
+    ["lost", "two_owners", "replayed", "order", "stream", "wrong_state", "flicker", "diverged"];
 const WORLD: &str = "name = 'yard'\nregions = [3, 1]\nregion_side_m = 100\nthreshold = 0.02\n\
                      warmup_ms = 500\nduration_ms = 4000\n";
 /// An avatar walks over a border and teleports. A tower shrinks, a cup goes, and a guest drops in.

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::Timelines;
 
-/// A promise that can be broken. The first seven hold whatever fails; the rest in normal operation.
+/// A promise that can be broken. The first eight hold whatever fails; the rest in normal operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&str")]
 pub enum Promise {
@@ -17,12 +17,14 @@ pub enum Promise {
     TwoOwners,
     /// A change takes effect at most once, and in the order written.
     Replayed,
-    /// A client never gets an older version after a newer one.
+    /// A client never gets an older version after a newer one, nor an update to the one it holds.
     Order,
     /// Enter, then updates, then leave.
     Stream,
     /// Every state sent is an accepted one, and visible from where the frame says the viewer is.
     WrongState,
+    /// An object leaves a set only because it was deleted or is out of sight.
+    Flicker,
     /// In the end every set is the rule applied to the stored world.
     Diverged,
     /// What has been visible for 250 ms is in the set.
@@ -37,11 +39,11 @@ pub enum Promise {
 
 impl Promise {
     /// Every promise.
-    pub const ALL: [Self; 11] = {
+    pub const ALL: [Self; 12] = {
         use Promise::*;
         [
-            Lost, TwoOwners, Replayed, Order, Stream, WrongState, Diverged, Late, Leaked, Stale,
-            Refused,
+            Lost, TwoOwners, Replayed, Order, Stream, WrongState, Flicker, Diverged, Late, Leaked,
+            Stale, Refused,
         ]
     };
 }
@@ -56,6 +58,7 @@ impl From<Promise> for &str {
             Promise::Order => "order",
             Promise::Stream => "stream",
             Promise::WrongState => "wrong_state",
+            Promise::Flicker => "flicker",
             Promise::Diverged => "diverged",
             Promise::Late => "late",
             Promise::Leaked => "leaked",

@@ -178,7 +178,7 @@ impl Chain<'_> {
         self.push(true);
         match change.verb {
             Verb::Login => self.track.logins.push(change.scheduled),
-            Verb::Delete => _ = self.track.deletions.insert(version + 1, change.answered),
+            Verb::Delete => _ = self.track.deletions.insert(version + 1),
             Verb::Create | Verb::Update => {}
         }
     }
@@ -261,6 +261,9 @@ impl Chain<'_> {
             State::bare(earliest.max(self.last().from), Presence::Doubtful)
         };
         self.track.states.push(state);
+        if states.iter().all(State::is_present) {
+            self.track.surely_present.insert(self.version());
+        }
         let sights = self.guesses.iter().map(Guess::sight).filter(State::is_present).collect();
         self.track.alternatives.insert(self.version(), sights);
     }

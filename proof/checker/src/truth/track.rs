@@ -1,6 +1,9 @@
 //! One object's accepted versions, and when each was the truth.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use meridian_world::{Land, ObjectId, Place, RegionId};
 
@@ -98,8 +101,10 @@ pub(crate) struct Track {
     pub states: Vec<State>,
     /// For versions that are not known for sure, all that they may be if they are present.
     pub alternatives: BTreeMap<u64, Vec<State>>,
-    /// When each deletion was acknowledged, by its version.
-    pub deletions: BTreeMap<u64, Time>,
+    /// Those of the same versions that are sure to be present.
+    pub surely_present: BTreeSet<u64>,
+    /// The versions that acknowledged deletions made.
+    pub deletions: BTreeSet<u64>,
     /// When each accepted login was scheduled, in the order of their versions.
     pub logins: Vec<Time>,
     /// Nothing is known from this version on.
@@ -118,7 +123,8 @@ impl Track {
             skips,
             states: vec![State::bare(-NEVER, Presence::Absent)],
             alternatives: BTreeMap::new(),
-            deletions: BTreeMap::new(),
+            surely_present: BTreeSet::new(),
+            deletions: BTreeSet::new(),
             logins: Vec::new(),
             untraced_from: u64::MAX,
             end: End::Unknown,
@@ -177,6 +183,11 @@ impl Track {
             (None, Some(state)) if state.is_present() => std::slice::from_ref(state),
             (None, _) => &[],
         }
+    }
+
+    /// Whether `version` may be a deletion or an expiry.
+    pub fn may_be_absent(&self, version: u64) -> bool {
+        !self.states[version as usize].is_present() && !self.surely_present.contains(&version)
     }
 
     /// When the login that was scheduled for `login_at` was taken over, if it ever was.

@@ -149,7 +149,7 @@ impl Reader<'_, '_> {
         }
 
         let mut frame =
-            Frame { at, avatar, viewer, version, eyes, terms: self.terms, findings: self.findings };
+            Frame { at, avatar, version, eyes, terms: self.terms, findings: self.findings };
         frame.findings.sightings += self.events.len() as u64;
         for (id, event) in self.events.drain(..) {
             if let Some(seen) = self.sights.seen.get_mut(&id) {
@@ -176,7 +176,6 @@ fn blame(track: &Track, version: u64) -> Promise {
 struct Frame<'a> {
     at: Time,
     avatar: ObjectId,
-    viewer: Option<&'a Track>,
     version: u64,
     /// Where that version of the avatar may be.
     eyes: &'a [State],
@@ -199,8 +198,14 @@ impl Frame<'_> {
             }
             (Event::Leave, None) => self.broke(Promise::Stream, id, "left without entering".into()),
             (Event::Leave, Some(held)) => {
+                self.check_cause(seen.track, held);
                 seen.floor = seen.floor.max(self.deletion(seen.track, held))
             }
+            (Event::Update(sent), Some(held)) if sent.version == held => self.broke(
+                Promise::Order,
+                id,
+                format!("was updated to version {held}, which it held"),
+            ),
             (Event::Enter(_), None) | (Event::Update(_), Some(_)) => {}
         }
         let (Event::Enter(sent) | Event::Update(sent)) = event else {
@@ -229,17 +234,33 @@ impl Frame<'_> {
                 && !self.eyes.is_empty()
                 && self.eyes.iter().all(|eye| state.is_visible_from(eye, &self.terms.rule))
         };
-        // While flicker is excused, a deletion that is only scheduled may still be queued.
-        let is_normal = || {
-            let pair: Vec<&Track> = self.viewer.into_iter().chain([track]).collect();
-            !self.terms.normal.excused(&pair).touches(self.at..self.at + 1)
-        };
-        let next = track.deletions.range(held..).next().filter(|(version, acknowledged)| {
-            let (before, after) = track.states.split_at(**version as usize);
-            (**acknowledged <= self.at || after[0].from <= self.at && is_normal())
-                && before[held as usize..].iter().all(is_in_sight)
+        let next = track.deletions.range(held..).next().filter(|&&version| {
+            let (before, after) = track.states.split_at(version as usize);
+            after[0].from <= self.at && before[held as usize..].iter().all(is_in_sight)
         });
-        next.map_or(0, |(version, _)| *version)
+        next.copied().unwrap_or(0)
+    }
+
+    /// A leave needs a version, from the one held on, that is deleted or out of this frame's sight.
+    fn check_cause(&mut self, track: &Track, held: u64) {
+        // An avatar with no place, or a version that was never accepted, is a violation already.
+        let ([eye, ..], Some(state)) = (self.eyes, track.states.get(held as usize)) else { return };
+        let is_hidden = |state: &State| {
+            self.eyes.iter().any(|eye| !state.is_visible_from(eye, &self.terms.rule))
+        };
+        let is_cause = |version: u64| {
+            track.may_be_absent(version) && version > held
+                || track.possible(version).iter().any(is_hidden)
+        };
+        let newest = track.version_at(self.at + self.terms.run.clock_error_us as Time) as u64;
+        let newest = newest.max(held);
+        if track.untraced_from > newest + 1 && !(held..=newest).any(is_cause) {
+            let what = format!(
+                "left at version {held} ({state}), though it stayed in sight of version {} of the avatar ({eye})",
+                self.version
+            );
+            self.broke(Promise::Flicker, track.id, what);
+        }
     }
 
     fn check_state(&mut self, track: &Track, Sent { version, fingerprint }: Sent) {

@@ -99,6 +99,17 @@ fn an_older_version_is_out_of_order_even_after_leaving_the_set() {
     story.frame(5000).events = vec![Event::Leave(ObjectId(CART))];
     story.frame(5100).events = vec![Event::Enter(story.version(CART, 2))];
     story.frame(5200).events = vec![Event::Update(story.version(CART, 3))];
+    story.check(&[Order, Flicker]);
+}
+
+#[test]
+fn an_update_to_the_version_held_is_out_of_order_but_an_enter_at_it_is_not() {
+    let mut story = town();
+    story.write(5000, AVATAR, move_to(10_000));
+    story.write(6000, AVATAR, move_to(100_000));
+    let mut story = story.serve();
+    story.check(&[]);
+    story.frame(7000).events = vec![Event::Update(story.version(CART, 3))];
     story.check(&[Order]);
 }
 
@@ -118,14 +129,17 @@ fn a_version_from_before_a_deletion_may_not_follow_it() {
 fn events_out_of_turn_break_the_stream() {
     let story = town().serve();
     let stray = [
-        vec![Event::Enter(story.version(CART, 3))],
-        vec![Event::Leave(ObjectId(FAR_CRATE))],
-        vec![Event::Leave(ObjectId(CART)), Event::Update(story.version(CART, 3))],
+        (vec![Event::Enter(story.version(CART, 3))], &[Stream][..]),
+        (vec![Event::Leave(ObjectId(FAR_CRATE))], &[Stream]),
+        (
+            vec![Event::Leave(ObjectId(CART)), Event::Update(story.version(CART, 3))],
+            &[Stream, Flicker],
+        ),
     ];
-    for events in stray {
+    for (events, broken) in stray {
         let mut story = town().serve();
         story.frame(5000).events = events;
-        story.check(&[Stream]);
+        story.check(broken);
     }
 }
 

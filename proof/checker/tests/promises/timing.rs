@@ -64,7 +64,7 @@ fn a_flicker_within_one_frame_is_late() {
     let mut story = street().serve();
     story.frame(4000).events =
         vec![Event::Leave(ObjectId(CART)), Event::Enter(story.version(CART, 2))];
-    story.check(&[Late]);
+    story.check(&[Flicker, Late]);
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn a_stored_change_is_owed_on_time_though_its_writer_did_not_wait() {
 }
 
 #[test]
-fn a_leave_shows_a_deletion_that_is_only_scheduled_unless_flicker_is_excused() {
+fn a_leave_shows_a_deletion_that_is_only_scheduled_even_during_a_fault() {
     let mut story = street();
     story.write(9000, CART, move_to(110_000));
     story.write(11_000, CART, Edit::Delete).answer = Some((11_240, Ok(Version(6))));
@@ -172,7 +172,7 @@ fn a_leave_shows_a_deletion_that_is_only_scheduled_unless_flicker_is_excused() {
         vec![Event::Enter(story.version(CART, 5)), Event::Leave(ObjectId(CART))];
     story.check(&[Order]);
     story.run.faults.push(Fault { at: ms(10_000), what: "kill server 1".into() });
-    story.check(&[]);
+    story.check(&[Order]);
 }
 
 #[test]
