@@ -117,15 +117,11 @@ impl Report {
         self.faults.iter().all(|it| until_us < it.start_us || it.end_us + EXCUSED_US < from_us)
     }
 
-    pub(super) fn may_be_disturbed(&self, at_us: u64) -> bool {
-        // A busy machine makes faults of its own.
-        self.scope.safety_only || !self.is_undisturbed(at_us, at_us)
-    }
-
     /// Whether some region may have had no owner for so long that servers no longer wait for it.
     pub(super) fn may_have_stopped(&self, at_us: u64) -> bool {
         let is_old =
             |it: &Fault| (it.start_us + WAITED_US..it.end_us + EXCUSED_US).contains(&at_us);
+        // A busy machine makes faults of its own.
         self.scope.safety_only || self.faults.iter().any(is_old)
     }
 

@@ -318,7 +318,7 @@ fn a_new_server_drops_what_is_in_sight_only_once_it_has_waited_and_named_its_reg
 }
 
 #[test]
-fn in_a_fault_it_may_also_drop_what_has_just_come_into_sight() {
+fn even_in_a_fault_it_may_not_drop_what_has_just_come_into_sight() {
     let dropped = |broken, at_ms, faults| {
         expect(broken, |it| {
             it.told.splice(1..1, (at_ms..).zip([Told::Move, Told::Drop, Told::Enter((1, 10_000))]));
@@ -326,7 +326,7 @@ fn in_a_fault_it_may_also_drop_what_has_just_come_into_sight() {
             it.faults = faults;
         });
     };
-    dropped(&[], 1300, vec![fault_at(1000)]);
+    dropped(&[Dropped], 1300, vec![fault_at(1000)]);
     dropped(&[Dropped], 2250, vec![fault_at(1000)]);
     dropped(&[Dropped, Late, Flicker], 1300, vec![]);
 }

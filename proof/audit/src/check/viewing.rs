@@ -15,8 +15,6 @@ use crate::world::State;
 
 /// The promised 250 ms, and some for the network and for this program's own reading.
 const SILENCE_US: u64 = 350 * MS;
-/// For how long an object has "just" come into sight. The documents name no time.
-const NEWCOMER_US: u64 = SECOND;
 
 /// What a session has been told of one id.
 #[derive(Default)]
@@ -25,8 +23,6 @@ pub(super) struct Trace {
     floor: u64,
     /// When it last entered or left.
     pub crossed_us: u64,
-    /// The version at which it did.
-    crossed_version: u64,
 }
 
 pub(super) struct Viewing<'a> {
@@ -145,7 +141,7 @@ impl<'a> Viewing<'a> {
         let floor = trace.floor;
         trace.floor = floor.max(deletion.unwrap_or(state.version));
         if event != Event::Update {
-            (trace.crossed_us, trace.crossed_version) = (at_us, state.version);
+            trace.crossed_us = at_us;
         }
         if is_leave {
             return;
@@ -200,27 +196,17 @@ impl<'a> Viewing<'a> {
         // A region that it has just left may still be handing it off.
         let held_us = history.versions[held.version as usize].since_us;
         let lately = history.span(history.true_at(held_us - 5 * SECOND)..=history.true_at(at_us));
-        let region = |state: &State| self.truth.world.region_under(state.place);
-        let regions = || lately.iter().map(|it| it.state().map(region));
-        let is_stopped = regions().flatten().any(|it| stopped.contains(&it));
-        let is_newcomer = regions().any(|it| it != Some(region(held)))
-            && self.traces.get(&id).is_some_and(|it| {
-                it.crossed_version == held.version && at_us < it.crossed_us + NEWCOMER_US
-            });
-        let tally = match event {
-            Event::Drop if is_stopped && self.report.may_have_stopped(at_us) => {
-                "leaves with no cause but a stopped region"
-            }
-            Event::Drop if is_newcomer && self.report.may_be_disturbed(at_us) => {
-                "leaves with no cause but a feed held up"
-            }
-            Event::Drop => {
-                self.broken(Promise::Dropped, at_us, evidence);
-                "leaves with no cause at all"
-            }
-            _ => "leaves with no cause at all",
-        };
-        self.report.tally(tally, 1);
+        let mut places = lately.iter().filter_map(|it| Some(it.state()?.place));
+        if event == Event::Drop
+            && self.report.may_have_stopped(at_us)
+            && places.any(|place| stopped.contains(&self.truth.world.region_under(place)))
+        {
+            return self.report.tally("leaves with no cause but a stopped region", 1);
+        }
+        self.report.tally("leaves with no cause at all", 1);
+        if event == Event::Drop {
+            self.broken(Promise::Dropped, at_us, evidence);
+        }
     }
 
     fn check_convergence(&self, set: &HashMap<u64, State>) {
