@@ -56,6 +56,9 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | 03eb800 | That narrowing: a viewer may be sent a version only once every change behind it was scheduled | The verdict above | Stricter on the whole, but **not in every case**. On 6,000 random stories of three writers, judged by brute force, false alarms went from 81 before a1ac1f0 to none, and missed violations from 199 to 17. Two of the 17 are new. They need several unanswered changes with the same result, and an earlier sighting that rules out the first: sightings never narrow the checker's guesses. That is still open |
 | "Both checkers let a creation skip versions" | An id's first creation may start at any version, and a later one may skip versions ten minutes or more after the id's last change | Records of deleted ids are now [collected](retries.md), and the home then starts any id that it doesn't know above all that it has forgotten | Awaits a second reader. In runs of under ten minutes, the one new thing allowed is an acknowledged first creation above version 1 |
 | "Both checkers take FORGOTTEN within the retry limit for a violation" | A fault no longer excuses `FORGOTTEN`, nor may it follow another answer, within ten minutes | It had reached objects with one writer, and no test minded | Awaits a second reader. It only forbids more |
+| "The checker holds every leave to have a cause, whatever fails" | `flicker` is a new promise that nothing excuses. An update to the version held breaks `order`. A leave that only a scheduled deletion explains raises the floor in a fault too | The promises now say so ([distance](distance.md)) | Awaits a second reader. It only adds violations. Four stories now expect one more broken promise |
+| "The audit again fails the drop of an object that has just come into sight" | cbf2eb6 is undone | It had weakened a check that was failing for a real bug | Awaits a second reader |
+| "The audit fails any leave without a cause, whatever fails" | The audit's `Flicker` is never excused, nor spared for a session whose avatar was taken over (fab3091). `Dropped` is gone. An update to the version held breaks `Order` | Every drop that `Dropped` failed is a `Flicker`, and so are those that it spared | Awaits a second reader. All of `Dropped`'s stories in a fault are kept, and each must now fail |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.

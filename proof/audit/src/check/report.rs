@@ -8,8 +8,6 @@ use super::Scope;
 use crate::record::{Fault, MS, Record, SECOND};
 
 const EXCUSED_US: u64 = 5 * SECOND;
-/// The 4.5 s for which a region with no owner is waited for, less the time since it was last heard.
-const WAITED_US: u64 = 4250 * MS;
 const EXAMPLES: usize = 6;
 
 /// The promises, as `docs/audit.md` explains them.
@@ -21,15 +19,14 @@ pub(super) enum Promise {
     Order,
     Stream,
     WrongState,
+    Flicker,
     Diverged,
     WrongAnswer,
     StaleRead,
     WrongClose,
-    Dropped,
     Unrecovered,
     Late,
     Leaked,
-    Flicker,
     Stale,
     Refused,
     Silent,
@@ -45,14 +42,14 @@ const ALWAYS: [Promise; 12] = [
     Order,
     Stream,
     WrongState,
+    Flicker,
     Diverged,
     WrongAnswer,
     StaleRead,
     WrongClose,
-    Dropped,
     Unrecovered,
 ];
-const NORMALLY: [Promise; 7] = [Late, Leaked, Flicker, Stale, Refused, Silent, Lingered];
+const NORMALLY: [Promise; 6] = [Late, Leaked, Stale, Refused, Silent, Lingered];
 
 #[derive(Default)]
 struct Violations {
@@ -115,14 +112,6 @@ impl Report {
 
     pub(super) fn is_undisturbed(&self, from_us: u64, until_us: u64) -> bool {
         self.faults.iter().all(|it| until_us < it.start_us || it.end_us + EXCUSED_US < from_us)
-    }
-
-    /// Whether some region may have had no owner for so long that servers no longer wait for it.
-    pub(super) fn may_have_stopped(&self, at_us: u64) -> bool {
-        let is_old =
-            |it: &Fault| (it.start_us + WAITED_US..it.end_us + EXCUSED_US).contains(&at_us);
-        // A busy machine makes faults of its own.
-        self.scope.safety_only || self.faults.iter().any(is_old)
     }
 
     /// Counts what was checked, so that a run which tested nothing can be told from a clean one.
@@ -196,7 +185,7 @@ impl fmt::Display for Report {
         if !self.scope.safety_only {
             writeln!(out, "In normal operation:")?;
             NORMALLY.into_iter().try_for_each(|promise| self.write_promise(out, promise))?;
-            let verdict = if self.is_punctual() { "" } else { " So those seven say NOTHING." };
+            let verdict = if self.is_punctual() { "" } else { " So those six say NOTHING." };
             let percent = self.late_ticks_percent;
             writeln!(
                 out,

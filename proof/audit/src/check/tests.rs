@@ -296,39 +296,49 @@ fn a_login_has_a_second_and_five_times_the_excess() {
 }
 
 #[test]
-fn a_flicker_is_late() {
-    expect(&[Late, Flicker], |it| {
-        it.told.splice(2..2, [(2600, Told::Leave), (2601, Told::Enter((2, 20_000)))]);
-    });
+fn a_flicker_is_late_too_and_a_fault_excuses_only_that() {
+    for (faults, broken) in [(vec![], &[Flicker, Late][..]), (vec![fault_at(2500)], &[Flicker])] {
+        expect(broken, |it| {
+            it.told.splice(2..2, [(2600, Told::Leave), (2601, Told::Enter((2, 20_000)))]);
+            it.faults = faults;
+        });
+    }
 }
 
 #[test]
-fn a_new_server_drops_what_is_in_sight_only_once_it_has_waited_and_named_its_region() {
-    let dropped = |broken, fault_ms, before: [Told; 2]| {
-        expect(broken, |it| {
-            let told = before.into_iter().chain([Told::Drop, Told::Enter((2, 20_000))]);
-            it.told.splice(2..2, (2600..).zip(told));
-            it.faults.push(fault_at(fault_ms));
-        });
-    };
-    dropped(&[], -2000, [Told::Move, Told::Stopped(0)]);
-    dropped(&[Dropped], -1000, [Told::Move, Told::Stopped(0)]);
-    dropped(&[Dropped], -2000, [Told::Move, Told::Stopped(1)]);
-    dropped(&[Dropped], -2000, [Told::Stopped(0), Told::Move]);
+fn a_new_server_may_not_drop_what_is_in_sight_even_for_a_stopped_region() {
+    for fault_ms in [-2000, -1000] {
+        for before in [
+            [Told::Move, Told::Stopped(0)],
+            [Told::Move, Told::Stopped(1)],
+            [Told::Stopped(0), Told::Move],
+        ] {
+            expect(&[Flicker], |it| {
+                let told = before.into_iter().chain([Told::Drop, Told::Enter((2, 20_000))]);
+                it.told.splice(2..2, (2600..).zip(told));
+                it.faults.push(fault_at(fault_ms));
+            });
+        }
+    }
 }
 
 #[test]
 fn even_in_a_fault_it_may_not_drop_what_has_just_come_into_sight() {
-    let dropped = |broken, at_ms, faults| {
-        expect(broken, |it| {
-            it.told.splice(1..1, (at_ms..).zip([Told::Move, Told::Drop, Told::Enter((1, 10_000))]));
-            it.told[4].0 = it.told[4].0.max(at_ms + 3);
-            it.faults = faults;
-        });
-    };
-    dropped(&[Dropped], 1300, vec![fault_at(1000)]);
-    dropped(&[Dropped], 2250, vec![fault_at(1000)]);
-    dropped(&[Dropped, Late, Flicker], 1300, vec![]);
+    expect(&[Flicker], |it| {
+        it.told.splice(1..1, (1300..).zip([Told::Move, Told::Drop, Told::Enter((1, 10_000))]));
+        it.faults.push(fault_at(1000));
+    });
+}
+
+#[test]
+fn a_version_that_has_yet_to_be_written_is_no_cause_for_a_leave() {
+    expect(&[], |it| (it.told[2].0, it.faults) = (3001, vec![fault_at(2500)]));
+    expect(&[Flicker], |it| (it.told[2].0, it.faults) = (2999, vec![fault_at(2500)]));
+}
+
+#[test]
+fn an_update_must_not_repeat_the_version_held() {
+    expect(&[Order], |it| it.told.insert(2, (2600, Told::Update((2, 20_000)))));
 }
 
 #[test]

@@ -4,11 +4,11 @@ use foldhash::HashMap;
 use prost::Message;
 
 use super::deadlines::Deadlines;
-use super::history::{Content, History};
+use super::history::Content;
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use super::truth::Truth;
-use crate::record::{Ending, Entry, MS, SECOND};
+use crate::record::{Ending, Entry, MS};
 use crate::sight::{Event, Sight, eye_version};
 use crate::wire::{self, Place, Request, request::Kind};
 use crate::world::State;
@@ -32,25 +32,12 @@ pub(super) struct Viewing<'a> {
     traces: HashMap<u64, Trace>,
     events: usize,
     url: &'a str,
-    /// The regions that this connection has called stopped.
-    stopped: Vec<u32>,
-    /// Whether the last frame was seen from where another session put the avatar.
-    is_superseded: bool,
 }
 
 impl<'a> Viewing<'a> {
     pub fn new(transcript: &'a Transcript<'a>, truth: &'a Truth, report: &'a Report) -> Self {
         let traces = HashMap::default();
-        Self {
-            transcript,
-            truth,
-            report,
-            traces,
-            events: 0,
-            url: "",
-            stopped: Vec::new(),
-            is_superseded: false,
-        }
+        Self { transcript, truth, report, traces, events: 0, url: "" }
     }
 
     /// Only a witness has `deadlines`.
@@ -70,7 +57,6 @@ impl<'a> Viewing<'a> {
                         sight.watch(&watch.held_ids);
                         // The server has yet to get this, and its first word has to come back.
                         (heard_us, self.url) = (Some(at_us + log.round_trip_us()), greeter);
-                        self.stopped.clear();
                         self.report.tally("connections", 1);
                     }
                 }
@@ -84,8 +70,7 @@ impl<'a> Viewing<'a> {
                             format!("heard nothing for {} ms", silence_us / MS),
                         );
                     }
-                    let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
-                    self.stopped.extend(notice.stopped_regions);
+                    let (_, frame) = wire::split(message.clone()).unwrap_or_default();
                     if frame.is_empty() {
                         continue;
                     }
@@ -114,8 +99,6 @@ impl<'a> Viewing<'a> {
     fn check_frame(&mut self, sight: &mut Sight, frame: &[u8], at_us: u64) -> anyhow::Result<()> {
         let (avatar, version) = (self.transcript.log.avatar, eye_version(frame)?);
         let accepted = self.truth.histories.get(&avatar).and_then(|it| it.get(version));
-        let author = accepted.and_then(|it| it.author);
-        self.is_superseded = author.is_some_and(|it| it != self.transcript.session);
         let eye = accepted.and_then(|it| it.state()).map(|it| it.place);
         sight.apply(frame, |event, id, state| self.check_event(event, id, state, eye, at_us))?;
         let held = sight.set.get(&avatar).map(|it| it.version);
@@ -146,7 +129,7 @@ impl<'a> Viewing<'a> {
         if is_leave {
             return;
         }
-        if state.version < floor {
+        if state.version < floor || event == Event::Update && state.version == floor {
             let evidence =
                 format!("got {event:?} of {id} at version {} after {floor}", state.version);
             self.broken(Promise::Order, at_us, evidence);
@@ -158,11 +141,10 @@ impl<'a> Viewing<'a> {
         }
     }
 
-    /// Returns the deletion that it shows, if any.
+    /// Checks that a leave has a cause, and returns the deletion that it shows, if any.
     ///
     /// A leave has no version. But if the object stayed visible until it was deleted, the leave
-    /// tells of that deletion, unless it is a flicker that a fault excuses. Once the deletion has been
-    /// acknowledged, not even that is an excuse.
+    /// tells of that deletion.
     fn check_leave(
         &self,
         event: Event,
@@ -175,38 +157,12 @@ impl<'a> Viewing<'a> {
         let since = history.span(held.version..=history.true_at(at_us));
         let seen = since.iter().map_while(|it| it.state());
         let seen = seen.take_while(|it| self.truth.world.is_visible(it, eye)).count();
-        let is_normal = self.report.is_undisturbed(at_us, at_us);
         let Some(cause) = since.get(seen) else {
-            self.check_flicker(event, history, held, at_us);
+            let evidence = format!("got {event:?} of {id}, held at {}, for no cause", held.version);
+            self.broken(Promise::Flicker, at_us, evidence);
             return None;
         };
-        let is_shown =
-            cause.content == Content::Absent && (is_normal || cause.acknowledged_us < at_us);
-        is_shown.then_some(held.version + seen as u64)
-    }
-
-    /// An object left, though no version since the one held was deleted or out of sight.
-    fn check_flicker(&self, event: Event, history: &History, held: &State, at_us: u64) {
-        if self.is_superseded {
-            return self.report.tally("leaves with no cause but a second login", 1);
-        }
-        let (id, stopped) = (history.id, &self.stopped);
-        let evidence = format!("got {event:?} of {id} for no cause, with {stopped:?} stopped");
-        self.broken(Promise::Flicker, at_us, evidence.clone());
-        // A region that it has just left may still be handing it off.
-        let held_us = history.versions[held.version as usize].since_us;
-        let lately = history.span(history.true_at(held_us - 5 * SECOND)..=history.true_at(at_us));
-        let mut places = lately.iter().filter_map(|it| Some(it.state()?.place));
-        if event == Event::Drop
-            && self.report.may_have_stopped(at_us)
-            && places.any(|place| stopped.contains(&self.truth.world.region_under(place)))
-        {
-            return self.report.tally("leaves with no cause but a stopped region", 1);
-        }
-        self.report.tally("leaves with no cause at all", 1);
-        if event == Event::Drop {
-            self.broken(Promise::Dropped, at_us, evidence);
-        }
+        (cause.content == Content::Absent).then_some(held.version + seen as u64)
     }
 
     fn check_convergence(&self, set: &HashMap<u64, State>) {
