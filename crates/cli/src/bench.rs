@@ -46,6 +46,10 @@ pub struct Args {
     /// `internet` for a mix from 20 to 200.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     links: Links,
+    /// Keep every client on the server that it first reached, as behind a load balancer. Its frames
+    /// are then relayed from the server that computes them.
+    #[arg(long)]
+    stay: bool,
     /// How many avatars to check in full [default: 200, and at least four a server]
     #[arg(long, value_name = "N|all")]
     witnesses: Option<Witnesses>,
@@ -134,6 +138,7 @@ pub fn run(args: Args) -> Result<()> {
         venue: args.venue(&data.path)?,
         hiring: Hiring { listen, workers, meters },
         distances: Distances { links: args.links, seed, real_round_trip },
+        stays: args.stay,
         witnesses: args.witnesses,
         seed,
         overload_ms,

@@ -21,7 +21,7 @@ use crate::{
     faults::{Injected, Saboteur},
     figures::Observed,
     meter::Meter,
-    mirrors::MirrorMeter,
+    metrics::Scraper,
 };
 
 /// One measurement, ready to be made.
@@ -34,6 +34,8 @@ pub struct Bench {
     pub hiring: Hiring,
     /// How far the avatars are from the servers.
     pub distances: Distances,
+    /// Whether every client keeps its connection to the server that it first reached.
+    pub stays: bool,
     /// How many avatars to check in full. Without this, the usual number.
     pub witnesses: Option<Witnesses>,
     /// Draws the witnesses, and the targets of faults.
@@ -82,8 +84,9 @@ impl Bench {
             credentials,
             saboteur,
             meter,
-            mirrors: MirrorMeter::default(),
+            scraper: Scraper::default(),
             distances: self.distances,
+            stays: self.stays,
         };
 
         let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
@@ -107,7 +110,7 @@ impl Bench {
         conductor.play(start, timed_ms)?;
         let (end, unsettled_changes) = conductor.settle()?;
 
-        let Conductor { crew, saboteur, meter, mirrors, .. } = conductor;
+        let Conductor { crew, saboteur, meter, scraper, .. } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let (totals, clock_error_us) = crew.finish()?;
         let Injected { faults, excuses } = self.injected(saboteur, &clock, start)?;
@@ -129,7 +132,8 @@ impl Bench {
                 usage,
                 unsettled_changes,
                 distances: self.distances,
-                mirrors: mirrors.finish(),
+                stays: self.stays,
+                metrics: scraper.finish(),
             },
         ))
     }
@@ -168,8 +172,9 @@ pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Resu
         credentials,
         saboteur: None,
         meter,
-        mirrors: MirrorMeter::default(),
+        scraper: Scraper::default(),
         distances: Distances::default(),
+        stays: false,
     };
     conductor.set_up(binary, &Hiring::default(), script, &HashSet::default(), &urls)?;
     let start = conductor.start()?;

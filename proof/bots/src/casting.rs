@@ -59,7 +59,7 @@ impl<'a> Casting<'a> {
     /// Every worker's share, writers first.
     ///
     /// An object is driven through the server `near` where it spawns, as a physics host would be
-    /// placed. An avatar knows no such thing: it knocks anywhere, and is redirected.
+    /// placed. An avatar knows no such thing: it connects anywhere.
     pub fn shares(self, urls: &[String], near: impl Fn(RegionId) -> usize) -> Vec<Share> {
         let script = self.script;
         let mut shares = Vec::new();
@@ -92,6 +92,7 @@ impl<'a> Casting<'a> {
                 part: None,
                 passes: Default::default(),
                 distances: Default::default(),
+                stays: false,
                 role,
             }));
         }

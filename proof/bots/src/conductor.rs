@@ -16,7 +16,7 @@ use crate::{
     faults::Saboteur,
     link::{Order, Phase, Pulse},
     meter::Meter,
-    mirrors::MirrorMeter,
+    metrics::Scraper,
 };
 
 const TURN: Duration = Duration::from_millis(100);
@@ -84,8 +84,9 @@ pub struct Conductor<'a> {
     pub credentials: Credentials,
     pub saboteur: Option<Saboteur>,
     pub meter: Meter,
-    pub mirrors: MirrorMeter,
+    pub scraper: Scraper,
     pub distances: Distances,
+    pub stays: bool,
 }
 
 impl Conductor<'_> {
@@ -116,6 +117,7 @@ impl Conductor<'_> {
         for share in &mut shares {
             share.passes = self.credentials.passes(&share.script)?;
             share.distances = self.distances;
+            share.stays = self.stays;
         }
         self.crew.deal(shares)?;
 
@@ -223,7 +225,7 @@ impl Conductor<'_> {
     fn sample(&mut self) {
         if let Some(cluster) = &self.cluster {
             self.meter.record_cluster(self.clock.now(), cluster);
-            self.mirrors.sample_if_due(self.clock.now(), cluster);
+            self.scraper.sample_if_due(self.clock.now(), cluster);
         }
     }
 }

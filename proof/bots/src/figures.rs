@@ -6,7 +6,9 @@ use hdrhistogram::Histogram;
 use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
-use crate::{Distances, MirrorSizes, Tally, Usage, link::Totals, worker::MAX_UNREAD};
+use crate::{
+    Distances, MirrorSizes, Tally, Usage, link::Totals, metrics::Summary, worker::MAX_UNREAD,
+};
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
 const MAX_LATENESS_MS: f64 = 20.0;
@@ -23,7 +25,8 @@ pub(crate) struct Observed {
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
     pub distances: Distances,
-    pub mirrors: Option<MirrorSizes>,
+    pub stays: bool,
+    pub metrics: Option<Summary>,
 }
 
 /// A run's figures. docs/benchmarking.md defines each; rates are means over the timed part.
@@ -36,6 +39,7 @@ pub struct Figures {
     pub servers: usize,
     pub links: String,
     pub real_round_trip_ms: f64,
+    pub stay: bool,
     pub workers: usize,
     pub timed_s: f64,
     pub viewers: u64,
@@ -49,6 +53,8 @@ pub struct Figures {
     pub busiest_server_cores: Option<f64>,
     pub server_rss_mb: Option<f64>,
     pub mirrored_objects: Option<MirrorSizes>,
+    pub relayed_share: Option<f64>,
+    pub views_opened_per_s: Option<f64>,
     pub bytes_per_update: f64,
     pub viewer_bytes_per_s_max: f64,
     pub bot_lateness_ms: Percentiles,
@@ -74,7 +80,8 @@ impl Figures {
             usage,
             unsettled_changes,
             distances,
-            mirrors,
+            stays,
+            metrics,
         } = observed;
         let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
         for worker in &totals {
@@ -97,6 +104,7 @@ impl Figures {
             servers,
             links: distances.links.to_string(),
             real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
+            stay: stays,
             workers: totals.len(),
             timed_s: timed.as_secs_f64(),
             viewers,
@@ -111,7 +119,9 @@ impl Figures {
             server_cores: usage.map(|usage| usage.cores),
             busiest_server_cores: usage.map(|usage| usage.busiest_cores),
             server_rss_mb: usage.map(|usage| usage.rss_bytes as f64 / 1e6),
-            mirrored_objects: mirrors,
+            mirrored_objects: metrics.map(|it| it.mirrors),
+            relayed_share: metrics.map(|it| it.relayed_share),
+            views_opened_per_s: metrics.map(|it| it.views_opened_per_s),
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
@@ -181,7 +191,7 @@ impl fmt::Display for Figures {
         )?;
         writeln!(
             f,
-            "  load     {viewers} viewers; {} changes, {} handoffs and {} changes of server a second",
+            "  load     {viewers} viewers; {} changes, {} handoffs and {} moved connections a second",
             short(self.changes_per_s),
             short(self.handoffs_per_s),
             short(self.moves_per_s),
@@ -203,6 +213,13 @@ impl fmt::Display for Figures {
         }
         if let Some(MirrorSizes { mean, max }) = self.mirrored_objects {
             writeln!(f, "  mirrors  {mean:.0} objects on average, and {max} at most")?;
+        }
+        if let (Some(opened), Some(share)) = (self.views_opened_per_s, self.relayed_share) {
+            let (opened, percent) = (short(opened), share * 100.0);
+            writeln!(
+                f,
+                "  views    {opened} opened a second; {percent:.1}% of frame bytes relayed"
+            )?;
         }
         writeln!(
             f,

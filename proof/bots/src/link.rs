@@ -60,7 +60,7 @@ pub struct Share {
     /// Only this worker's tracks.
     pub script: Script,
     pub urls: Vec<String>,
-    /// For each track, which of `urls` its connection tries first.
+    /// For each track, which of `urls` drives it. Avatars choose for themselves.
     pub entries: Vec<usize>,
     /// How many connections to one server drive objects.
     pub lanes: usize,
@@ -68,6 +68,8 @@ pub struct Share {
     pub part: Option<String>,
     pub passes: Passes,
     pub distances: Distances,
+    /// Whether clients ignore a server that asks them to follow their views.
+    pub stays: bool,
 }
 
 impl Share {
@@ -83,6 +85,7 @@ impl Share {
             part: None,
             passes: Passes::default(),
             distances: Distances::default(),
+            stays: false,
         }
     }
 }

@@ -15,7 +15,7 @@ pub struct Tally {
     pub updates: u64,
     /// All that viewers were sent, WebSocket's headers included.
     pub bytes: u64,
-    /// Times that a session went from one connection to another.
+    /// Times that a session went from one server's address to another's.
     pub moves: u64,
 }
 

@@ -42,12 +42,13 @@ pub struct Bot<E> {
     round_trip: Option<Duration>,
     number: u64,
     sights: Option<SightLog>,
-    has_connected: bool,
+    /// The last server that welcomed it.
+    url: Option<String>,
     is_leaving: bool,
 }
 
 impl<E: Eyes> Bot<E> {
-    /// Begins to connect, trying `urls` in order.
+    /// Begins to connect, to the first few of `urls` at once.
     pub fn new(
         number: usize,
         urls: Vec<String>,
@@ -57,7 +58,13 @@ impl<E: Eyes> Bot<E> {
     ) -> Self {
         let id = avatar.map(|(id, _)| id);
         let token = share.passes.token(id);
-        let config = Config { avatar, token, patience: PATIENCE, ..Config::new(urls) };
+        let config = Config {
+            avatar,
+            token,
+            follows_view: !share.stays,
+            patience: PATIENCE,
+            ..Config::new(urls)
+        };
         Self {
             session: Session::new(config, rand::random(), now),
             avatar: id,
@@ -66,7 +73,7 @@ impl<E: Eyes> Bot<E> {
             round_trip: share.distances.round_trip(id),
             number: number as u64,
             sights: None,
-            has_connected: false,
+            url: None,
             is_leaving: false,
         }
     }
@@ -137,9 +144,9 @@ impl<E: Eyes> Bot<E> {
                     }
                     self.scan_next(books);
                 }
-                Event::Status(Status::Connected { .. }) => {
-                    books.tally.moves += u64::from(self.has_connected);
-                    self.has_connected = true;
+                Event::Status(Status::Connected { url }) => {
+                    books.tally.moves += u64::from(self.url.as_ref().is_some_and(|it| *it != url));
+                    self.url = Some(url);
                 }
                 Event::Status(Status::TurnedAway { reason, .. }) => {
                     if let Some(log) = &mut books.changes {

@@ -7,6 +7,7 @@ use hdrhistogram::Histogram;
 use meridian_checker::Recorder;
 use meridian_workloads::{Kind, Schedule, Timed};
 use meridian_world::{Change, HashMap, Moment, Version};
+use rand::seq::SliceRandom;
 
 use super::{
     Work,
@@ -141,16 +142,23 @@ impl<E: Eyes> Troupe<E> {
         };
         if bot == new {
             let avatar = avatar.map(|place| (track.id, place));
-            self.bots.push(Bot::new(
-                new,
-                self.urls_from(entry),
-                avatar,
-                &self.share,
-                self.clock.now(),
-            ));
+            let urls = match (avatar, self.start) {
+                (Some(_), _) => self.random_urls(),
+                // No fault comes during set-up, and a second address might win the race.
+                (None, None) => vec![self.share.urls[entry].clone()],
+                (None, Some(_)) => self.urls_from(entry),
+            };
+            self.bots.push(Bot::new(new, urls, avatar, &self.share, self.clock.now()));
         }
         self.players[position] = Some(bot);
         bot
+    }
+
+    /// What a game's login service would give a player: a few servers, in a random order.
+    fn random_urls(&self) -> Vec<String> {
+        let mut urls: Vec<_> = self.share.urls.iter().collect();
+        let (chosen, _) = urls.partial_shuffle(&mut rand::rng(), KNOWN_SERVERS);
+        chosen.iter().map(|&url| url.clone()).collect()
     }
 
     fn urls_from(&self, entry: usize) -> Vec<String> {
