@@ -1,6 +1,6 @@
 //! The messages.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_gateway::ConnectionId;
@@ -90,8 +90,8 @@ pub struct Opening {
 pub struct Terms {
     /// The budget that it asked for, or 0.
     pub budget_bytes_per_s: u32,
-    /// How far away it is.
-    pub round_trip: Duration,
+    /// The steps from one of its frames to the next.
+    pub steps_per_tick: u32,
 }
 
 /// From a view to its session.

@@ -24,6 +24,8 @@ pub struct Config {
     pub token_keys: Vec<TokenKey>,
     /// What no player may exceed.
     pub caps: Caps,
+    /// How viewers are served.
+    pub view: meridian_view::Config,
     /// A planted bug: the floor that a client brings is ignored.
     pub drops_floors: bool,
 }
@@ -101,6 +103,7 @@ pub(crate) struct Shared {
     pub authenticator: Authenticator,
     pub accounts: Accounts,
     pub caps: Caps,
+    pub view: meridian_view::Config,
     pub drops_floors: bool,
     pub counters: SessionCounters,
     pub to_views: VecDeque<((ServerId, ViewId), ToView)>,
@@ -113,7 +116,7 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(
-        Config { me, seed, signer, token_keys, caps, drops_floors }: Config,
+        Config { me, seed, signer, token_keys, caps, view, drops_floors }: Config,
         world: &str,
     ) -> Self {
         Self {
@@ -122,6 +125,7 @@ impl Shared {
             authenticator: Authenticator::new(token_keys, world),
             accounts: Accounts::new(caps),
             caps,
+            view,
             drops_floors,
             counters: SessionCounters::default(),
             to_views: VecDeque::new(),

@@ -73,7 +73,10 @@ pub(crate) fn welcome(
     let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
     let mut viewing = avatar.map(|avatar| {
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
-        Viewing::new(cx.now, (id, writer), Avatar::new(cx.now, avatar, near), round_trip)
+        let avatar = Avatar::new(cx.now, avatar, near);
+        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip);
+        viewing.fit_tick(&shared.view);
+        viewing
     });
     viewing.iter_mut().zip(transfer).for_each(|(viewing, from)| viewing.adopt(from, shared));
     shared.accounts.connect(&who);

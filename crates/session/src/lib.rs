@@ -21,6 +21,7 @@ mod sessions;
 mod sight_checks;
 mod signer;
 mod table;
+mod tick;
 mod view_link;
 mod viewing;
 

@@ -8,8 +8,6 @@ use meridian_world::Moment;
 
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 const MAX_BACKLOG_BYTES: usize = 32 << 10;
-/// A viewer's answers wait this many steps for a frame to ride with, which is just over a tick.
-const PATIENCE_STEPS: u32 = 6;
 /// A client hears something at least this often, so that it can tell when it has lost its server.
 /// It is counted in steps, so that slow steps make no more messages.
 const KEEP_ALIVE_STEPS: u32 = 9;
@@ -94,12 +92,13 @@ impl<O: Outlet> Line<O> {
         self.is_muted = true;
     }
 
-    /// A step has ended. Sends the notice if it has waited long enough, or a sign of life.
-    pub fn end_step(&mut self, now: Moment, expects_frames: bool, buffer: &mut Vec<u8>) {
+    /// A step has ended. Sends the notice if the frame that it would have ridden with is overdue, or
+    /// a sign of life. A client that gets no frames has 0 `steps_per_tick`.
+    pub fn end_step(&mut self, now: Moment, steps_per_tick: u32, buffer: &mut Vec<u8>) {
         self.silent_steps += 1;
         let is_backed_up = self.is_backed_up();
         self.backed_up_since = is_backed_up.then(|| self.backed_up_since.unwrap_or(now));
-        let has_waited = !expects_frames || self.silent_steps > PATIENCE_STEPS;
+        let has_waited = self.silent_steps > steps_per_tick;
         let is_due = self.silent_steps > KEEP_ALIVE_STEPS
             || now - self.spoke_at >= LONGEST_SILENCE
             || has_waited && self.notice != Notice::default();

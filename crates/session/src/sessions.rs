@@ -161,7 +161,9 @@ impl<O: Outlet> Sessions<O> {
     /// Sends what has waited long enough for a frame, and signs of life.
     pub fn end_step(&mut self, now: Moment) {
         let mut buffer = Vec::new();
-        self.table.iter_mut().for_each(|connection| connection.end_step(now, &mut buffer));
+        self.table
+            .iter_mut()
+            .for_each(|connection| connection.end_step((now, self.shared.me), &mut buffer));
     }
 
     /// Whether to read from this client. Not reading is how writers are pushed back.

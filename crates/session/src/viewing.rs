@@ -6,7 +6,7 @@ use meridian_gateway::{ConnectionId, Subject};
 use meridian_protocol::wire::{self, close::Reason};
 use meridian_region::{Errand, WriterId};
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ToView, ViewId};
-use meridian_view::{HeldSet, Observation};
+use meridian_view::{Config, HeldSet, Observation};
 use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp};
 
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
     context::Shared,
     farewell::Farewell,
     round_trip::RoundTrip,
+    tick::steps_per_tick,
     view_link::{Address, Gap, Live, ViewLink},
 };
 
@@ -34,7 +35,7 @@ pub(crate) struct Viewing {
     pub avatar: Avatar,
     pub round_trip: RoundTrip,
     link: ViewLink,
-    budget_bytes_per_s: u32,
+    terms: Terms,
 }
 
 impl Viewing {
@@ -45,15 +46,24 @@ impl Viewing {
         round_trip: RoundTrip,
     ) -> Self {
         let link = ViewLink::Unwatched { until: now + HANDSHAKE };
-        Self { connection, writer, avatar, round_trip, link, budget_bytes_per_s: 0 }
+        Self { connection, writer, avatar, round_trip, link, terms: Terms::default() }
     }
 
     pub fn link(&self) -> &ViewLink {
         &self.link
     }
 
+    pub fn steps_per_tick(&self) -> u32 {
+        self.terms.steps_per_tick
+    }
+
+    /// Fits the tick to the round trip as last measured.
+    pub fn fit_tick(&mut self, config: &Config) {
+        self.terms.steps_per_tick = steps_per_tick(config, self.round_trip.get());
+    }
+
     pub fn set_budget(&mut self, bytes_per_s: u32) {
-        self.budget_bytes_per_s = bytes_per_s;
+        self.terms.budget_bytes_per_s = bytes_per_s;
     }
 
     /// Whether it can't wait for its turn to be reviewed, since its set is growing old.
@@ -117,6 +127,7 @@ impl Viewing {
                     .filter(is_leaving)
                     .is_some_and(|to| balancer.server_for(to, 0).is_some())
                 {
+                    tracing::debug!(avatar = %avatar.id(), server = %at.0, "stops its view");
                     *is_stopping = true;
                     shared.to_views.push_back((*at, ToView::Stop));
                 }
@@ -156,18 +167,15 @@ impl Viewing {
         };
         let (at, held, avatar) =
             (self.fresh_address(server, shared), held.clone(), self.avatar.id());
-        let (writer, credit, terms) = (self.writer, CREDIT_FRAMES, self.terms());
+        let (writer, credit, terms) = (self.writer, CREDIT_FRAMES, self.terms);
         let opening = Opening { writer, avatar, place, version, held: held.clone(), credit, terms };
+        tracing::debug!(%avatar, %server, ?place, %version, "opens a view");
         shared.to_views.push_back((at, ToView::Open(Box::new(opening))));
         self.link = ViewLink::Opening { at, held, destination };
     }
 
     fn fresh_address(&self, server: ServerId, shared: &mut Shared) -> Address {
         (server, ViewId { connection: self.connection, number: shared.fresh_number() })
-    }
-
-    fn terms(&self) -> Terms {
-        Terms { budget_bytes_per_s: self.budget_bytes_per_s, round_trip: self.round_trip.get() }
     }
 
     /// Renews the view's credit, or gives the view up if its server has failed.
@@ -196,8 +204,9 @@ impl Viewing {
         if !cx.balancer.is_running(at.0) {
             return self.abandon(cx.now, shared);
         }
+        self.fit_tick(&shared.view);
         let credit = self.link.frames() + if is_backed_up { 0 } else { CREDIT_FRAMES };
-        shared.to_views.push_back((at, ToView::Poll { credit, terms: self.terms() }));
+        shared.to_views.push_back((at, ToView::Poll { credit, terms: self.terms }));
         // The first may have been lost.
         shared
             .to_views
@@ -240,6 +249,7 @@ impl Viewing {
     }
 
     pub fn handle_ending(&mut self, now: Moment, ending: Ending) -> Result<(), Farewell> {
+        tracing::debug!(avatar = %self.avatar.id(), ending.frames, ?ending.avatar, "its view has ended");
         let (seen, has_advice) = (ending.avatar, ending.next.is_some());
         let is_news = seen.is_some_and(|seen| self.avatar.observe(seen));
         if seen.is_none_or(|seen| seen.pose.is_none()) {
@@ -268,6 +278,7 @@ impl Viewing {
     /// Gives the view up for dead, which is safe even if it is not.
     pub fn abandon(&mut self, now: Moment, shared: &mut Shared) -> Result<(), Farewell> {
         shared.to_views.extend(self.link.address().map(|at| (at, ToView::Close)));
+        tracing::debug!(avatar = %self.avatar.id(), "gives its view up");
         shared.counters.lost_views += 1;
         self.link.end(now, None).map(drop)
     }

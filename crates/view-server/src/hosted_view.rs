@@ -9,7 +9,7 @@ use meridian_relay::{Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
 use meridian_world::{Moment, Place, ServerId, Stamp, Version};
 
-use crate::{Conditions, mirror_state::MirrorState, tick::steps_per_tick};
+use crate::{Conditions, mirror_state::MirrorState};
 
 /// Writing to a socket at all costs about as much as this many bytes of frame.
 const WRITE_WORK_BYTES: usize = 8 << 10;
@@ -139,7 +139,7 @@ impl HostedView {
         is_overloaded: bool,
     ) -> bool {
         (self.credit, self.is_rationed) = (credit, is_overloaded);
-        self.steps_per_tick = steps_per_tick(config, terms.round_trip);
+        self.steps_per_tick = terms.steps_per_tick.clamp(1, config.steps_per_tick);
         self.viewer.set_steps_per_tick(self.steps_per_tick);
         self.viewer.set_budget(match terms.budget_bytes_per_s {
             0 | OVERLOADED_BUDGET_BYTES_PER_S.. if is_overloaded => OVERLOADED_BUDGET_BYTES_PER_S,

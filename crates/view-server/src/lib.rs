@@ -12,7 +12,6 @@ mod hosted_view;
 mod lookups;
 mod mirror_state;
 mod server;
-mod tick;
 mod view_table;
 
 pub use frames::FrameSink;

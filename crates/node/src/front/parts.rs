@@ -42,6 +42,7 @@ impl<O: Outlet> Parts<O> {
             signer: signer.clone(),
             token_keys,
             caps,
+            view: config,
             drops_floors,
         };
         let mut gateway = Gateway::new(me, world.land, seed);
