@@ -4,8 +4,12 @@ use std::ops::RangeInclusive;
 
 use super::report::{Promise, Report};
 use super::transcript::Submission;
+use crate::record::SECOND;
 use crate::wire::{Change, change::Verb};
 use crate::world::State;
+
+/// For this long, servers must remember how they answered a change, and that an id was deleted.
+pub(super) const RETRY_LIMIT_US: u64 = 600 * SECOND;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Content {
@@ -80,6 +84,9 @@ impl History {
                 report.broken(Promise::TwoOwners, at_us, evidence);
                 continue;
             }
+            if matches!(change.verb(), Verb::Create | Verb::Login) {
+                history.skip_to(version - 1, submission, report);
+            }
             if !history.fill_to(version - 1, at_us, report) {
                 break;
             }
@@ -96,6 +103,28 @@ impl History {
         history.fill_to(last, history.versions[history.latest() as usize].since_us, report);
         history.carry_times_back();
         history
+    }
+
+    /// A creation may skip versions if it is the id's first, or comes after the retry limit.
+    fn skip_to(&mut self, version: u64, creation: &Submission, report: &Report) {
+        let last = &self.versions[self.latest() as usize];
+        if self.latest() > 0 && creation.answered_us < last.since_us + RETRY_LIMIT_US {
+            return;
+        }
+        self.fill_to(version.min(self.latest() + self.doubts_left), creation.answered_us, report);
+        let last = &self.versions[self.latest() as usize];
+        if last.state().is_none() {
+            let (content, since_us, owed_us) = (last.content.clone(), last.since_us, last.owed_us);
+            let skipped = || Version {
+                content: content.clone(),
+                owed_us,
+                author: None,
+                since_us,
+                acknowledged_us: u64::MAX,
+            };
+            let count = (version - self.latest()).min(1 << 20) as usize;
+            self.versions.extend(std::iter::repeat_with(skipped).take(count));
+        }
     }
 
     /// Accounts for the versions that nobody was told of. False if they are too many to go on.

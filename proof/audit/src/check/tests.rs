@@ -339,3 +339,37 @@ fn a_fault_excuses_five_seconds_of_lateness_and_nothing_else() {
     expect(&[Late], |it| (it.told[0].0, it.faults) = (2001, vec![fault_at(-3000)]));
     expect(&[StaleRead], |it| (it.read, it.faults) = ((1, 10_000), vec![fault_at(2000)]));
 }
+
+#[test]
+fn a_first_creation_may_start_at_any_version_but_one_soon_after_a_deletion_may_skip_none() {
+    let start_at_41 = |it: &mut Story| {
+        it.changes.iter_mut().flat_map(|change| &mut change.3).for_each(|version| *version += 40);
+        for (_, told) in &mut it.told {
+            if let Told::Enter((version, _)) | Told::Update((version, _)) = told {
+                *version += 40;
+            }
+        }
+        (it.read.0, it.stored[0].0) = (42, 44);
+    };
+    expect(&[], start_at_41);
+    expect(&[WrongState, Stale], |it| {
+        start_at_41(it);
+        it.told[0].1 = Told::Enter((40, 10_000));
+    });
+    expect(&[Replayed], |it| {
+        (it.changes[2].1, it.changes[3].1, it.changes[3].3) = (Verb::Delete, Verb::Create, vec![6]);
+        (it.told[3].1, it.stored) = (Told::Enter((6, 30_000)), vec![(6, 30_000)]);
+    });
+}
+
+#[test]
+fn a_creation_may_skip_versions_once_the_retry_limit_has_passed() {
+    expect(&[], |it| {
+        it.changes[2].1 = Verb::Delete;
+        it.changes[3] = (603_000, Verb::Create, 60_000, vec![9]);
+        it.changes.push((603_100, Verb::Delete, 0, vec![10]));
+        it.told.pop();
+        it.stored.clear();
+        it.faults.push("109 800 a pause".parse().unwrap());
+    });
+}

@@ -6,6 +6,7 @@ use super::{
     End, Presence, State, Track,
     guess::{Guess, flaws},
     ledger::{Quits, Submission, Verb},
+    skips::Skips,
     stored::{Record, Stored},
 };
 use crate::{
@@ -19,20 +20,29 @@ use crate::{
 /// The most stories that are tried for one version, before the object is reported as untraced.
 const MAX_STORIES: usize = 100_000;
 
-/// `changes` are by writer, and then in the order written.
+/// `changes` are by writer, and then in the order written. The gaps in their versions are closed.
 pub(super) fn trace(
     id: ObjectId,
-    changes: &[Submission],
+    changes: &mut [Submission],
     quits: &Quits,
     stored: &Stored,
     terms: &Terms,
     findings: &mut Findings,
 ) -> Track {
+    let span = [terms.run.timed_from, terms.run.end].map(time);
+    let skips = Skips::find(changes, stored.get(id).map(|record| record.version), span);
+    skips.apply(changes);
+    let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
+    let mut track = Track::new(id, skips);
+    if track.skips.is_in_doubt {
+        findings.untraced_objects += 1;
+        track.untraced_from = 1;
+    }
     let is_legal = |change| flaws(id, change, &terms.run.world.land).next().is_none();
     let open =
         bounded(changes).filter(|(change, _)| change.is_open() && is_legal(change)).collect();
     let mut chain = Chain {
-        track: Track::new(id),
+        track,
         guesses: vec![Guess::default()],
         allowances: Vec::new(),
         open,
@@ -54,7 +64,7 @@ pub(super) fn trace(
         }
     }
     // An outbox may still hold what has long since moved on.
-    match stored.get(id).filter(|record| record.is_owned || record.version >= chain.version()) {
+    match record.filter(|record| record.is_owned || record.version >= chain.version()) {
         Some(record) => chain.end_stored(record, most),
         None => chain.end_absent(stored),
     }

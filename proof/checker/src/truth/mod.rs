@@ -4,6 +4,7 @@ mod answers;
 mod chain;
 mod guess;
 mod ledger;
+mod skips;
 mod stored;
 mod track;
 
@@ -41,13 +42,22 @@ impl Truth {
             let ledger = Ledger::read(&logs, |id| id.0 % passes == pass)?;
             turned_away = ledger.turned_away;
             let traced = (ledger.objects.into_par_iter().with_min_len(256))
-                .fold(<(Vec<_>, Findings)>::default, |(mut tracks, mut found), (id, changes)| {
-                    let track =
-                        chain::trace(id, &changes, &ledger.quits, &stored, terms, &mut found);
-                    answers::check(&track, &changes, &ledger.quits, terms, &mut found);
-                    tracks.push(track);
-                    (tracks, found)
-                })
+                .fold(
+                    <(Vec<_>, Findings)>::default,
+                    |(mut tracks, mut found), (id, mut changes)| {
+                        let track = chain::trace(
+                            id,
+                            &mut changes,
+                            &ledger.quits,
+                            &stored,
+                            terms,
+                            &mut found,
+                        );
+                        answers::check(&track, &changes, &ledger.quits, terms, &mut found);
+                        tracks.push(track);
+                        (tracks, found)
+                    },
+                )
                 .collect::<Vec<_>>();
             for (more, found) in traced {
                 tracks.extend(more);

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use meridian_world::{Land, ObjectId, Place, RegionId};
 
+use super::skips::Skips;
 use crate::{
     distance::Allowance,
     rule::{Rule, distance_squared},
@@ -91,6 +92,8 @@ impl Start {
 
 pub(crate) struct Track {
     pub id: ObjectId,
+    /// All other versions here are counted with these gaps closed.
+    pub skips: Skips,
     /// By version. Version 0 is the time before it was made.
     pub states: Vec<State>,
     /// For versions that are not known for sure, all that they may be if they are present.
@@ -109,9 +112,10 @@ pub(crate) struct Track {
 }
 
 impl Track {
-    pub fn new(id: ObjectId) -> Self {
+    pub fn new(id: ObjectId, skips: Skips) -> Self {
         Self {
             id,
+            skips,
             states: vec![State::bare(-NEVER, Presence::Absent)],
             alternatives: BTreeMap::new(),
             deletions: BTreeMap::new(),

@@ -129,6 +129,7 @@ impl Reader<'_, '_> {
     fn frame(&mut self, at: Time, version: u64) {
         let avatar = self.sights.avatar;
         let viewer = self.truth.track(avatar);
+        let version = viewer.map_or(version, |viewer| viewer.skips.close(version));
         let eyes = viewer.map_or(&[][..], |viewer| viewer.possible(version));
         let newest = std::mem::replace(&mut self.avatar_version, version);
         if version < newest {
@@ -205,6 +206,7 @@ impl Frame<'_> {
         let (Event::Enter(sent) | Event::Update(sent)) = event else {
             return seen.events.push((self.at, None));
         };
+        let sent = Sent { version: seen.track.skips.close(sent.version), ..sent };
         if sent.version < seen.floor {
             self.broke(
                 Promise::Order,

@@ -253,3 +253,70 @@ fn a_session_is_superseded_by_a_later_login_and_not_by_an_earlier() {
         story.serve().check(broken);
     }
 }
+
+/// Has the servers number `id`'s versions higher by so much, from `first` on.
+fn skip(story: &mut Story, id: u64, first: u64, by: u64) {
+    let raise = |of: ObjectId, version: &mut Version| {
+        version.0 += if of.0 == id && version.0 >= first { by } else { 0 };
+    };
+    for Entry { change, answer, .. } in &mut story.entries {
+        change.expected.iter_mut().for_each(|version| raise(change.id, version));
+        answer.iter_mut().flat_map(|it| &mut it.1).for_each(|version| raise(change.id, version));
+    }
+    for frame in &mut story.frames {
+        raise(ObjectId(AVATAR), &mut frame.avatar_version);
+        for event in &mut frame.events {
+            if let Event::Enter(object) | Event::Update(object) = event {
+                raise(object.id, &mut object.version);
+            }
+        }
+    }
+    story.stored.iter_mut().for_each(|(_, object)| raise(object.id, &mut object.version));
+}
+
+#[test]
+fn a_first_creation_may_start_at_any_version_and_must_go_on_from_there() {
+    let mut story = town();
+    story.write(5000, CART, move_to(140_000)).change.expected = Some(Version(3));
+    story.write(5000, FAR_CRATE, move_to(270_000));
+    let mut story = story.serve();
+    [AVATAR, CART, FAR_CRATE].into_iter().for_each(|id| skip(&mut story, id, 1, 1 << 40));
+    story.check(&[]);
+    skip(&mut story, FAR_CRATE, (1 << 40) + 2, 1);
+    story.check(&[Replayed]);
+}
+
+#[test]
+fn a_version_that_was_skipped_may_not_be_sent() {
+    let mut story = town().serve();
+    skip(&mut story, CART, 1, 50);
+    story.frame(1100).events[1] = Event::Enter(story.version(CART, 1));
+    story.check(&[WrongState]);
+}
+
+#[test]
+fn a_later_creation_may_skip_versions_only_once_the_retry_limit_has_passed() {
+    for (again_ms, broken) in [(604_000, &[Replayed][..]), (605_000, &[])] {
+        let mut story = town();
+        story.write(5000, FAR_CRATE, Edit::Delete);
+        story.write(again_ms, FAR_CRATE, create(250_000));
+        story.run.end = ms(610_000);
+        let mut story = story.serve();
+        story.stored.push((RegionId(0), story.version(FAR_CRATE, 4)));
+        skip(&mut story, FAR_CRATE, 4, 2);
+        story.check(broken);
+    }
+}
+
+#[test]
+fn an_unanswered_creation_may_skip_versions_only_in_a_run_that_is_longer_than_the_retry_limit() {
+    for (end_ms, broken, untraced) in [(END_MS, &[Replayed][..], 0), (610_000, &[], 1)] {
+        let mut story = town();
+        story.write(5000, GUEST, create(250_000)).answer = None;
+        story.quits.push((GUEST, 5010));
+        story.run.end = ms(end_ms);
+        let mut story = story.serve();
+        skip(&mut story, GUEST, 1, 50);
+        assert_eq!(story.check(broken).untraced_objects, untraced);
+    }
+}
