@@ -55,6 +55,7 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | a1ac1f0 | A stored state is dated by the earliest unanswered change that could have made it | A false `wrong_state` (seed 13322418) | **Too wide**, by a little. The alarm was false, and only the test of "shown before it was written" changes. But if the stored version needs *both* of two like changes, scheduled at 5.0 and 5.5 s, a viewer may now be sent it at 5.0 s. The old checker caught that story in one order of the two sessions, and the new one in neither. Both miss it before the last version, as in ad4c84a. Dating each story by the latest of its changes catches all four, and passes the fixed seeds |
 | 03eb800 | That narrowing: a viewer may be sent a version only once every change behind it was scheduled | The verdict above | Stricter on the whole, but **not in every case**. On 6,000 random stories of three writers, judged by brute force, false alarms went from 81 before a1ac1f0 to none, and missed violations from 199 to 17. Two of the 17 are new. They need several unanswered changes with the same result, and an earlier sighting that rules out the first: sightings never narrow the checker's guesses. That is still open |
 | "Both checkers let a creation skip versions" | An id's first creation may start at any version, and a later one may skip versions ten minutes or more after the id's last change | Records of deleted ids are now [collected](retries.md), and the home then starts any id that it doesn't know above all that it has forgotten | Awaits a second reader. In runs of under ten minutes, the one new thing allowed is an acknowledged first creation above version 1 |
+| "Both checkers take FORGOTTEN within the retry limit for a violation" | A fault no longer excuses `FORGOTTEN`, nor may it follow another answer, within ten minutes | It had reached objects with one writer, and no test minded | Awaits a second reader. It only forbids more |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.

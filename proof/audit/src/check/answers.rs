@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 
-use super::history::{Content, History, Version};
+use super::history::{Content, History, RETRY_LIMIT_US, Version};
 use super::report::{Promise, Report};
 use super::transcript::{Exchange, Submission, Transcript};
 use super::truth::Truth;
@@ -63,6 +63,9 @@ impl Answers<'_> {
             let refusal = submission.answer.and_then(|it| Refusal::try_from(-it as i32).ok());
             self.check_service(submission, refusal);
             let (promise, is_right) = match (submission.version(), refusal) {
+                (_, Some(Refusal::Forgotten)) => {
+                    (Promise::WrongAnswer, answered_us - scheduled_us >= RETRY_LIMIT_US)
+                }
                 _ if submission.is_doubtful() => continue,
                 _ if flaw.is_some() => (Promise::WrongAnswer, refusal == flaw),
                 (Some(version), _) => {

@@ -373,3 +373,13 @@ fn a_creation_may_skip_versions_once_the_retry_limit_has_passed() {
         it.faults.push("109 800 a pause".parse().unwrap());
     });
 }
+
+#[test]
+fn a_change_may_not_be_forgotten_before_the_retry_limit_even_in_a_fault() {
+    let forgotten = -(wire::Refusal::Forgotten as i64);
+    expect(&[Replayed], |it| it.changes[1].3 = vec![2, forgotten]);
+    expect(&[WrongAnswer], |it| {
+        it.changes.push((5000, Verb::Update, 1, vec![forgotten]));
+        it.faults.push(fault_at(4900));
+    });
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 
+use super::history::RETRY_LIMIT_US;
 use super::report::{Promise, Report};
 use crate::record::{Entry, Log};
 use crate::wire::{self, Change, Close, Notice, Reading, Refusal, Request, Scanned};
@@ -119,10 +120,9 @@ impl<'a> Transcript<'a> {
             };
             if let Some(first) = change.answer {
                 report.tally("answers given twice", 1);
-                if first != outcome
-                    && !change.is_doubtful()
-                    && outcome != -(Refusal::Forgotten as i64)
-                {
+                let may_be_forgotten = outcome == -(Refusal::Forgotten as i64)
+                    && at_us - change.scheduled_us >= RETRY_LIMIT_US;
+                if first != outcome && !change.is_doubtful() && !may_be_forgotten {
                     report.broken(Promise::Replayed, at_us, || {
                         format!(
                             "session {session} was answered {first}, then {outcome}, to {:?}",

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Promise, Terms,
     findings::Findings,
-    spans::{DEADLINE, NEVER, SECOND, Spans, Time, seconds, time},
+    spans::{DEADLINE, NEVER, RETRY_LIMIT, SECOND, Spans, Time, seconds, time},
 };
 
 /// A change that has waited this long in normal operation was left unanswered.
@@ -135,6 +135,7 @@ impl Judge<'_> {
             Refusal::BadId | Refusal::OffLand | Refusal::BadSize | Refusal::DataTooLong => {
                 flaws(self.track.id, change, &self.terms.run.world.land).any(|flaw| flaw == refusal)
             }
+            Refusal::Forgotten if change.answered - change.scheduled < RETRY_LIMIT => false,
             Refusal::Unavailable | Refusal::Forbidden | Refusal::OverLimit | Refusal::Forgotten => {
                 let trouble = change.answered..change.answered;
                 findings.paused(self.terms.normal.pause(&trouble, &[self.track]));

@@ -320,3 +320,19 @@ fn an_unanswered_creation_may_skip_versions_only_in_a_run_that_is_longer_than_th
         assert_eq!(story.check(broken).untraced_objects, untraced);
     }
 }
+
+#[test]
+fn a_change_may_not_be_forgotten_before_the_retry_limit_even_while_machines_fail() {
+    for (answered_ms, broken) in [(604_999, &[Refused][..]), (605_000, &[])] {
+        let mut story = town();
+        story.run.excuses.push(Excuse {
+            from: ms(0),
+            until: ms(605_000),
+            scope: Scope::Everything,
+        });
+        story.run.end = ms(615_000);
+        story.submit(5000, FAR_CRATE, move_to(270_000), None).answer =
+            Some((answered_ms, Err(Refusal::Forgotten)));
+        story.serve().check(broken);
+    }
+}
