@@ -12,6 +12,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | **Keeping the world** | | |
 | [Handoff](handoff.md) | One record for each id, which moves through an outbox with its receipts. | argued; the choice is model-checked |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
+| [Retries](retries.md) | Each change carries a timestamp, and regions forget by counting, not by the clock. | argued; the choice is measured |
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |

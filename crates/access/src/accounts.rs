@@ -128,13 +128,8 @@ impl Accounts {
         who: &Identity,
         avatar: Option<ObjectId>,
         change: &Change,
-        is_resent: bool,
     ) -> Result<(), Refusal> {
-        match who.grant().permit(change, avatar, &self.caps) {
-            // A session's grant never changes, but another server may have had other caps.
-            Err(Refusal::OverLimit) if is_resent => Err(Refusal::Forgotten),
-            verdict => verdict,
-        }
+        who.grant().permit(change, avatar, &self.caps)
     }
 
     /// The messages that are due to `servers`, which are all that can be reached, this one included.

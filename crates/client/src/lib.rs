@@ -18,6 +18,7 @@ mod roster;
 #[expect(clippy::disallowed_methods, reason = "the shell")]
 mod sdk;
 mod session;
+mod timestamps;
 
 pub use config::Config;
 pub use error::{CloseReason, Error};

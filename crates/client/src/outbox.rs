@@ -8,6 +8,8 @@ use meridian_protocol::{
 };
 use meridian_world::{Change, ObjectId};
 
+use crate::timestamps::Timestamps;
+
 /// A Submit is cut at about this size, well under any server's limit on a message.
 const SUBMIT_BYTES: usize = 32 * 1024;
 /// The most that a change takes on the wire, without its data.
@@ -23,6 +25,7 @@ pub(crate) struct Outbox {
     changes: BTreeMap<u64, Change>,
     last_sequence: u64,
     highest_sent: u64,
+    timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,
     last_request: u64,
     progress: Progress,
@@ -33,6 +36,7 @@ pub(crate) struct Outbox {
 struct Progress {
     window: usize,
     last_change_sent: u64,
+    named_timestamp: Vec<u8>,
     changes_in_flight: usize,
     last_query_sent: u64,
     queries_in_flight: usize,
@@ -48,6 +52,12 @@ impl Outbox {
     /// One more than the highest sequence number that was ever put on a connection.
     pub fn next_sequence(&self) -> u64 {
         self.highest_sent + 1
+    }
+
+    /// Takes a server's timestamp, for the changes that have yet to be put on any connection.
+    pub fn take_timestamp(&mut self, timestamp: Vec<u8>) {
+        let oldest_unanswered = self.changes.keys().next().copied().unwrap_or(u64::MAX);
+        self.timestamps.push(self.next_sequence(), timestamp, oldest_unanswered);
     }
 
     pub fn push_change(&mut self, change: Change) -> u64 {
@@ -99,7 +109,9 @@ impl Outbox {
         let mut changes = Vec::new();
         let mut bytes = 0;
         let next = self.changes.range(progress.last_change_sent + 1..);
-        for (&sequence, change) in next.take(room.min(unsent)) {
+        let first = next.clone().next().map_or(u64::MAX, |(sequence, _)| *sequence);
+        let (timestamp, end) = self.timestamps.of(first);
+        for (&sequence, change) in next.take(room.min(unsent)).take_while(|it| *it.0 < end) {
             changes.push(wire::Change::new(sequence, change));
             progress.last_change_sent = sequence;
             bytes += CHANGE_BYTES + change.edit.data().map_or(0, |data| data.len());
@@ -114,7 +126,12 @@ impl Outbox {
         progress.changes_in_flight += changes.len();
         progress.answers_reported = progress.answers_read;
         self.highest_sent = self.highest_sent.max(progress.last_change_sent);
-        Some(Kind::Submit(wire::Submit { answers_read: progress.answers_read, changes }))
+        let mut submit =
+            wire::Submit { answers_read: progress.answers_read, changes, timestamp: Vec::new() };
+        if !submit.changes.is_empty() && progress.named_timestamp != timestamp {
+            (submit.timestamp, progress.named_timestamp) = (timestamp.into(), timestamp.into());
+        }
+        Some(Kind::Submit(submit))
     }
 
     fn poll_query(&mut self) -> Option<Kind> {

@@ -159,6 +159,7 @@ impl Run {
             age_ms: 0,
             as_avatar: false,
             pace: None,
+            is_over_limit: false,
         };
         let requests = vec![Request { writer: WriterId(1), errand }];
         let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };

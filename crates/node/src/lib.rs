@@ -17,6 +17,8 @@ mod host;
 mod mesh;
 mod message;
 mod postmarks;
+#[cfg(test)]
+mod retries;
 mod settings;
 #[cfg(test)]
 mod town;

@@ -42,7 +42,7 @@ impl Pipe {
 /// One connection of a session, and what was said on it.
 pub struct Line {
     pub server: usize,
-    end: ConnectionId,
+    pub end: ConnectionId,
     pub requests: Vec<Vec<u8>>,
 }
 
@@ -50,6 +50,8 @@ pub struct Guest {
     pub session: Session,
     /// It neither reads nor writes.
     pub is_asleep: bool,
+    /// It writes, and reads nothing.
+    pub is_deaf: bool,
     pub lines: BTreeMap<u32, Line>,
     pub heard: Vec<(Moment, client::ConnectionId, Vec<u8>)>,
 }
@@ -169,6 +171,7 @@ impl Town {
         self.guests.push(Guest {
             session,
             is_asleep: false,
+            is_deaf: false,
             lines: BTreeMap::new(),
             heard: Vec::new(),
         });
@@ -221,7 +224,7 @@ impl Town {
 
 impl Guest {
     fn step(&mut self, now: Moment, fronts: &mut [Front<Pipe>; 2]) {
-        for (&number, line) in &self.lines {
+        for (&number, line) in self.lines.iter().filter(|_| !self.is_deaf) {
             let id = client::ConnectionId(number);
             let Some(pipe) = fronts[line.server].outlet_mut(line.end) else {
                 self.session.handle_closed(now, id, "it was closed");

@@ -103,7 +103,14 @@ fn requests_are_encoded_as_the_vectors_say() {
     for (name, kind) in [
         ("hello", Kind::Hello(hello)),
         ("watch", Kind::Watch(watch)),
-        ("submit", Kind::Submit(wire::Submit { answers_read: 8, changes: changes.collect() })),
+        (
+            "submit",
+            Kind::Submit(wire::Submit {
+                answers_read: 8,
+                changes: changes.collect(),
+                ..Default::default()
+            }),
+        ),
         ("read", Kind::Read(wire::Read { request: 1, id: 7 })),
         ("scan", Kind::Scan(wire::Scan { request: 2, region: 0 })),
         ("set_budget", Kind::SetBudget(wire::SetBudget { bytes_per_s: 0 })),

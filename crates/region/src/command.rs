@@ -12,8 +12,20 @@ use crate::{
 };
 
 /// One client's session, through all its connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriterId(pub u64);
+
+impl WriterId {
+    /// From a `random` number, whose lowest bit gives way to whether the session is a player's.
+    pub const fn new(random: u64, is_player: bool) -> Self {
+        Self(random & !1 | is_player as u64)
+    }
+
+    /// Whether it is held to [`MAX_PLAYER_RECEIPTS`](crate::MAX_PLAYER_RECEIPTS).
+    pub(crate) fn is_player(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
 
 /// One log entry: a stamp, the mark of its format, and all the commands of one slot.
 ///
@@ -77,6 +89,9 @@ pub enum Command {
         /// How many more times it may be sent on.
         hops_left: u8,
     },
+    /// Count one more [`COLLECTION_INTERVAL`](crate::COLLECTION_INTERVAL), and drop what is past
+    /// the retry limit. Only the owner proposes it, and never twice.
+    Collect,
 }
 
 impl Command {
@@ -109,7 +124,7 @@ impl Command {
             }
             Self::Admit(shipment) => shipment.fits(land),
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_PARCELS,
-            Self::Report | Self::Sweep => true,
+            Self::Report | Self::Sweep | Self::Collect => true,
         }
     }
 }
@@ -129,6 +144,18 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// How a batch that is `sent` says that no copy of a change left its client before `born`.
+    ///
+    /// Every copy must give the region the same stamp, so each is rounded down by itself.
+    pub fn age_ms(sent: Stamp, born: Stamp) -> u64 {
+        (sent.0 / 1000).saturating_sub(born.0 / 1000)
+    }
+
+    /// Undoes [`Self::age_ms`].
+    pub(crate) fn born(sent: Stamp, age_ms: u64) -> Stamp {
+        Stamp((sent.0 / 1000).saturating_sub(age_ms) * 1000)
+    }
+
     /// The object that it is after, if it is a pursuit's.
     pub fn quarry(&self) -> Option<ObjectId> {
         self.requests.first()?.errand.object()
@@ -155,12 +182,15 @@ pub enum Errand {
         sequence: u64,
         /// The writer may still retry changes to this object from this many numbers back.
         retry_depth: u64,
-        /// No copy of this change left any gateway longer than this before [`Batch::sent`].
+        /// How long before [`Batch::sent`] its timestamp was issued: see [`Batch::age_ms`].
         age_ms: u64,
         /// The writer takes the object for its own avatar.
         as_avatar: bool,
         /// Caps on how far it may move, if the writer has any.
         pace: Option<Box<Pace>>,
+        /// It breaks the gateway's caps, and is to be refused unless it was made before. Another
+        /// gateway may have other caps, so only the region can give an answer that stands.
+        is_over_limit: bool,
     },
     /// Note that this avatar's client is still there.
     Touch(ObjectId),

@@ -1,7 +1,7 @@
 //! One region's state machine. Every replica applies the same entries and ends up the same.
 //!
-//! Each id that was ever used has one *record*, which lives in exactly one region: the one under
-//! the object, or the id's home once the object is deleted. A change is made wherever the record
+//! Each id that is in use has one *record*, which lives in exactly one region: the one under the
+//! object, or the id's home from its deletion until the retry limit has passed. A change is made wherever the record
 //! is, and if the record then belongs elsewhere it is handed off. So creation, login, crossing a
 //! border and deletion are one mechanism, and the receipts that recognise a retry are always where
 //! the retry will arrive.
@@ -17,6 +17,7 @@ mod format;
 mod format1;
 mod gait;
 mod handoff;
+mod horizon;
 mod packing;
 mod receipts;
 mod record;
@@ -28,4 +29,6 @@ pub use effects::{Departure, Effects, Transition, Unheard};
 pub use encoding::append;
 pub use gait::Pace;
 pub use handoff::{Admission, Shipment};
+pub use horizon::{COLLECTION_INTERVAL, RETRY_LIMIT};
+pub use receipts::MAX_PLAYER_RECEIPTS;
 pub use region::{Region, SWEEPS_PER_GRACE, SnapshotPart};

@@ -40,8 +40,15 @@ struct Move {
 
 impl Move {
     fn of(errand: &Errand) -> Option<Self> {
-        let Errand::Change { ref change, sequence, retry_depth, age_ms, as_avatar, pace: None } =
-            *errand
+        let Errand::Change {
+            ref change,
+            sequence,
+            retry_depth,
+            age_ms,
+            as_avatar,
+            pace: None,
+            is_over_limit: false,
+        } = *errand
         else {
             return None;
         };
@@ -59,7 +66,15 @@ impl Move {
         let Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar } = self;
         let edit = Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None });
         let change = Change { id, edit, expected: None };
-        Errand::Change { change, sequence, retry_depth, age_ms, as_avatar, pace: None }
+        Errand::Change {
+            change,
+            sequence,
+            retry_depth,
+            age_ms,
+            as_avatar,
+            pace: None,
+            is_over_limit: false,
+        }
     }
 }
 
@@ -127,9 +142,15 @@ mod tests {
             age_ms: 11,
             as_avatar: true,
             pace,
+            is_over_limit: false,
         };
         let rotation = Some(Rotation { yaw: 12, pitch: 13, roll: 14 });
+        let mut over_limit = change(&moved, None, None);
+        if let Errand::Change { is_over_limit, .. } = &mut over_limit {
+            *is_over_limit = true;
+        }
         let errands = [
+            over_limit,
             change(&moved, None, None),
             change(&Patch { size_mm: Some(4), rotation, ..moved.clone() }, None, None),
             change(&Patch { data: Some(b"x"[..].into()), ..moved.clone() }, None, None),
@@ -138,7 +159,7 @@ mod tests {
             change(&moved, None, Some(pace.into())),
             Errand::Scan,
         ];
-        let requests = errands.into_iter().zip([1, 1, 2, 1, 1, 1, 3]);
+        let requests = errands.into_iter().zip([1, 1, 1, 2, 1, 1, 1, 3]);
         let requests =
             requests.map(|(errand, id)| Request { writer: WriterId(id), errand }).collect();
         let command =

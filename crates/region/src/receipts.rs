@@ -1,28 +1,33 @@
-//! What lets a retried change take effect once.
+//! What lets a retried change take effect once, and get its true answer.
+
+mod table;
+#[cfg(test)]
+mod tests;
 
 use meridian_world::{Outcome, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
+use self::table::{Key, Table};
 use crate::{WriterId, format1};
 
-/// Past this many writers, an object forgets those that have been quiet for [`QUIET_US`].
-const USUAL_WRITERS: usize = 8;
-/// Past this many receipts, it forgets the quietest writers whatever their age.
-const MAX_RECEIPTS: usize = 1024;
-const QUIET_US: u64 = 10 * 60 * 1_000_000;
+/// Receipts travel with their object, so a player must not be able to make them weigh much. This is
+/// twice what one session of a player may leave unread.
+pub const MAX_PLAYER_RECEIPTS: usize = 2048;
 
 /// The outcomes of the changes to one object that their writers may yet retry.
 ///
-/// Each writer's newest receipt is always kept, so that a stray old copy is known as old. Writers
-/// come and go without end, so in time whole writers are forgotten. Clocks only choose whom:
-/// a change old enough to have been forgotten is refused, never made twice.
+/// A receipt goes when its writer has read the answer and made a later change, or else at the retry
+/// limit. A change is made at a stamp above its timestamp. So if that timestamp is below a stamp
+/// at which receipts were forgotten, the change may have been made, and it is never made again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Receipts {
-    /// Oldest first.
-    kept: SmallVec<[Receipt; 2]>,
-    /// The highest stamp of any receipt of a forgotten writer.
-    forgotten: Option<Stamp>,
+    kept: Table,
+    /// Receipts with stamps up to this one may have been forgotten.
+    forgotten: Stamp,
+    /// The same for players' receipts, of which there have been too many.
+    forgotten_of_players: Stamp,
+    /// How many of those that are kept are players'.
+    player_receipts: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +46,10 @@ impl Receipt {
         Self { writer, sequence, outcome, stamp, streak: 0 }
     }
 
+    fn key(&self) -> Key {
+        (self.writer, self.sequence)
+    }
+
     /// The outcome of its writer's change `sequence`, if it stands for that one.
     fn outcome_of(&self, sequence: u64) -> Option<Outcome> {
         let back = self.sequence.checked_sub(sequence).filter(|&back| back <= self.streak)?;
@@ -48,8 +57,7 @@ impl Receipt {
     }
 
     fn is_followed_by(&self, next: &Self) -> bool {
-        self.writer == next.writer
-            && self.sequence.checked_add(1) == Some(next.sequence)
+        self.sequence.checked_add(1) == Some(next.sequence)
             && self.outcome.is_ok_and(|version| Ok(version.next()) == next.outcome)
     }
 }
@@ -57,127 +65,94 @@ impl Receipt {
 impl Receipts {
     /// The answer to a change that must not be made now, or `None` for a new change.
     ///
-    /// If any copy of the change was ever applied, that was at a stamp above `born`.
+    /// If any copy of the change was ever made, that was at a stamp above `born`.
     pub fn recall(&self, writer: WriterId, sequence: u64, born: Stamp) -> Option<Outcome> {
-        let mut newest_first = self.kept.iter().rev().filter(|r| r.writer == writer).peekable();
-        match newest_first.peek() {
-            None => (Some(born) < self.forgotten).then_some(Err(Refusal::Forgotten)),
-            Some(newest) if sequence > newest.sequence => None,
-            Some(_) => {
-                let outcome = newest_first.find_map(|receipt| receipt.outcome_of(sequence));
-                Some(outcome.unwrap_or(Err(Refusal::Forgotten)))
-            }
+        let next = self.kept.first_from(writer, sequence);
+        if let Some(outcome) = next.and_then(|receipt| receipt.outcome_of(sequence)) {
+            Some(outcome)
+        } else if born < self.forgotten || (writer.is_player() && born < self.forgotten_of_players)
+        {
+            Some(Err(Refusal::Forgotten))
+        } else {
+            // A later change got here and this one never did, so a gateway refused it for want of
+            // this region. Or its writer has read its answer, and nobody is waiting for this one.
+            next.map(|_| Err(Refusal::Unavailable))
         }
     }
 
     pub fn knows(&self, writer: WriterId) -> bool {
-        self.kept.iter().any(|receipt| receipt.writer == writer)
+        self.kept.first_from(writer, 0).is_some()
     }
 
-    pub fn newest(&self) -> Option<WriterId> {
-        self.kept.last().map(|receipt| receipt.writer)
+    pub fn len(&self) -> usize {
+        self.kept.len()
     }
 
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
-    pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
-        let is_spent =
-            |kept: &Receipt| kept.writer == receipt.writer && kept.sequence < oldest_retry;
-        match self.kept.iter().find(|kept| kept.writer == receipt.writer) {
-            None => self.make_room_for_a_writer(receipt.stamp),
-            Some(oldest) if is_spent(oldest) => self.kept.retain(|kept| !is_spent(kept)),
-            Some(_) => {}
+    pub fn keep(&mut self, mut receipt: Receipt, oldest_retry: u64) {
+        let (writer, count_before) = (receipt.writer, self.kept.len());
+        if let Some(last_read) = oldest_retry.checked_sub(1) {
+            self.kept.remove(writer, 0..=last_read);
         }
-        match self.kept.last_mut().filter(|last| last.is_followed_by(&receipt)) {
-            Some(last) => *last = Receipt { streak: last.streak.saturating_add(1), ..receipt },
-            None => self.kept.push(receipt),
+        let last = self.kept.newest_of(writer).filter(|last| last.is_followed_by(&receipt));
+        if let Some(&mut Receipt { sequence, streak, .. }) = last {
+            receipt.streak = streak.saturating_add(1);
+            self.kept.remove(writer, sequence..=sequence);
         }
-        if self.kept.len() == 1 {
-            // Or one slow answer would cost this record an extra cache miss for ever.
-            self.kept.shrink_to_fit();
+        self.kept.insert(receipt);
+        if writer.is_player() {
+            let count = usize::from(self.player_receipts) + self.kept.len();
+            self.player_receipts = count.saturating_sub(count_before) as u16;
+            if usize::from(self.player_receipts) > MAX_PLAYER_RECEIPTS {
+                self.forget_players(receipt.stamp);
+            }
         }
     }
 
-    fn make_room_for_a_writer(&mut self, now: Stamp) {
-        if self.kept.len() < USUAL_WRITERS {
-            return;
-        }
-        let mut seen = meridian_world::HashSet::default();
-        let newest_first = self.kept.iter().rev().zip(1..);
-        let doomed: Vec<Receipt> = newest_first
-            .filter(|(receipt, _)| seen.insert(receipt.writer))
-            .skip(USUAL_WRITERS - 1)
-            .filter(|(r, depth)| {
-                *depth >= MAX_RECEIPTS || r.stamp.0 < now.0.saturating_sub(QUIET_US)
-            })
-            .map(|(receipt, _)| *receipt)
-            .collect();
-        for newest in doomed {
-            self.forgotten = self.forgotten.max(Some(newest.stamp));
-            self.kept.retain(|kept| kept.writer != newest.writer);
+    /// Has the writer's newest receipt count as made `now`.
+    pub fn renew(&mut self, writer: WriterId, now: Stamp) {
+        self.kept.newest_of(writer).into_iter().for_each(|newest| newest.stamp = now);
+    }
+
+    /// From now on, a change from before `horizon` is never made, in any region.
+    pub fn refuse_before(&mut self, horizon: Stamp) {
+        self.forgotten = self.forgotten.max(horizon);
+    }
+
+    /// Drops the receipts from before `horizon`.
+    pub fn forget_before(&mut self, horizon: Stamp) {
+        if self.kept.iter().any(|receipt| receipt.stamp < horizon) {
+            self.refuse_before(horizon);
+            self.kept.retain(|receipt| receipt.stamp >= horizon);
+            self.player_receipts = count_players(&self.kept);
         }
     }
+
+    /// Whether they say no more than that changes from before `horizon` may be forgotten.
+    pub fn are_covered_by(&self, horizon: Stamp) -> bool {
+        self.kept.len() == 0 && self.forgotten.max(self.forgotten_of_players) <= horizon
+    }
+
+    /// Only the players that may write to this object lose by it.
+    fn forget_players(&mut self, now: Stamp) {
+        self.kept.retain(|receipt| !receipt.writer.is_player());
+        (self.forgotten_of_players, self.player_receipts) = (now, 0);
+    }
+}
+
+fn count_players(kept: &Table) -> u16 {
+    let count = kept.iter().filter(|receipt| receipt.writer.is_player()).count();
+    count.min(MAX_PLAYER_RECEIPTS) as u16
 }
 
 impl From<format1::Receipts> for Receipts {
     fn from(old: format1::Receipts) -> Self {
-        let kept = old.kept.into_iter().map(|it| Receipt {
+        let kept = Table::from_iter(old.kept.into_iter().map(|it| Receipt {
             streak: it.streak,
             ..Receipt::new(it.writer, it.sequence, it.outcome, it.stamp)
-        });
-        Self { kept: kept.collect(), forgotten: old.forgotten }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn receipt(writer: u64, sequence: u64, stamp: u64) -> Receipt {
-        Receipt::new(WriterId(writer), sequence, Ok(Version(sequence)), Stamp(stamp))
-    }
-
-    #[test]
-    fn a_writer_keeps_only_what_it_may_retry() {
-        let mut receipts = Receipts::default();
-        (2..=100).step_by(2).for_each(|n| receipts.keep(receipt(7, n, n), n - 2));
-        assert_eq!(receipts.kept.len(), 2);
-        assert_eq!(receipts.recall(WriterId(7), 98, Stamp(0)), Some(Ok(Version(98))));
-        assert_eq!(receipts.recall(WriterId(7), 6, Stamp(0)), Some(Err(Refusal::Forgotten)));
-        assert_eq!(receipts.recall(WriterId(7), 101, Stamp(0)), None);
-    }
-
-    #[test]
-    fn a_backlog_takes_one_receipt_for_each_break_in_it_and_every_answer_is_recalled() {
-        let outcome = |sequence| match sequence {
-            ..400 => Ok(Version(sequence + 10)),
-            400 => Err(Refusal::WrongVersion),
-            401..700 => Ok(Version(sequence + 9)),
-            // Someone else has changed the object.
-            700.. => Ok(Version(sequence + 20)),
-        };
-        let mut receipts = Receipts::default();
-        (5..=1000)
-            .for_each(|n| receipts.keep(Receipt::new(WriterId(7), n, outcome(n), Stamp(n)), 5));
-        assert_eq!(receipts.kept.len(), 4);
-        for n in 5..=1000 {
-            assert_eq!(receipts.recall(WriterId(7), n, Stamp(0)), Some(outcome(n)));
-        }
-        assert_eq!(receipts.recall(WriterId(7), 4, Stamp(0)), Some(Err(Refusal::Forgotten)));
-    }
-
-    #[test]
-    fn a_clock_that_jumps_makes_old_retries_fail_rather_than_repeat() {
-        let mut receipts = Receipts::default();
-        (1..=20).for_each(|writer| receipts.keep(receipt(writer, 1, writer * QUIET_US), 1));
-        assert_eq!(receipts.kept.len(), USUAL_WRITERS);
-        assert_eq!(receipts.recall(WriterId(1), 1, Stamp(5)), Some(Err(Refusal::Forgotten)));
-        assert_eq!(receipts.recall(WriterId(1), 2, Stamp(20 * QUIET_US)), None);
-    }
-
-    #[test]
-    fn a_rush_of_writers_costs_bounded_memory() {
-        let mut receipts = Receipts::default();
-        (1..=2000).for_each(|writer| receipts.keep(receipt(writer, 1, writer), 1));
-        assert_eq!(receipts.kept.len(), MAX_RECEIPTS);
+        }));
+        let (forgotten, player_receipts) =
+            (old.forgotten.unwrap_or_default(), count_players(&kept));
+        Self { kept, forgotten, forgotten_of_players: Stamp(0), player_receipts }
     }
 }

@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Change, Data, Edit, Land, MAX_DATA_BYTES, Object, ObjectId, Outcome, Place, Pose, Refusal,
-    RegionId, Version,
+    RegionId, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -63,12 +63,15 @@ impl Record {
     }
 
     /// Makes `change` whole, or refuses it and changes nothing.
+    ///
+    /// The id may have had an earlier record, which ended at a version no higher than `collected`.
     pub fn change(
         &mut self,
         change: &Change,
         writer: WriterId,
         as_avatar: bool,
         pace: Option<Pace>,
+        collected: Version,
     ) -> Outcome {
         if matches!(change.edit, Edit::Update(_) | Edit::Delete) {
             self.body.as_ref().ok_or(Refusal::UnknownId)?;
@@ -106,7 +109,7 @@ impl Record {
         if let (Some(gait), Some(body)) = (&mut self.gait, &self.body) {
             gait.place = body.pose.place;
         }
-        self.version = self.version.next();
+        self.version = if self.version == Version(0) { collected } else { self.version }.next();
         Ok(self.version)
     }
 
@@ -116,6 +119,16 @@ impl Record {
         let login = body.login.as_mut().filter(|login| login.writer == writer);
         login.ok_or(Refusal::Superseded)?.silent_sweeps = 0;
         Ok(body.pose.place)
+    }
+
+    /// Drops the receipts from before `horizon`, and says whether the whole record may go.
+    pub fn forget_before(&mut self, horizon: Stamp, now: Stamp) -> bool {
+        // However long an avatar stands still, its session must be told if it is taken over.
+        if let Some(Body { login: Some(login), .. }) = &self.body {
+            self.receipts.renew(login.writer, now);
+        }
+        self.receipts.forget_before(horizon);
+        self.body.is_none() && self.receipts.are_covered_by(horizon)
     }
 
     /// Counts one more silent sweep against an avatar, and returns the count.

@@ -1,10 +1,11 @@
 //! The region itself: applying entries, and what its owner reads from it.
 
+mod collection;
 mod snapshot;
 
 use std::hint::black_box;
 
-use meridian_world::{HashMap, Land, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{HashMap, Land, ObjectId, Pose, Refusal, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 pub use self::snapshot::SnapshotPart;
@@ -14,6 +15,7 @@ use crate::{
     format::Stored,
     format1,
     handoff::{Inbox, Outbox, Parcel},
+    horizon::Horizon,
     receipts::Receipt,
     record::Record,
     whereabouts::{Hint, Whereabouts},
@@ -35,6 +37,7 @@ pub struct Region {
     outbox: Outbox,
     inbox: Inbox,
     whereabouts: Whereabouts,
+    horizon: Horizon,
     /// The real state, for as long as the log has had no entry in the current format.
     #[serde(skip)]
     format1: Option<Box<format1::Region>>,
@@ -61,6 +64,7 @@ impl Region {
             outbox: Outbox::default(),
             inbox: Inbox::default(),
             whereabouts: Whereabouts::default(),
+            horizon: Horizon::default(),
             format1: None,
             #[cfg(feature = "planted-bugs")]
             admits_twice: false,
@@ -88,6 +92,7 @@ impl Region {
                 Command::Confirm { target, admitted } => self.confirm(target, admitted),
                 Command::Report => self.report(),
                 Command::Sweep => self.sweep(effects),
+                Command::Collect => self.collect(),
                 Command::Pursue { batch, hops_left } => self.pursue(batch, hops_left, effects),
             }
         }
@@ -132,9 +137,7 @@ impl Region {
     /// Each record is cold, and reading several in a row lets their cache misses overlap.
     fn warm(&self, coming: &[Request]) {
         for id in coming.iter().filter_map(|request| request.errand.object()) {
-            black_box(
-                self.records.get(&id).map(|it| (it.version, it.pose(), it.receipts.newest())),
-            );
+            black_box(self.records.get(&id).map(|it| (it.version, it.pose(), it.receipts.len())));
         }
     }
 
@@ -152,8 +155,15 @@ impl Region {
                 return Answer::Elsewhere(next);
             }
         }
-        let Errand::Change { ref change, sequence, retry_depth, age_ms, as_avatar, ref pace } =
-            *errand
+        let Errand::Change {
+            ref change,
+            sequence,
+            retry_depth,
+            age_ms,
+            as_avatar,
+            ref pace,
+            is_over_limit,
+        } = *errand
         else {
             return match errand {
                 Errand::Touch(_) => {
@@ -170,12 +180,21 @@ impl Region {
             Some(record) => record,
             None => self.records.entry(id).or_default(),
         };
-        let born = Stamp(sent.0.saturating_sub(age_ms.saturating_mul(1000)));
-        if let Some(outcome) = record.receipts.recall(writer, sequence, born) {
+        record.receipts.refuse_before(self.horizon.stamp());
+        if let Some(outcome) = record.receipts.recall(writer, sequence, Batch::born(sent, age_ms)) {
             return Answer::Changed(outcome, record.residence(id, &self.land));
         }
         let (before, sets_data) = (record.pose(), change.edit.data().is_some());
-        let outcome = record.change(change, writer, as_avatar, pace.as_deref().copied());
+        let outcome = match is_over_limit {
+            true => Err(Refusal::OverLimit),
+            false => record.change(
+                change,
+                writer,
+                as_avatar,
+                pace.as_deref().copied(),
+                self.horizon.version(),
+            ),
+        };
         let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
         record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
         if outcome.is_ok() {

@@ -39,6 +39,15 @@ impl Whereabouts {
         self.away.keys().copied()
     }
 
+    pub fn len(&self) -> usize {
+        self.away.len()
+    }
+
+    /// Gives back the memory of hints that have gone.
+    pub fn shrink(&mut self) {
+        self.away.shrink_to(2 * self.away.len());
+    }
+
     /// `home` is `None` at the home itself.
     pub fn departed(&mut self, id: ObjectId, hint: Hint, home: Option<RegionId>) {
         self.away.insert(id, hint);

@@ -3,8 +3,11 @@
 mod kit;
 
 use kit::*;
-use meridian_region::{Admission, Answer, Command, Errand, Region, SWEEPS_PER_GRACE};
-use meridian_world::{Change, Data, Edit, Outcome, Refusal, Version};
+use meridian_region::{
+    Admission, Answer, Batch, COLLECTION_INTERVAL, Command, Entry, Errand, Region,
+    SWEEPS_PER_GRACE, Unheard,
+};
+use meridian_world::{Change, Data, Edit, Outcome, Refusal, Stamp, Version};
 
 fn outcome(regions: &mut [Region], writer: u64, errand: Errand) -> Outcome {
     match serve(regions, writer, errand) {
@@ -58,6 +61,7 @@ fn of_two_writers_that_expect_one_version_only_the_first_wins() {
         age_ms: 0,
         as_avatar: false,
         pace: None,
+        is_over_limit: false,
     };
     assert_eq!(outcome(world, 1, guarded.clone()), Ok(Version(2)));
     assert_eq!(outcome(world, 2, guarded), Err(Refusal::WrongVersion));
@@ -141,4 +145,81 @@ fn a_snapshot_taken_mid_handoff_restores_everything() {
     let restored = Region::restore(&world[A.index()].snapshot());
     assert_eq!(restored, world[A.index()]);
     assert_eq!(scan(&restored).departed.len(), 1);
+}
+
+/// Lets so many minutes pass in one region.
+fn wait(region: &mut Region, minutes: u64) {
+    for _ in 0..minutes * 60 / COLLECTION_INTERVAL.as_secs() {
+        let stamp = Stamp(region.stamp().0 + COLLECTION_INTERVAL.as_micros() as u64);
+        region.apply(&Entry::encode(stamp, &Command::Collect.encode()), &mut Unheard);
+    }
+}
+
+/// Serves a change at `region`, with a timestamp from just now.
+fn fresh(region: &mut Region, writer: u64, errand: Errand) -> Answer {
+    let Command::Serve(batch) = batch(writer, [errand]) else { unreachable!() };
+    commit(region, &Command::Serve(Batch { sent: region.stamp(), ..batch })).answers.remove(0)
+}
+
+#[test]
+fn a_deleted_id_is_collected_after_the_retry_limit_and_still_goes_on_at_a_higher_version() {
+    let world = &mut regions();
+    outcome(world, 2, change(1, create_in(A))).unwrap();
+    outcome(world, 2, change(2, Edit::Delete)).unwrap();
+    wait(&mut world[HOME.index()], 10);
+    assert_eq!(outcome(world, 2, change(1, create_in(A))), Ok(Version(1)));
+
+    wait(&mut world[HOME.index()], 2);
+    assert!(world.iter().all(|region| region.id_count() == 0));
+    let home = &mut world[HOME.index()];
+    *home = Region::restore(&home.snapshot());
+    assert_eq!(fresh(home, 4, change(1, create_in(A))), Answer::Changed(Ok(Version(3)), A));
+    settle(world);
+    // No time has passed in A, but the record knows what its home had forgotten.
+    assert_eq!(outcome(world, 2, change(2, Edit::Delete)), Err(Refusal::Forgotten));
+    assert_eq!(owners(world), [A.0]);
+}
+
+#[test]
+fn a_refused_change_leaves_nothing_behind_and_a_late_copy_of_it_is_not_made() {
+    let world = &mut regions();
+    assert_eq!(outcome(world, 2, change(1, Edit::Delete)), Err(Refusal::UnknownId));
+    for _ in 0..2 {
+        wait(&mut world[HOME.index()], 12);
+        assert_eq!(world[HOME.index()].id_count(), 0);
+        assert_eq!(outcome(world, 2, change(2, create_in(A))), Err(Refusal::Forgotten));
+    }
+}
+
+#[test]
+fn a_record_is_kept_until_its_home_has_forgotten_as_much_as_the_regions_that_it_was_in() {
+    let world = &mut regions();
+    wait(&mut world[A.index()], 30);
+    outcome(world, 2, change(1, create_in(A))).unwrap();
+    wait(&mut world[A.index()], 1);
+    fresh(&mut world[A.index()], 4, change(1, Edit::Delete));
+    settle(world);
+    wait(&mut world[HOME.index()], 12);
+    assert_eq!(world[HOME.index()].id_count(), 1);
+    wait(&mut world[HOME.index()], 32);
+    assert_eq!(world[HOME.index()].id_count(), 0);
+}
+
+#[test]
+fn a_clock_that_jumps_ahead_brings_no_collection_forward() {
+    let world = &mut regions();
+    outcome(world, 2, change(1, create_in(HOME))).unwrap();
+    let next_year = Entry::encode(Stamp(1 << 45), &Command::Collect.encode());
+    world[HOME.index()].apply(&next_year, &mut Unheard);
+    wait(&mut world[HOME.index()], 10);
+    assert_eq!(outcome(world, 2, change(1, create_in(HOME))), Ok(Version(1)));
+}
+
+#[test]
+fn a_session_that_has_stood_still_for_an_hour_is_told_when_its_avatar_is_taken_over() {
+    let world = &mut regions();
+    outcome(world, 2, change(1, login())).unwrap();
+    wait(&mut world[A.index()], 60);
+    fresh(&mut world[A.index()], 4, change(1, login()));
+    assert_eq!(serve(world, 2, Errand::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
 }

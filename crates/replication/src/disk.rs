@@ -9,9 +9,8 @@ use std::{
     os::unix::fs::FileExt,
     panic::PanicHookInfo,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
-    thread::{self, JoinHandle},
-    time::Duration,
+    sync::Arc,
+    thread,
 };
 
 use raft::eraftpb;
@@ -20,6 +19,7 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize, RecoveryM
 use crate::{
     Saved, Stored, Write,
     record::{Base, Record},
+    upkeep::{Upkeep, Usage},
 };
 
 const FORMAT: u64 = 2;
@@ -29,7 +29,6 @@ const FORMAT_KEY: &[u8] = b"format";
 const FILE_SIZE: ReadableSize = ReadableSize::mb(16);
 /// Beyond this, old files are deleted, once what still lives in them has been copied out.
 const PURGE_THRESHOLD: ReadableSize = ReadableSize::mb(128);
-const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What to do about a log that has lost something it had fsynced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,11 +86,6 @@ pub struct Disk {
     upkeep: Option<Upkeep>,
 }
 
-struct Upkeep {
-    stop: mpsc::Sender<()>,
-    thread: JoinHandle<raft_engine::Result<()>>,
-}
-
 impl Disk {
     /// Opens or creates the log in `folder`, and reads it all. A write that a crash left
     /// unfinished is dropped: nothing was promised on its strength.
@@ -111,7 +105,7 @@ impl Disk {
 
     /// Saves `writes`, all or none, with one fsync.
     pub fn write(&mut self, writes: &[Write]) -> Result<Saved, DiskError> {
-        if self.upkeep.as_ref().is_none_or(|upkeep| upkeep.thread.is_finished()) {
+        if self.upkeep.as_ref().is_none_or(Upkeep::has_stopped) {
             let cause = self.stop_upkeep();
             return Err(failed(&self.path, cause));
         }
@@ -126,6 +120,7 @@ impl Disk {
     }
 
     fn write_batch(&mut self, writes: &[Write]) -> raft_engine::Result<()> {
+        let mut usage = self.upkeep.as_ref().expect("it was just found running").lock();
         let mut batch = LogBatch::default();
         let mut last_numbers = meridian_world::HashMap::default();
         for record in writes.iter().flat_map(|write| &write.records) {
@@ -135,10 +130,11 @@ impl Disk {
             let index =
                 *last_numbers.entry(group).and_modify(|n| *n += 1).or_insert_with(|| on_disk() + 1);
             let buffer = Vec::with_capacity(record.size_bytes());
-            let data = postcard::to_extend(record, buffer).map_err(io::Error::other)?.into();
+            let data = postcard::to_extend(record, buffer).map_err(io::Error::other)?;
+            usage.add(record, data.len());
             batch.add_entries::<Numbered>(
                 group,
-                &[eraftpb::Entry { index, data, ..Default::default() }],
+                &[eraftpb::Entry { index, data: data.into(), ..Default::default() }],
             )?;
             if !matches!(record.base, Base::Earlier) {
                 batch.add_command(group, Command::Compact { index });
@@ -166,8 +162,12 @@ impl Disk {
         }
         // The engine caches reads by thread, and would mix up two engines read from the same one.
         let read = thread::scope(|scope| scope.spawn(|| read_all(&engine)).join());
-        let stored = read.expect("reading doesn't panic").map_err(|e| unreadable(path, e))?;
-        let upkeep = Upkeep::start(engine.clone(), tally.clone()).map_err(|e| failed(path, e))?;
+        let (stored, usage) =
+            read.expect("reading doesn't panic").map_err(|e| unreadable(path, e))?;
+        let synced = tally.clone();
+        let upkeep =
+            Upkeep::start((engine.clone(), path.into()), usage, move || synced.0.sync_data());
+        let upkeep = upkeep.map_err(|e| failed(path, e))?;
         let mut disk = Self { path: path.into(), engine, records, tally, upkeep: Some(upkeep) };
         // A process that was killed may have left a write in the page cache, and we rely on it now.
         disk.write(&[])?;
@@ -176,34 +176,14 @@ impl Disk {
 
     /// Returns why it had ended.
     fn stop_upkeep(&mut self) -> String {
-        let ended = self.upkeep.take().map(|Upkeep { stop, thread }| {
-            drop(stop);
-            thread.join()
-        });
-        match ended {
-            Some(Ok(Err(error))) => error.to_string(),
-            _ => "purging has stopped".to_owned(),
-        }
+        let error = self.upkeep.take().and_then(Upkeep::stop);
+        error.map_or_else(|| "purging has stopped".to_owned(), |error| error.to_string())
     }
 }
 
 impl Drop for Disk {
     fn drop(&mut self) {
         self.stop_upkeep();
-    }
-}
-
-impl Upkeep {
-    fn start(engine: Arc<Engine>, tally: Arc<Tally>) -> io::Result<Self> {
-        let (stop, stopped) = mpsc::channel();
-        let thread = thread::Builder::new().name("log-upkeep".to_owned()).spawn(move || {
-            while stopped.recv_timeout(UPKEEP_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
-                engine.purge_expired_files()?;
-                tally.0.sync_data()?;
-            }
-            Ok(())
-        })?;
-        Ok(Self { stop, thread })
     }
 }
 
@@ -278,9 +258,9 @@ fn keep_last_file(path: &Path) -> io::Result<()> {
     }
 }
 
-fn read_all(engine: &Engine) -> raft_engine::Result<Stored> {
+fn read_all(engine: &Engine) -> raft_engine::Result<(Stored, Usage)> {
     let corrupt = |cause: String| raft_engine::Error::Corruption(cause);
-    let mut stored = Stored::default();
+    let (mut stored, mut usage) = (Stored::default(), Usage::default());
     for group in engine.raft_groups() {
         // A crash in mid-purge can leave garbage with gaps, before the last record that has a base.
         let mut outcome = Ok(());
@@ -289,11 +269,12 @@ fn read_all(engine: &Engine) -> raft_engine::Result<Stored> {
             let entry = engine.get_entry::<Numbered>(group, number)?.unwrap_or_default();
             let record: Record =
                 postcard::from_bytes(&entry.data).map_err(|e| corrupt(e.to_string()))?;
+            usage.add(&record, entry.data.len());
             outcome = stored.replay(record);
         }
         outcome.map_err(|gap| corrupt(gap.to_string()))?;
     }
-    Ok(stored)
+    Ok((stored, usage))
 }
 
 fn failed(path: &Path, cause: impl ToString) -> DiskError {

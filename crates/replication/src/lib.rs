@@ -29,6 +29,8 @@ mod status;
 mod survey;
 #[cfg(test)]
 mod tests;
+#[expect(clippy::disallowed_types, reason = "the shell")]
+mod upkeep;
 mod voters;
 
 pub use config::{Bug, Config};

@@ -189,6 +189,11 @@ impl Replicas {
         }
     }
 
+    /// The region's state has shrunk, so its next commit is to ask for a snapshot.
+    pub fn hasten_snapshot(&mut self, region: RegionId) {
+        self.replicas.get_mut(&region).into_iter().for_each(Replica::hasten_snapshot);
+    }
+
     /// Answers [`Event::WantSnapshot`] with the state after all the events polled so far.
     pub fn handle_snapshot(&mut self, region: RegionId, state: Bytes) {
         // A caller that is behind with its events may be answering a copy that has since been deleted.

@@ -22,7 +22,7 @@ impl ObjectId {
 }
 
 number! {
-    /// Counts an id's accepted changes from 1, through deletions and re-creations.
+    /// Counts an id's accepted changes, through deletions. A creation may skip some.
     Version(u64)
 }
 

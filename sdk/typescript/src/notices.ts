@@ -26,6 +26,7 @@ export interface Notice {
   stoppedRegions?: number[];
   servers: string[];
   pushedBack?: boolean;
+  timestamp?: Uint8Array;
 }
 
 /** What came of the change, read or scan with this number. */
@@ -70,6 +71,7 @@ export function readNotice(message: Reader): Notice {
     10: (field) => (notice.stoppedRegions = field.varints()),
     11: (field) => notice.servers.push(field.string()),
     12: (field) => (notice.pushedBack = field.varint() !== 0),
+    13: (field) => (notice.timestamp = field.bytes()),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];

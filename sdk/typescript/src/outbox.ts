@@ -5,6 +5,8 @@ import type { Encoded } from "./requests.js";
 interface Waiting<T> {
   encoded: Encoded;
   subject: string;
+  /** The last one that had been read when it was first sent. */
+  timestamp?: Uint8Array;
   resolve(value: T): void;
   reject(error: Error): void;
 }
@@ -13,6 +15,8 @@ interface Waiting<T> {
 export class Outbox<T> {
   /** The highest number that was ever put on a connection. */
   highestSent = 0;
+  /** The last timestamp that a server sent. */
+  timestamp?: Uint8Array;
   #lastNumber = 0;
   #inFlight = new Map<number, Waiting<T>>();
   #unsent = new Map<number, Waiting<T>>();
@@ -30,13 +34,14 @@ export class Outbox<T> {
   }
 
   /** The requests to send now, in order, so that at most `window` are in flight. */
-  *take(window: number): Generator<Encoded> {
+  *take(window: number): Generator<Pick<Waiting<T>, "encoded" | "timestamp">> {
     for (const [number, waiting] of this.#unsent) {
       if (this.#inFlight.size >= window) return;
       this.#unsent.delete(number);
       this.#inFlight.set(number, waiting);
       this.highestSent = Math.max(this.highestSent, number);
-      yield waiting.encoded;
+      waiting.timestamp ??= this.timestamp;
+      yield waiting;
     }
   }
 

@@ -64,8 +64,8 @@ export function change(sequence: number, it: Change): Encoded {
   ]);
 }
 
-export function submit(answersRead: number, changes: Encoded[]): Encoded {
-  return message(3, [...number(1, answersRead), ...changes.flat()]);
+export function submit(answersRead: number, changes: Encoded[], timestamp?: Uint8Array): Encoded {
+  return message(3, [...number(1, answersRead), ...changes.flat(), ...bytes(3, timestamp ?? [])]);
 }
 
 export function read(request: number, id: number): Encoded {

@@ -48,6 +48,8 @@ interface Current {
   window: number;
   answersRead: number;
   answersReported: number;
+  /** The last timestamp that was named on it. */
+  timestamp?: Uint8Array;
 }
 
 /** One writer and its set, carried from connection to connection. */
@@ -211,6 +213,7 @@ export class Session {
     for (const answer of [...notice.readings, ...notice.scans]) this.queries.answer(answer);
     current.answersRead += notice.answers.length;
     this.#floor = notice.floor ?? this.#floor;
+    this.changes.timestamp = notice.timestamp?.slice() ?? this.changes.timestamp;
 
     if (wasSilent) this.listeners.tell("connected", current.connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
@@ -264,17 +267,22 @@ export class Session {
     if (!current) return;
     let batch: requests.Encoded[] = [];
     let batchBytes = 0;
+    let named: Uint8Array | undefined;
     const submit = () => {
-      current.connection.send(requests.submit(current.answersRead, batch));
+      current.connection.send(requests.submit(current.answersRead, batch, named));
       current.answersReported = current.answersRead;
-      [batch, batchBytes] = [[], 0];
+      [batch, batchBytes, named] = [[], 0, undefined];
     };
-    for (const change of this.changes.take(current.window)) {
-      batch.push(change);
-      if ((batchBytes += change.length) >= SUBMIT_BYTES) submit();
+    for (const { encoded, timestamp } of this.changes.take(current.window)) {
+      if (timestamp !== current.timestamp) {
+        if (batch.length > 0) submit();
+        named = current.timestamp = timestamp;
+      }
+      batch.push(encoded);
+      if ((batchBytes += encoded.length) >= SUBMIT_BYTES) submit();
     }
     const unreported = current.answersRead - current.answersReported;
     if (batch.length > 0 || unreported >= REPORT_EVERY_ANSWERS) submit();
-    for (const query of this.queries.take(QUERY_WINDOW)) current.connection.send(query);
+    for (const { encoded } of this.queries.take(QUERY_WINDOW)) current.connection.send(encoded);
   }
 }

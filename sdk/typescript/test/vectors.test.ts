@@ -122,6 +122,6 @@ test("notices are decoded as the vectors say", () => {
 });
 
 test("fields from a later version of the protocol are skipped", () => {
-  const unknown = "6801" + "7202ffff" + "7d01020304" + "81010102030405060708";
-  assert.equal(readNotice(unhex(`17${unknown}4801`)).throttled, true);
+  const unknown = "880101" + "7202ffff" + "7d01020304" + "81010102030405060708";
+  assert.equal(readNotice(unhex(`18${unknown}4801`)).throttled, true);
 });

@@ -77,7 +77,11 @@ fn after_greeting(message: Message) -> Vec<Message> {
 }
 
 fn submitting(answers_read: u64, changes: Vec<wire::Change>) -> Vec<Message> {
-    after_greeting(request(Kind::Submit(wire::Submit { answers_read, changes })))
+    after_greeting(request(Kind::Submit(wire::Submit {
+        answers_read,
+        changes,
+        ..Default::default()
+    })))
 }
 
 /// A good change, and then a bad one in the same message.

@@ -106,6 +106,9 @@ impl<S: Holder> Session<S> {
             self.outbox.answer_query(scanned.request)?;
             self.events.push_back(scanned.into());
         }
+        if !notice.timestamp.is_empty() {
+            self.outbox.take_timestamp(notice.timestamp);
+        }
         if !notice.floor.is_empty() {
             self.floor = notice.floor;
         }

@@ -94,7 +94,7 @@ fn a_client_with_nothing_to_say_still_reports_many_answers_read() {
     stage.say("a", answers(1..=3));
     assert_eq!(stage.inbox("a"), []);
     stage.say("a", answers(4..=300));
-    let report = wire::Submit { answers_read: 300, changes: Vec::new() };
+    let report = wire::Submit { answers_read: 300, ..Default::default() };
     assert_eq!(stage.inbox("a"), [Kind::Submit(report)]);
 }
 

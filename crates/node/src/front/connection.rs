@@ -68,6 +68,8 @@ pub(super) struct Session {
     pub watching_since: Option<Moment>,
     /// Changes below this sequence have been on another connection.
     pub resent_below: u64,
+    /// When it is next given a timestamp.
+    pub timestamp_due: Moment,
     pub last_sequence: u64,
     pub changes_taken: u64,
     pub answers_given: u64,

@@ -179,7 +179,7 @@ impl Gateway {
             }
             self.ready.entry(track.region).or_default().push(key);
         }
-        track.queue.push(pending);
+        track.push(pending, writer);
         track.used_at = now;
         writer.waiting += 1;
         self.waiting += 1;
@@ -293,9 +293,7 @@ impl Gateway {
                     track.is_told = !track.queue.is_empty();
                     writer.waiting -= refused.len();
                     self.waiting -= refused.len();
-                    refused
-                        .into_iter()
-                        .for_each(|pending| _ = out.reply(connection, pending, None));
+                    refused.into_iter().for_each(|it| track.reply(writer, (it, None), out));
                 }
             }
             if !track.queue.is_empty() {
@@ -364,18 +362,13 @@ impl Gateway {
                 self.misses += 1;
                 break;
             }
-            let is_change = matches!(answer, Answer::Changed(..));
             if let Answer::Changed(outcome, region) = answer {
                 track.region = region;
                 track.chased =
                     track.chased.map(|chased| outcome.map_or(chased, |made| made.max(chased)));
             }
             let pending = track.queue.pop().expect("a flight has no more errands than its track");
-            let number = pending.number;
-            let ordinal = clients.reply(writer.connection, pending, Some(answer));
-            if is_change {
-                track.note_answer(ordinal, number);
-            }
+            track.reply(writer, (pending, Some(answer)), clients);
             writer.waiting -= 1;
             self.waiting -= 1;
         }

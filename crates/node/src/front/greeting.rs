@@ -95,7 +95,8 @@ impl<O: Outlet> Front<O> {
         self.accounts.connect(&identity);
         connection.session =
             Some(Session::new(now, ticket, identity, near, hello.next_sequence, stays_until));
-        connection.speak(now, &mut Vec::new());
+        self.issue_timestamp(now, id);
+        self.connections[id].speak(now, &mut Vec::new());
         Ok(())
     }
 
@@ -110,7 +111,7 @@ impl<O: Outlet> Front<O> {
             // An odd stride from a random start: no repeat here, and almost surely none elsewhere.
             self.last_writer = self.last_writer.wrapping_add(0x9E37_79B9_7F4A_7C15);
             return Ok(Ticket {
-                writer: WriterId(self.last_writer),
+                writer: WriterId::new(self.last_writer, identity.is_player()),
                 started: self.clock,
                 avatar,
                 bearer,
@@ -160,7 +161,7 @@ impl<O: Outlet> Front<O> {
         let session = connection.session.as_mut().expect("a Watch follows a Hello");
         session.watching_since = Some(now);
         session.resent_below = session.resent_below.max(watch.next_sequence);
-        self.gateway.writers.open(id, session.ticket.writer);
+        self.gateway.writers.open(id, session.ticket.writer, session.ticket.started);
         if let Some(avatar) = &mut session.avatar {
             let ids = watch.held_ids.into_iter().map(ObjectId);
             let held = ids.zip(watch.held_versions.into_iter().map(Version)).collect();
@@ -199,6 +200,7 @@ impl Session {
             identity,
             watching_since: None,
             resent_below,
+            timestamp_due: now,
             last_sequence: 0,
             changes_taken: 0,
             answers_given: 0,

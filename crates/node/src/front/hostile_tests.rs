@@ -29,7 +29,7 @@ fn greet(town: &mut Town, server: usize, near: Place, detours: u32) -> (usize, C
 
 fn submit(town: &mut Town, line: (usize, ConnectionId), sequence: u64, edit: Edit) {
     let changes = vec![wire::Change::new(sequence, &Change { id: EVE, edit, expected: None })];
-    say(town, line, Kind::Submit(wire::Submit { answers_read: 0, changes }));
+    say(town, line, Kind::Submit(wire::Submit { changes, ..Default::default() }));
 }
 
 /// An empty town, a place that its first server serves, and one that this server doesn't mirror.

@@ -1,5 +1,7 @@
 //! What a client may say, and what each request sets going.
 
+use std::time::Duration;
+
 use meridian_protocol::{
     Malformed,
     wire::{self, close::Reason, request::Kind},
@@ -14,11 +16,14 @@ use super::{
     connection::{Connection, Farewell, Session},
     recipients::locate,
     track::{Pending, Subject},
+    writers::Timestamp,
 };
 
 /// A request can take fifty times as much memory once it is decoded.
 const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
 const MAX_READS_WAITING: usize = 256;
+/// A change's timestamp is up to this much older than it, which regions allow for.
+const TIMESTAMP_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) fn malformed(problem: &str) -> Farewell {
     Malformed::from(problem).into()
@@ -74,12 +79,39 @@ impl<O: Outlet> Front<O> {
         }
     }
 
+    /// Puts a timestamp in the client's next notice, if one is due.
+    pub(super) fn issue_timestamp(&mut self, now: Moment, id: ConnectionId) {
+        let Connection { session, notice, .. } = &mut self.connections[id];
+        if let Some(session) = session.as_mut().filter(|it| now >= it.timestamp_due) {
+            session.timestamp_due = now + TIMESTAMP_INTERVAL;
+            // A server that has just woken may not have heard any other's clock yet.
+            self.clock = self.clock.max(self.wall_clock);
+            notice.timestamp = self.seal.close(&Timestamp(self.clock));
+        }
+    }
+
+    fn take_timestamp(&mut self, id: ConnectionId, sealed: &[u8]) -> Result<(), Farewell> {
+        let problem = "the timestamp was not signed by this cluster; start a new session";
+        let timestamp: Timestamp =
+            self.seal.open(sealed).ok_or_else(|| Farewell(Reason::BadTicket, problem.into()))?;
+        self.clock = self.clock.max(timestamp.0);
+        self.gateway
+            .writers
+            .get_mut(id)
+            .expect("a Submit follows a Watch")
+            .set_timestamp(timestamp);
+        Ok(())
+    }
+
     fn submit(
         &mut self,
         now: Moment,
         id: ConnectionId,
         submit: wire::Submit,
     ) -> Result<(), Farewell> {
+        if !submit.timestamp.is_empty() {
+            self.take_timestamp(id, &submit.timestamp)?;
+        }
         let session = self.connections[id].session.as_mut().expect("a Submit follows a Hello");
         if submit.answers_read > session.answers_given {
             return Err(malformed("a Submit counts more answers than were sent"));
@@ -100,6 +132,7 @@ impl<O: Outlet> Front<O> {
             changes.push((change.sequence, Change::try_from(change)?));
         }
         self.accounts.charge_changes(now, &session.identity, changes.iter().map(|it| &it.1))?;
+        let has_more_to_resend = session.last_sequence.saturating_add(1) < session.resent_below;
         self.spare_intake = self.spare_intake.saturating_sub(changes.len());
         let writers = &mut self.gateway.writers;
         writers.get_mut(id).expect("a Submit follows a Watch").answers_read = submit.answers_read;
@@ -108,8 +141,11 @@ impl<O: Outlet> Front<O> {
         for (sequence, change) in changes {
             self.take_change(now, id, sequence, change);
         }
-        // A teleport can't wait for the next review, or for its own commit.
-        self.usher(now, id);
+        // A teleport can't wait for the next review, or for its own commit. But a backlog may take
+        // several Submits, and a place from the middle of it would send the client back for ever.
+        if !has_more_to_resend {
+            self.usher(now, id);
+        }
         Ok(())
     }
 
@@ -117,30 +153,37 @@ impl<O: Outlet> Front<O> {
         let (connection, land) = (&mut self.connections[id], &self.map.world.land);
         let session = connection.session.as_mut().expect("a Submit follows a Hello");
         let is_in_doubt = sequence < session.resent_below;
-        let permit =
-            self.accounts.permit(&session.identity, session.ticket.avatar, &change, is_in_doubt);
+        let permit = self.accounts.permit(&session.identity, session.ticket.avatar, &change);
         let avatar = session.avatar.as_mut().filter(|avatar| avatar.id == change.id);
         let as_avatar = avatar.is_some();
         let verdict = change.validate(land).and(match change.edit {
             Edit::Login(..) if !as_avatar => Err(Refusal::Forbidden),
             _ => permit,
         });
-        if let Err(refusal) = verdict {
+        // Every server refuses the same changes for any other reason, but caps may differ.
+        let is_over_limit = verdict == Err(Refusal::OverLimit);
+        if let (Err(refusal), false) = (verdict, is_over_limit) {
             connection.answer(sequence, Err(refusal));
             return;
         }
-        if let Some(avatar) = avatar {
+        if let Some(avatar) = avatar.filter(|_| !is_over_limit) {
             avatar.touched_at = now;
             avatar.place = change.edit.place().map(|place| (place, now)).or(avatar.place);
         }
-        let born = if is_in_doubt { session.ticket.started } else { self.clock };
         let subject = Subject::Object(change.id);
         let pace = pace(&self.settings.caps, &session.identity, self.wall_clock)
             .filter(|_| as_avatar)
             .map(Box::new);
-        let errand =
-            Errand::Change { change, sequence, retry_depth: 0, age_ms: 0, as_avatar, pace };
-        let pending = Pending { errand, number: sequence, born, is_in_doubt };
+        let errand = Errand::Change {
+            change,
+            sequence,
+            retry_depth: 0,
+            age_ms: 0,
+            as_avatar,
+            pace,
+            is_over_limit,
+        };
+        let pending = Pending::new(errand, sequence, is_in_doubt);
         self.gateway.submit(now, (id, subject), pending, |id| locate(&self.view, land, id));
         self.counters.changes += 1;
     }
@@ -179,7 +222,7 @@ impl<O: Outlet> Front<O> {
         number: u64,
         errand: Errand,
     ) {
-        let pending = Pending { errand, number, born: self.clock, is_in_doubt: false };
+        let pending = Pending::new(errand, number, false);
         self.gateway.submit(now, of, pending, |id| locate(&self.view, &self.map.world.land, id));
     }
 }

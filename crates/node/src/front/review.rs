@@ -96,6 +96,7 @@ impl<O: Outlet> Front<O> {
         if session.identity.take_renewal(now) {
             self.redirect(now, id, self.settings.me);
         }
+        self.issue_timestamp(now, id);
         self.mind_avatar(now, id)?;
         self.usher(now, id);
         self.set_budget(id);

@@ -5,6 +5,8 @@ use meridian_world::{ObjectId, RegionId, Stamp};
 use ring::hmac;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::writers::Timestamp;
+
 /// Short, since every frame carries one. A forger gets one guess for each connection.
 const TAG_BYTES: usize = 10;
 
@@ -46,6 +48,10 @@ impl Sealed for Ticket {
 
 impl Sealed for Floor {
     const LABEL: u8 = b'f';
+}
+
+impl Sealed for Timestamp {
+    const LABEL: u8 = b's';
 }
 
 pub(super) struct Seal(hmac::Key);

@@ -4,11 +4,14 @@
 //! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
-use meridian_region::{Errand, Request};
+use meridian_region::{Answer, Batch, Errand, Request};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
 use smallvec::SmallVec;
 
-use super::{gateway::Sighting, writers::Writer};
+use super::{
+    gateway::{Clients, Sighting},
+    writers::Writer,
+};
 
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -23,10 +26,16 @@ pub(super) struct Pending {
     pub errand: Errand,
     /// The client's number for it: a change's sequence, or a read's request.
     pub number: u64,
-    /// No copy of it left any gateway before this.
-    pub born: Stamp,
+    /// No copy of it left the client before this. Only [`Track::push`] sets it.
+    born: Stamp,
     /// A copy went to a region and was never heard of again, so it may have taken effect.
     pub is_in_doubt: bool,
+}
+
+impl Pending {
+    pub fn new(errand: Errand, number: u64, is_in_doubt: bool) -> Self {
+        Self { errand, number, born: Stamp(0), is_in_doubt }
+    }
 }
 
 #[derive(Debug)]
@@ -40,6 +49,7 @@ pub(super) struct Track {
     pub chased: Option<Version>,
     pub queue: SmallVec<[Pending; 1]>,
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
+    /// Both rise. An answer is left out once a later one is to an earlier change.
     unread: SmallVec<[(u64, u64); 2]>,
     pub used_at: Moment,
 }
@@ -67,6 +77,11 @@ impl Track {
         }
     }
 
+    /// Queues an errand under the timestamp that its client last named, be it new or resent.
+    pub fn push(&mut self, pending: Pending, writer: &Writer) {
+        self.queue.push(Pending { born: writer.timestamp(), ..pending });
+    }
+
     /// Appends the front of the queue to a batch, and returns how much of it.
     pub fn fill(
         &mut self,
@@ -75,14 +90,15 @@ impl Track {
         writer: &Writer,
         clock: Stamp,
     ) -> usize {
-        self.unread.retain(|(ordinal, _)| *ordinal >= writer.answers_read);
-        let mut oldest_retry = self.unread.iter().map(|(_, sequence)| *sequence).min();
+        self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
+        let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
         let run = &self.queue[..self.queue.len().min(most)];
         requests.extend(run.iter().map(|pending| {
             let mut errand = pending.errand.clone();
             if let Errand::Change { sequence, retry_depth, age_ms, .. } = &mut errand {
-                *retry_depth = sequence.saturating_sub(*oldest_retry.get_or_insert(*sequence));
-                *age_ms = clock.0.saturating_sub(pending.born.0).div_ceil(1000);
+                oldest_retry = oldest_retry.min(*sequence);
+                *retry_depth = *sequence - oldest_retry;
+                *age_ms = Batch::age_ms(clock, pending.born);
             }
             Request { writer: writer.id, errand }
         }));
@@ -94,13 +110,27 @@ impl Track {
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
 
-    /// The connection's `ordinal`-th answer, counted from 0, is to this track's change `sequence`.
-    pub fn note_answer(&mut self, ordinal: u64, sequence: u64) {
-        self.unread.push((ordinal, sequence));
+    /// Passes on an answer, or with `None` the refusal of a stopped region.
+    ///
+    /// Until the client has read either, it may send the change to another gateway, and its receipt
+    /// must be kept. Even one that is refused here may be made through that other gateway.
+    pub fn reply(
+        &mut self,
+        writer: &Writer,
+        (pending, answer): (Pending, Option<Answer>),
+        clients: &mut impl Clients,
+    ) {
+        let sequence = matches!(pending.errand, Errand::Change { .. }).then_some(pending.number);
+        let ordinal = clients.reply(writer.connection, pending, answer);
+        if let Some(sequence) = sequence {
+            self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));
+            self.unread.push((ordinal, sequence));
+        }
     }
 
     /// Whether forgetting this track would lose only its route.
     pub fn is_spent(&self, answers_read: u64) -> bool {
-        self.queue.is_empty() && self.unread.iter().all(|(ordinal, _)| *ordinal < answers_read)
+        self.queue.is_empty()
+            && self.unread.last().is_none_or(|(ordinal, _)| *ordinal < answers_read)
     }
 }

@@ -10,7 +10,8 @@ use std::{
 
 use meridian_region::WriterId;
 use meridian_view::prefetch;
-use meridian_world::{HashMap, Moment, RegionId};
+use meridian_world::{HashMap, Moment, RegionId, Stamp};
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::{
@@ -27,6 +28,11 @@ const LINGER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct TrackKey(u32);
 
+/// A reading of the cluster's clock, which a client is given and names with the changes that it
+/// first sends after. It tells a region whether a change is too old to have a receipt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Timestamp(pub Stamp);
+
 #[derive(Default)]
 pub(super) struct Writers {
     writers: Slab<Writer>,
@@ -40,6 +46,8 @@ pub(super) struct Writer {
     pub id: WriterId,
     pub connection: ConnectionId,
     pub answers_read: u64,
+    /// The client had read this before it first sent the changes that it is sending now.
+    timestamp: Stamp,
     /// How many of its errands have no answer yet.
     pub waiting: usize,
     closed_at: Option<Moment>,
@@ -49,6 +57,15 @@ pub(super) struct Writer {
 }
 
 impl Writer {
+    pub fn timestamp(&self) -> Stamp {
+        self.timestamp
+    }
+
+    /// Takes the timestamp that a Submit names. The gateway's clock must be at least as high.
+    pub fn set_timestamp(&mut self, Timestamp(stamp): Timestamp) {
+        self.timestamp = stamp;
+    }
+
     /// Whether its client went so long ago that its errands are to be dropped.
     pub fn is_gone(&self, now: Moment) -> bool {
         self.closed_at.is_some_and(|then| now - then > LINGER)
@@ -61,12 +78,14 @@ impl Writer {
 }
 
 impl Writers {
-    pub fn open(&mut self, connection: ConnectionId, id: WriterId) {
+    /// `started` is below all the session's changes, and serves until the client names a timestamp.
+    pub fn open(&mut self, connection: ConnectionId, id: WriterId, started: Stamp) {
         let tracks = HashMap::default();
         let writer = Writer {
             id,
             connection,
             answers_read: 0,
+            timestamp: started,
             waiting: 0,
             closed_at: None,
             tracks,
@@ -143,7 +162,25 @@ impl Writers {
             }
             !is_idle && !is_done(writer)
         });
-        self.writers.retain(|_, writer| !is_done(writer));
+        self.writers.retain(|_, writer| {
+            writer.tracks.shrink_to(2 * writer.tracks.len());
+            !is_done(writer)
+        });
+        if self.tracks.capacity() > 4 * self.tracks.len() {
+            self.compact();
+        }
+    }
+
+    /// Gives back the memory of tracks that have gone. Only those with errands must keep their keys.
+    fn compact(&mut self) {
+        self.tracks.compact(|(writer, track), _, key| {
+            let writer = &mut self.writers[*writer];
+            if track.queue.is_empty() {
+                writer.tracks.insert(track.subject, TrackKey(key as u32));
+                writer.last = None;
+            }
+            track.queue.is_empty()
+        });
     }
 }
 

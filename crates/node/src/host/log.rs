@@ -66,6 +66,7 @@ impl Host {
             Event::Restored { region, state } => {
                 self.arrears.remove(&region);
                 self.regions.insert(region, Region::restore(&state));
+                self.snapshot_ids.insert(region, self.regions[&region].id_count());
                 #[cfg(feature = "planted-bugs")]
                 if self.settings.bug == Some(crate::Bug::AdmitTwice) {
                     self.regions.entry(region).and_modify(Region::plant_double_admission);
@@ -75,11 +76,12 @@ impl Host {
                 self.clear_arrears(region);
                 let snapshot = (self.take_snapshot)(&self.regions[&region]);
                 self.replicas.handle_snapshot(region, snapshot.into());
+                self.snapshot_ids.insert(region, self.regions[&region].id_count());
             }
             Event::Leading { region, was_handed_over } => {
                 tracing::debug!(%region, "now the owner");
                 self.clear_arrears(region);
-                let ownership = Ownership::new(self.now, &self.map.world, was_handed_over);
+                let ownership = Ownership::new(self.now, region, &self.map.world, was_handed_over);
                 self.owned.insert(region, ownership);
                 self.succeed(region);
                 self.has_waiting = true;
@@ -122,6 +124,7 @@ impl Host {
         }
         answers.iter().for_each(|(_, _, answers)| ownership.count_work(answers));
         self.counters.entries += 1;
+        self.notice_shrinkage(id);
         self.dispatch_parcels(id);
         // After the parcels, so that each arrives behind the object that it is after.
         for (region, command) in pursuits {
@@ -139,6 +142,13 @@ impl Host {
         }
         for (gateway, batch, answers) in answers {
             self.send(gateway, Message::Front(ForFront::Answers { batch, answers }));
+        }
+    }
+
+    /// A log is cut once it has outgrown its snapshot. That of a region that has shrunk might never.
+    pub(super) fn notice_shrinkage(&mut self, region: RegionId) {
+        if 2 * self.regions[&region].id_count() < self.snapshot_ids[&region] {
+            self.replicas.hasten_snapshot(region);
         }
     }
 

@@ -52,6 +52,8 @@ pub struct Host {
     regions: HashMap<RegionId, Region>,
     /// For regions that others own, what has yet to be applied.
     arrears: HashMap<RegionId, Arrears>,
+    /// How many ids each region's last snapshot has.
+    snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
     kept: BTreeMap<RegionId, Kept>,
     /// Regions that were owned here until just now, and when mirrors must be told so.
@@ -113,6 +115,7 @@ impl Host {
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
             arrears: HashMap::default(),
+            snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             kept: BTreeMap::new(),
             resignations: BTreeMap::new(),

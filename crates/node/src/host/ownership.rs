@@ -3,7 +3,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
-use meridian_region::{Admission, Answer, Command, Effects, Region, SWEEPS_PER_GRACE, Transition};
+use meridian_region::{
+    Admission, Answer, COLLECTION_INTERVAL, Command, Effects, Region, SWEEPS_PER_GRACE, Transition,
+};
 use meridian_world::{Moment, RegionId, ServerId, World};
 
 use super::{HostCounters, courier::Courier};
@@ -32,10 +34,13 @@ pub(super) struct Ownership {
     report_at: Moment,
     sweep_at: Moment,
     sweep_interval: Duration,
+    collect_at: Moment,
 }
 
 impl Ownership {
-    pub fn new(now: Moment, world: &World, was_handed_over: bool) -> Self {
+    pub fn new(now: Moment, region: RegionId, world: &World, was_handed_over: bool) -> Self {
+        // A collection looks at every record, so one server's regions take turns.
+        let turn = COLLECTION_INTERVAL * region.0 / world.land.region_count() as u32;
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
         let sweep_interval = grace / u32::from(SWEEPS_PER_GRACE);
         Self {
@@ -48,6 +53,7 @@ impl Ownership {
             report_at: now + REPORT_INTERVAL,
             sweep_at: now + sweep_interval,
             sweep_interval,
+            collect_at: now + COLLECTION_INTERVAL + turn,
         }
     }
 
@@ -74,6 +80,9 @@ impl Ownership {
             if region.wants_report() {
                 self.enqueue(&Command::Report.encode());
             }
+        }
+        if now >= self.collect_at && self.enqueue(&Command::Collect.encode()) {
+            self.collect_at = now + COLLECTION_INTERVAL;
         }
         if now >= self.sweep_at {
             self.sweep_at = now + self.sweep_interval;

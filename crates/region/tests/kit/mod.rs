@@ -67,7 +67,15 @@ pub fn batch(writer: u64, errands: impl IntoIterator<Item = Errand>) -> Command 
 pub fn change(sequence: u64, edit: Edit) -> Errand {
     let as_avatar = matches!(edit, Edit::Login(..));
     let change = Change { id: CUP, edit, expected: None };
-    Errand::Change { change, sequence, retry_depth: sequence, age_ms: 0, as_avatar, pace: None }
+    Errand::Change {
+        change,
+        sequence,
+        retry_depth: sequence,
+        age_ms: 0,
+        as_avatar,
+        pace: None,
+        is_over_limit: false,
+    }
 }
 
 pub fn pose_in(region: RegionId) -> Pose {

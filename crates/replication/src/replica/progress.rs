@@ -235,6 +235,10 @@ impl Replica {
         self.raft.msgs = messages;
     }
 
+    pub fn hasten_snapshot(&mut self) {
+        self.compaction.bytes_left = 0;
+    }
+
     fn plan_snapshot(&mut self, cx: &mut Context, state_bytes: usize) {
         let unit_bytes =
             (state_bytes as f64).max(cx.config.min_log_bytes as f64 / LOG_GROWTH.start);

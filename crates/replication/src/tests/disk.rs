@@ -182,3 +182,21 @@ fn old_files_are_purged_and_an_idle_region_survives_it() {
     drop(server);
     assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
 }
+
+#[test]
+fn a_quiet_log_that_is_mostly_garbage_is_rewritten_between_writes_and_loses_nothing() {
+    let (folder, _) = used_folder();
+    let mut server = Server::start(folder.path(), OnDamage::Refuse).unwrap();
+    server.commit(REGIONS[0], 20, 1 << 20);
+    let size_bytes = |file: PathBuf| fs::metadata(file).map_or(0, |it| it.len());
+    let shrinks = (0..6000).any(|_| {
+        server.commit(REGIONS[0], 1, 1);
+        thread::sleep(Duration::from_millis(20));
+        log_files(folder.path()).into_iter().map(size_bytes).sum::<u64>() < 3 << 20
+    });
+    assert!(shrinks);
+    server.commit(REGIONS[0], 1, 1);
+    let states = server.states;
+    drop(server);
+    assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
+}

@@ -115,7 +115,7 @@ impl Client {
             wire::Change::new(self.sequence, &change)
         };
         let changes = changes.into_iter().map(number).collect();
-        self.say(Kind::Submit(wire::Submit { answers_read: 0, changes }));
+        self.say(Kind::Submit(wire::Submit { changes, ..Default::default() }));
     }
 
     pub fn write(&mut self, change: Change) -> Outcome {

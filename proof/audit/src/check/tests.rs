@@ -116,7 +116,10 @@ fn object(id: u64, (version, x): At) -> Object {
 fn submit(id: u64, verb: Verb, x: u32) -> Entry {
     let change =
         Change { place: object(id, (0, x)).place, size_mm: Some(1000), ..Change::new(verb, id) };
-    Entry::Scheduled(wire::encode(Kind::Submit(Submit { answers_read: 0, changes: vec![change] })))
+    Entry::Scheduled(wire::encode(Kind::Submit(Submit {
+        changes: vec![change],
+        ..Default::default()
+    })))
 }
 
 fn answer(sequence: u64, outcome: i64) -> Entry {

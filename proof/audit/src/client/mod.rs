@@ -55,6 +55,8 @@ pub(crate) struct Session {
     /// One more than the highest sequence number that has been put on a connection.
     next_unsent: u64,
     changes: BTreeMap<u64, Change>,
+    /// Each timestamp that was read, by the first sequence number that had not been sent by then.
+    timestamps: BTreeMap<u64, Bytes>,
     next_request: u64,
     questions: BTreeMap<u64, Bytes>,
 }
@@ -76,6 +78,7 @@ impl Session {
             next_sequence: 1,
             next_unsent: 1,
             changes: BTreeMap::new(),
+            timestamps: BTreeMap::new(),
             next_request: 0,
             questions: BTreeMap::new(),
         }
@@ -96,8 +99,8 @@ impl Session {
             }
         }
         self.note(Entry::Scheduled(wire::encode(Kind::Submit(Submit {
-            answers_read: 0,
             changes,
+            ..Submit::default()
         }))));
         self.send_changes();
     }
@@ -239,7 +242,6 @@ impl Session {
             budget_bytes_per_s: 0,
             next_sequence: self.next_unsent,
         })));
-        self.send_changes();
         for question in self.questions.clone().into_values() {
             self.send(question);
         }
@@ -263,6 +265,9 @@ impl Session {
 
     fn handle_notice(&mut self, notice: Notice) {
         self.take_answers(&notice);
+        if !notice.timestamp.is_empty() {
+            self.timestamps.insert(self.next_unsent, notice.timestamp);
+        }
         self.send_changes();
         if !notice.floor.is_empty() {
             self.floor = notice.floor;
@@ -322,8 +327,15 @@ impl Session {
         connection.changes_sent += changes.len() as u64;
         connection.next_sequence = last.sequence + 1;
         self.next_unsent = self.next_unsent.max(connection.next_sequence);
-        for changes in changes.chunks(CHANGES_PER_SUBMIT).map(<[_]>::to_vec) {
-            self.send(wire::encode(Kind::Submit(Submit { answers_read, changes })));
+        let timestamp = |it: &Change| self.timestamps.range(..=it.sequence).next_back();
+        let runs = changes.chunk_by(|one, next| timestamp(one) == timestamp(next));
+        let submits = runs.flat_map(|run| run.chunks(CHANGES_PER_SUBMIT)).map(|changes| Submit {
+            answers_read,
+            timestamp: timestamp(&changes[0]).map(|it| it.1.clone()).unwrap_or_default(),
+            changes: changes.to_vec(),
+        });
+        for submit in Vec::from_iter(submits) {
+            self.send(wire::encode(Kind::Submit(submit)));
         }
     }
 
