@@ -79,6 +79,9 @@ struct Local {
     /// Turn on login tokens, and TLS everywhere. Each avatar is then a player.
     #[arg(long)]
     tls: bool,
+    /// Add this many hostile players, who attack during the timed part.
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "tls")]
+    attackers: u16,
     /// Confine them all to this many cores.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     server_cores: Option<u16>,
@@ -197,6 +200,7 @@ impl Args {
             serve_args: local.serve_arg.clone(),
             cores: local.server_cores.map(usize::from),
             is_secure: local.tls,
+            attackers: local.attackers.into(),
             faults: faults.unwrap_or_default(),
         }))
     }

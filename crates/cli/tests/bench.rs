@@ -263,3 +263,15 @@ fn a_mistake_is_named_before_anything_starts() {
         assert!(!output.status.success() && said.contains(expected), "{words}: {said}");
     }
 }
+
+#[test]
+fn every_attack_is_played_and_breaks_nothing() {
+    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 10";
+    let figures = check_in(tempdir().unwrap().path(), words);
+    let attacks = figures["attacks"].as_object().unwrap();
+    assert_eq!(attacks.len(), 10);
+    assert!(attacks.values().all(|tally| tally["welcomed"] != 0), "{attacks:?}");
+    for attack in ["refused_teleports", "unknown_ids", "invisible_avatar", "giants"] {
+        assert_ne!(attacks[attack]["refused"], 0, "{attacks:?}");
+    }
+}

@@ -14,6 +14,7 @@ use meridian_world::{HashSet, Moment};
 
 use crate::{
     Credentials, Distances, Figures, Hiring, Progress, Stage, Venue, Watcher, Witnesses,
+    attackers::Attackers,
     casting::busiest_region,
     clock::{Clock, after},
     conductor::Conductor,
@@ -104,34 +105,49 @@ impl Bench {
         if let (Some(saboteur), Venue::Local(local)) = (&mut conductor.saboteur, &self.venue) {
             saboteur.schedule(&local.faults, &timed);
         }
+        let attackers = self.start_attackers(&conductor, &timed)?;
         conductor.play(start, timed_ms)?;
+        let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
         let (end, unsettled_changes) = conductor.settle()?;
 
         let Conductor { crew, saboteur, meter, mirrors, .. } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let (totals, clock_error_us) = crew.finish()?;
-        let Injected { faults, excuses } = self.injected(saboteur, &clock, start)?;
+        let Injected { faults, mut excuses } = self.injected(saboteur, &clock, start)?;
+        excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
         cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
 
         let run = Run { clock_error_us, faults, excuses, ..Run::new(world, timed.start, end) };
         let usage =
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
-        let (servers, timed) = (urls.len(), timed.end - timed.start);
-        Ok((
-            run,
-            Observed {
-                seed: self.seed,
-                servers,
-                viewers,
-                timed,
-                totals,
-                usage,
-                unsettled_changes,
-                distances: self.distances,
-                mirrors: mirrors.finish(),
-            },
-        ))
+        let observed = Observed {
+            seed: self.seed,
+            servers: urls.len(),
+            viewers,
+            timed: timed.end - timed.start,
+            totals,
+            usage,
+            unsettled_changes,
+            attacks: attacks.unwrap_or_default(),
+            distances: self.distances,
+            mirrors: mirrors.finish(),
+        };
+        Ok((run, observed))
+    }
+
+    fn start_attackers(
+        &self,
+        conductor: &Conductor,
+        timed: &Range<Moment>,
+    ) -> Result<Option<Attackers>> {
+        match (&self.venue, conductor.cluster.as_deref()) {
+            (Venue::Local(local), Some(cluster)) if local.attackers > 0 => {
+                let times = (conductor.clock, timed.clone());
+                Attackers::start(local.attackers, cluster, times, &self.history).map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     fn injected(

@@ -6,7 +6,10 @@ use hdrhistogram::Histogram;
 use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
-use crate::{Distances, MirrorSizes, Tally, Usage, link::Totals, worker::MAX_UNREAD};
+use crate::{
+    AttackTally, Distances, MirrorSizes, Tally, Usage, attackers::AttackTallies, link::Totals,
+    worker::MAX_UNREAD,
+};
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
 const MAX_LATENESS_MS: f64 = 20.0;
@@ -22,6 +25,7 @@ pub(crate) struct Observed {
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
+    pub attacks: AttackTallies,
     pub distances: Distances,
     pub mirrors: Option<MirrorSizes>,
 }
@@ -57,6 +61,7 @@ pub struct Figures {
     pub clock_error_ms: f64,
     pub broken_sessions: BTreeMap<String, u64>,
     pub unsettled_changes: u64,
+    pub attacks: AttackTallies,
     #[serde(flatten)]
     pub report: Report,
     #[serde(skip)]
@@ -73,6 +78,7 @@ impl Figures {
             totals,
             usage,
             unsettled_changes,
+            attacks,
             distances,
             mirrors,
         } = observed;
@@ -122,6 +128,7 @@ impl Figures {
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
             unsettled_changes,
+            attacks,
             report,
             run: run.clone(),
         }
@@ -211,6 +218,13 @@ impl fmt::Display for Figures {
             self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
+        for (attack, AttackTally { dials, welcomed, accepted, refused }) in &self.attacks {
+            writeln!(
+                f,
+                "  attack   {attack:?}: {dials} connections, {welcomed} welcomed; \
+                 {accepted} changes accepted, {refused} refused"
+            )?;
+        }
         for (why, count) in &self.broken_sessions {
             writeln!(f, "  BROKEN   {count} sessions: {why}")?;
         }

@@ -4,6 +4,7 @@
 //! or on others, and injects the faults. Each worker plays its share and records a part of the
 //! history. Then the checker judges the whole, and its verdict is among the [`Figures`].
 
+mod attackers;
 mod bench;
 mod casting;
 mod clock;
@@ -22,6 +23,7 @@ mod venue;
 mod witnesses;
 mod worker;
 
+pub use attackers::{Attack, AttackTally};
 pub use bench::{Bench, play};
 pub use conductor::{Progress, Stage, Watcher};
 pub use crew::Hiring;

@@ -5,7 +5,7 @@ use meridian_world::{HashMap, Moment};
 use procfs::{WithCurrentSystemInfo, process::Process};
 use serde::{Deserialize, Serialize};
 
-use crate::faults::proxy;
+use crate::{attackers, faults::proxy};
 
 /// What servers used while they were measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,13 +47,14 @@ impl Sample {
         Some(Self { server: server.to_string(), pid, cpu_ticks, rss_bytes })
     }
 
-    /// This process, which hosts the embedded directory. All of it counts but the proxy's threads.
+    /// This process, which hosts the embedded directory. All of it counts but the proxy's and the
+    /// attackers' threads.
     fn of_this_process() -> Option<Self> {
         let threads = Process::myself().ok()?.tasks().ok()?.filter_map(|it| it.ok()?.stat().ok());
-        let proxies = threads.filter(|thread| thread.comm == proxy::THREAD);
-        let proxy_ticks = proxies.map(|thread| thread.utime + thread.stime).sum();
+        let others = threads.filter(|it| [proxy::THREAD, attackers::THREAD].contains(&&*it.comm));
+        let other_ticks = others.map(|thread| thread.utime + thread.stime).sum();
         let whole = Self::of("directory", std::process::id())?;
-        Some(Self { cpu_ticks: whole.cpu_ticks.saturating_sub(proxy_ticks), ..whole })
+        Some(Self { cpu_ticks: whole.cpu_ticks.saturating_sub(other_ticks), ..whole })
     }
 
     /// Every `meridian serve` and every etcd on this machine.

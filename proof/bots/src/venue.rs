@@ -40,6 +40,8 @@ pub struct LocalVenue {
     pub cores: Option<usize>,
     /// Whether they ask for login tokens and TLS.
     pub is_secure: bool,
+    /// How many hostile players attack them. That needs tokens.
+    pub attackers: usize,
     /// What to do to them.
     pub faults: FaultPlan,
 }

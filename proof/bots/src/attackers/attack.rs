@@ -1,0 +1,120 @@
+//! The attacks. docs/benchmarking.md describes each.
+//!
+//! An attacker has one *main* connection, on which it logs in and sends all the changes that a
+//! server might accept. Those go into the history, since honest witnesses will see them. Its
+//! *extra* connections send only changes that no server can accept.
+
+use std::time::Duration;
+
+use meridian_access::Caps;
+use meridian_world::{
+    Change, Edit, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Patch, Place, Pose, Version,
+};
+
+/// How many objects an attacker may try to create. Their ids follow its avatar's.
+pub const OBJECTS: u64 = 8;
+
+/// One way to hurt other players.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "docs/benchmarking.md describes each")]
+pub enum Attack {
+    RefusedTeleports,
+    FalseHellos,
+    ManyWriters,
+    UnknownIds,
+    InvisibleAvatar,
+    IdleAdminConnections,
+    Giants,
+    HeavyObjects,
+    LongWatches,
+    DeafViewers,
+}
+
+/// How an attack uses extra connections.
+#[derive(Default)]
+pub(super) struct Extras {
+    pub per_server: usize,
+    pub dials_per_s: u64,
+    /// Without this, each is kept until its server closes it.
+    pub life: Option<Duration>,
+    /// Whether they continue the main session and view from its avatar, or are new writers.
+    pub are_viewers: bool,
+    /// Whether they name a random place, or one that their server serves.
+    pub have_false_places: bool,
+    /// Whether they stop reading once they are welcomed.
+    pub are_deaf: bool,
+    pub held: usize,
+    /// On each of them.
+    pub changes_per_s: u64,
+}
+
+impl Attack {
+    pub(super) const ALL: [Self; 10] = [
+        Self::RefusedTeleports,
+        Self::FalseHellos,
+        Self::ManyWriters,
+        Self::UnknownIds,
+        Self::InvisibleAvatar,
+        Self::IdleAdminConnections,
+        Self::Giants,
+        Self::HeavyObjects,
+        Self::LongWatches,
+        Self::DeafViewers,
+    ];
+
+    pub(super) fn extras(self) -> Extras {
+        let writers = Extras { per_server: 1, dials_per_s: 40, ..Extras::default() };
+        let viewers = Extras { are_viewers: true, ..writers };
+        let life = Some(Duration::from_millis(500));
+        match self {
+            Self::RefusedTeleports => Extras { changes_per_s: 45, ..viewers },
+            Self::FalseHellos => {
+                Extras { per_server: 8, dials_per_s: 163, life, have_false_places: true, ..viewers }
+            }
+            Self::ManyWriters => {
+                Extras { per_server: 8, dials_per_s: 100, life, changes_per_s: 100, ..writers }
+            }
+            Self::UnknownIds => Extras { changes_per_s: 10_000, ..writers },
+            Self::LongWatches => Extras { dials_per_s: 20, life, held: 250_000, ..viewers },
+            Self::DeafViewers => Extras { per_server: 8, are_deaf: true, ..viewers },
+            _ => Extras::default(),
+        }
+    }
+
+    /// The change with this `sequence` for an extra connection. No server can accept it.
+    pub(super) fn futile_change(self, avatar: ObjectId, sequence: u64, place: Place) -> Change {
+        let (id, edit) = match self {
+            Self::UnknownIds => (ObjectId(avatar.0 + OBJECTS + sequence), Edit::Delete),
+            Self::ManyWriters => (ObjectId(avatar.0 + 1), go(place)),
+            _ => (avatar, go(place)),
+        };
+        Change { id, edit, expected: Some(Version(1 << 40)) }
+    }
+
+    /// The main connection's change for this `turn` of the attack, if it has any.
+    pub(super) fn main_change(self, avatar: ObjectId, turn: u64, place: Place) -> Option<Change> {
+        let caps = Caps::default();
+        let data = || [turn as u8; MAX_DATA_BYTES][..].into();
+        let create = |size_mm| Edit::Create(Pose { place, size_mm, ..Pose::default() }, data());
+        let update = |size_mm, data| Edit::Update(Patch { size_mm, data, ..Patch::default() });
+        let (offset, edit) = match (self, turn) {
+            (Self::ManyWriters, 0) => (1, create(1000)),
+            (Self::InvisibleAvatar, _) if turn.is_multiple_of(2) => (0, update(Some(1), None)),
+            (Self::InvisibleAvatar, _) => (0, go(place)),
+            (Self::Giants, 0) => (1, create(caps.size_mm?)),
+            (Self::Giants, 1) => (1, update(Some(MAX_SIZE_MM), None)),
+            (Self::Giants, ..OBJECTS) => (turn, create(caps.size_mm?)),
+            (Self::Giants, _) if turn.is_multiple_of(16) => (1, update(None, Some(data()))),
+            (Self::Giants, _) => (1, go(place)),
+            (Self::HeavyObjects, ..OBJECTS) => (1 + turn, create(caps.giant_size_mm?)),
+            (Self::HeavyObjects, _) => (1 + turn % OBJECTS, go(place)),
+            _ => return None,
+        };
+        Some(Change { id: ObjectId(avatar.0 + offset), edit, expected: None })
+    }
+}
+
+fn go(place: Place) -> Edit {
+    Edit::Update(Patch { place: Some(place), ..Patch::default() })
+}
