@@ -21,6 +21,10 @@ use super::{
 
 /// A request can take fifty times as much memory once it is decoded.
 const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
+/// Over five times the mean set of the concert. Each 10,000 hold up the front for about 1 ms.
+const MAX_HELD_BY_A_PLAYER: usize = 60_000;
+/// An id and a version for each of those, and room for the floor.
+const MAX_NUMBERS_IN_A_WATCH: usize = 2 * MAX_HELD_BY_A_PLAYER + 1024;
 const MAX_READS_WAITING: usize = 256;
 /// A change's timestamp is up to this much older than it, which regions allow for.
 const TIMESTAMP_INTERVAL: Duration = Duration::from_secs(10);
@@ -46,6 +50,13 @@ fn decode(bytes: &[u8], session: Option<&Session>) -> Result<Option<Kind>, Farew
     if player.watching_since.is_some() {
         let problem =
             format!("a player's request may have {MAX_PLAYER_REQUEST_BYTES} bytes; split it");
+        return Err(Farewell(Reason::OverLimit, problem));
+    }
+    // Each number ends in a byte below 128. Counting those is far cheaper than decoding them.
+    if bytes.iter().filter(|&&byte| byte < 0x80).count() > MAX_NUMBERS_IN_A_WATCH {
+        let problem = format!(
+            "a player's Watch may list {MAX_HELD_BY_A_PLAYER} objects; start a new session"
+        );
         return Err(Farewell(Reason::OverLimit, problem));
     }
     Ok(OnlyWatch::decode(bytes).map_err(Malformed::from)?.watch.map(Kind::Watch))

@@ -194,6 +194,24 @@ fn claiming_to_hold_an_unseen_object_is_like_claiming_one_that_never_was() {
 }
 
 #[test]
+fn a_player_may_claim_to_hold_only_so_many_objects() {
+    let (cluster, _ada) = town(Caps::NONE);
+    let claim = |count: usize| {
+        let mut liar = cluster.connect();
+        liar.greet(wire::Hello { avatar: 0, ..player(ADA) });
+        let (held_ids, held_versions) = (vec![ObjectId::MAX.0; count], vec![300; count]);
+        liar.say(Kind::Watch(wire::Watch { held_ids, held_versions, ..Default::default() }));
+        liar
+    };
+    assert!(claim(60_000).read(ADA).object.is_some());
+    let mut liar = claim(61_000);
+    liar.say(Kind::Read(wire::Read { request: 1, id: ADA }));
+    let close =
+        liar.expect(|it| (it.close.is_some() || !it.readings.is_empty()).then_some(it.close));
+    assert_eq!(close.map(|close| close.reason()), Some(Reason::OverLimit));
+}
+
+#[test]
 fn a_resume_can_be_neither_forged_nor_stolen() {
     let (cluster, _ada) = town(Caps::default());
     let without_avatar = |avatar| wire::Hello { avatar: 0, ..player(avatar) };
