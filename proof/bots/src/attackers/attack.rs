@@ -44,7 +44,8 @@ pub(super) struct Extras {
     pub have_false_places: bool,
     /// Whether they stop reading once they are welcomed.
     pub are_deaf: bool,
-    pub held: usize,
+    /// How many objects they claim to hold: one number for every other connection.
+    pub held: [usize; 2],
     /// On each of them.
     pub changes_per_s: u64,
 }
@@ -76,7 +77,9 @@ impl Attack {
                 Extras { per_server: 8, dials_per_s: 100, life, changes_per_s: 100, ..writers }
             }
             Self::UnknownIds => Extras { changes_per_s: 10_000, ..writers },
-            Self::LongWatches => Extras { dials_per_s: 20, life, held: 250_000, ..viewers },
+            Self::LongWatches => {
+                Extras { dials_per_s: 20, life, held: [60_000, 250_000], ..viewers }
+            }
             Self::DeafViewers => Extras { per_server: 8, are_deaf: true, ..viewers },
             _ => Extras::default(),
         }

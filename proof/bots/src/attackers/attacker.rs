@@ -201,7 +201,7 @@ impl Attacker {
                 true => targets.random_place(),
                 false => targets.place_served_by(server),
             },
-            held: extras.held,
+            held: extras.held[self.tally.dials as usize % 2],
         };
         let connection = targets.dial(server, (self.poll.registry(), Token(slot)), &greeting);
         (self.extras[slot], self.next_slot) = (connection.map(|it| (it, now)), slot + 1);
