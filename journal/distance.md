@@ -17,6 +17,33 @@ test on one machine could see either, so we first made the tests able to.
 All of it is for the design of 50ae1f8, in which a viewer's socket is on the server that computes its view. A viewer that
 moves to another server's part of the land is redirected, and has to open a new connection. The checker had the two new checks.
 
+### On real processes
+
+`scripts/brief WORKLOAD --tls --links PROFILE --seconds 20 --seed 16`, once each, on a quiet machine with 32 cores. Every run was valid. Times are
+in milliseconds. A mirror's size is in objects, as the mean over the servers and then the largest.
+
+| workload | links | `late` | `leaked` | `stale` | `flicker` | sight lag, p99.9 | slowest teleport | cores | mirrors |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `city --servers 16` | `local` | 0 | 0 | 0 | 0 | 152 | 122 | 10.5 | 30,935; 48,984 |
+| | 40 | 25,883 | 27,003 | 7,021 | 0 | 332 | 332 | 8.8 | 29,032; 45,550 |
+| | 120 | 27,992 | 28,965 | 361,594 | 0 | 826 | 826 | 9.5 | 28,737; 45,550 |
+| | `internet` | 24,778 | 26,223 | 27,022 | 0 | 1,319 | 1,319 | 9.3 | 29,047; 45,551 |
+| `border --servers 4` | `local` | 0 | 0 | 0 | 0 | 150 | 131 | 2.9 | 28,875; 30,981 |
+| | 40 | 15,445 | 12,161 | 7,113 | 1 | 352 | 352 | 3.2 | 28,874; 30,975 |
+| | 120 | 16,775 | 13,156 | 179,385 | 3 | 812 | 825 | 2.8 | 28,874; 30,978 |
+| | `internet` | 12,575 | 9,874 | 31,693 | 0 | 1,272 | 1,272 | 3.4 | 28,874; 30,974 |
+| `churn --scale 0.5 --servers 4` | `local` | 0 | 0 | 0 | 0 | 154 | 115 | 1.7 | 12,342; 13,460 |
+| | 40 | 8,703 | 8,664 | 2,849 | 1 | 364 | 379 | 1.6 | 12,340; 13,456 |
+| | 120 | 11,203 | 10,299 | 28,808 | 12 | 805 | 808 | 1.8 | 12,338; 13,449 |
+| | `internet` | 8,859 | 8,447 | 7,281 | 8 | 965 | 1,290 | 1.6 | 12,338; 13,457 |
+
+No other promise was broken, and no run had a fault.
+
+- **The slowest teleport takes about 100 ms and six round trips.** That is why every workload fails at 40 ms.
+- **The added delay matches a real one.** The city's slowest teleport at 40 ms took 332 ms here, and 330 on separate machines with that round trip.
+  Its acknowledgements at p99 took 130 ms on loopback, 168 at 40 ms and 249 at 120.
+- **Distance did not enlarge the mirrors** in these runs, and we saw no cost in CPU. The city's cores differ by a fifth between single runs, with loopback the highest.
+
 ### In the simulator
 
 `simulate 20000000 --count 5000 --links PROFILE`. Each cell has the number of violations, and in brackets the number of runs that had any.
