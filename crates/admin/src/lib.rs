@@ -6,6 +6,7 @@ mod door;
 mod http;
 mod metrics;
 mod monitor;
+mod recovery;
 
 pub use cluster::cluster_routes;
 pub use door::Door;

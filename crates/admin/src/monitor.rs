@@ -2,12 +2,14 @@
 
 use std::time::Instant;
 
-use meridian_directory::{Health, Owned, Stopped};
+use meridian_directory::{Affected, Health, Owned};
 use meridian_node::{FrontCounters, HostCounters};
 use meridian_placement::{Map, Standing};
-use meridian_replication::{Counters, Obstacle, Role, Status};
+use meridian_replication::{Counters, Role, Status};
 use meridian_server::{Rounds, Server};
 use meridian_world::{HashMap, RegionId, ServerId};
+
+use crate::recovery;
 
 /// Examines one server again and again, and turns its counts into rates.
 pub struct Monitor {
@@ -23,8 +25,11 @@ pub struct Monitor {
 pub struct Vitals {
     /// What the directory is told.
     pub health: Health,
-    /// Whether it has been ready, and open ever since. What makes a working server unready, a new
-    /// map or a region with no owner, does so to all, and a load balancer must not drop them all.
+    /// The rest of that. It names objects, so it stays off the paths that ask for no token.
+    pub affected: Vec<Affected>,
+    /// Whether it has been ready, and open ever since, leaving aside regions that have stopped.
+    /// What makes a working server unready, a new map or a region with no owner, does so to all, and
+    /// a load balancer must not drop them all.
     pub(crate) takes_clients: bool,
     pub(crate) front: FrontCounters,
     pub(crate) host: HostCounters,
@@ -43,27 +48,31 @@ impl Monitor {
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
     pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Vitals> {
-        let (replicas, work, counts) = server.probe().with_host(|host| {
-            let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
-            let counts = (host.counters(), host.replicas().counters(), in_flight);
-            let work = HashMap::from_iter(host.work_by_region());
-            (Vec::from_iter(host.replicas().status()), work, counts)
-        })?;
+        let (replicas, work, counts, (epochs, kept, affected)) =
+            server.probe().with_host(|host| {
+                let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
+                let counts = (host.counters(), host.replicas().counters(), in_flight);
+                let work = HashMap::from_iter(host.work_by_region());
+                let epochs = HashMap::from_iter(host.owned_regions().map(|region| {
+                    (region.id(), (region.epoch(), region.awaited_regions().next().is_some()))
+                }));
+                let recovered = (epochs, recovery::kept_copies(host), recovery::affected(host));
+                (Vec::from_iter(host.replicas().status()), work, counts, recovered)
+            })?;
         let (host, replication, handoffs_in_flight) = counts;
-        let (front, regions_heard, is_open, is_settled) = server.probe().with_front(|front| {
-            (front.counters(), front.owners().count(), front.is_open(), front.is_ready())
-        })?;
+        let (front, regions_heard, stopped, is_open, is_settled) =
+            server.probe().with_front(|front| {
+                let stopped = Vec::from_iter(front.stopped_regions());
+                (
+                    front.counters(),
+                    front.owners().count(),
+                    stopped,
+                    front.is_open(),
+                    front.is_ready(),
+                )
+            })?;
 
-        let span_s =
-            std::mem::replace(&mut self.examined_at, Instant::now()).elapsed().as_secs_f64();
-        let earlier = std::mem::replace(&mut self.work, work);
-        let owned = replicas.iter().filter_map(|replica| {
-            let (region, voters) = (replica.region, replica.voters[..].into());
-            let done = self.work.get(&region)?;
-            let load = earlier.get(&region).and_then(|earlier| done.checked_sub(*earlier));
-            Some(Owned { region, voters, load: load.map(|work| (work as f64 / span_s) as u64) })
-        });
-
+        let owned = self.owned(&replicas, work, &epochs);
         let is_placed_here = |region| map.servers_of(region).contains(&self.me);
         let votes =
             replicas.iter().filter(|it| it.role != Role::Learner && is_placed_here(it.region));
@@ -72,19 +81,29 @@ impl Monitor {
         let is_serving = map.members[&self.me].standing == Standing::Serving;
         let is_ready =
             regions_unheard == 0 && votes.count() == placed.count() && (is_settled || !is_serving);
-        self.takes_clients = is_serving && is_open && (self.takes_clients || is_ready);
+        // After a power cut some regions may wait for an operator, and the rest must be served.
+        let is_excused = |it: &Status| it.leader.is_none() && stopped.contains(&it.region);
+        let mut own = replicas.iter().filter(|it| is_placed_here(it.region));
+        let serves_the_rest = (1..map.world.land.region_count()).contains(&stopped.len())
+            && regions_unheard == stopped.len()
+            && own.all(|it| it.role != Role::Learner || is_excused(it));
+        self.takes_clients =
+            is_serving && is_open && (self.takes_clients || is_ready || serves_the_rest);
         let health = Health {
             revision: map.revision,
             is_ready,
             clients: front.connections,
             viewers: front.viewers,
             copies: replicas.iter().filter(|replica| replica.last > 0).count(),
-            owned: owned.collect(),
-            stopped: replicas.iter().filter_map(stopped).collect(),
+            owned,
+            stopped: replicas.iter().filter_map(recovery::stopped).collect(),
+            kept,
+            affected: Vec::new(),
         };
         let unsettled = replicas.iter().filter(|it| it.role == Role::Leader && !it.is_settled);
         Some(Vitals {
             health,
+            affected,
             takes_clients: self.takes_clients,
             front,
             host,
@@ -95,13 +114,32 @@ impl Monitor {
             regions_under_replicated: unsettled.count(),
         })
     }
-}
 
-/// A stopped region, if this is the copy that it could be restarted from.
-fn stopped(replica: &Status) -> Option<Stopped> {
-    let (Obstacle::Unheard(missing) | Obstacle::Emptied(missing)) = replica.obstacle.as_ref()?
-    else {
-        return None;
-    };
-    Some(Stopped { region: replica.region, last_entry: replica.last, missing: missing[..].into() })
+    /// The regions that are owned here, given the `work` done for each so far and, for those that
+    /// are open, each one's epoch and whether it is in a census.
+    fn owned(
+        &mut self,
+        replicas: &[Status],
+        work: HashMap<RegionId, u64>,
+        epochs: &HashMap<RegionId, (u64, bool)>,
+    ) -> Vec<Owned> {
+        let span_s =
+            std::mem::replace(&mut self.examined_at, Instant::now()).elapsed().as_secs_f64();
+        let earlier = std::mem::replace(&mut self.work, work);
+        let owned = replicas.iter().filter_map(|replica| {
+            let (region, voters) = (replica.region, replica.voters[..].into());
+            let done = self.work.get(&region)?;
+            let load = earlier.get(&region).and_then(|earlier| done.checked_sub(*earlier));
+            let load = load.map(|work| (work as f64 / span_s) as u64);
+            let (epoch, is_reconciling) = epochs.get(&region).copied().unzip();
+            Some(Owned {
+                region,
+                voters,
+                load,
+                epoch,
+                is_reconciling: is_reconciling == Some(true),
+            })
+        });
+        owned.collect()
+    }
 }

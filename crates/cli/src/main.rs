@@ -17,6 +17,7 @@ mod keys;
 mod object;
 mod progress;
 mod recover;
+mod salvage;
 mod script;
 mod security;
 mod serve;
@@ -83,8 +84,10 @@ enum Command {
     Export(export::Args),
     /// Create the objects in a file.
     Import(import::Args),
-    /// Restart regions that have lost most of their copies for good.
+    /// Restart stopped regions whose missing servers will never return.
     Recover(recover::Args),
+    /// Write the objects in the copies that `recover` set aside to a file.
+    Salvage(salvage::Args),
     /// Run one server.
     Serve(Box<serve::Args>),
     /// Check a world's config file, and print it with its defaults filled in.
@@ -111,6 +114,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(args) => export::run(args),
         Command::Import(args) => import::run(args),
         Command::Recover(args) => recover::run(args),
+        Command::Salvage(args) => salvage::run(args),
         Command::Serve(args) => serve::run(*args),
         Command::Config(args) => config::run(args),
         Command::Demo(args) => demo::run(args),

@@ -1,85 +1,103 @@
-//! `meridian recover`: restarts regions that have lost most of their copies for good.
+//! `meridian recover`: restarts regions whose missing servers will never return.
+
+mod aftermath;
+mod plan;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
-use meridian_directory::{Order, Recovery, ServerStatus, Status};
+use anyhow::{Result, bail, ensure};
+use meridian_directory::{Order, Status};
 use meridian_world::{RegionId, ServerId};
 
-use crate::console;
+use self::plan::Plan;
+use crate::console::{self, Console};
 
 const PATIENCE: Duration = Duration::from_secs(60);
-const WHAT_MAY_BE_LOST: &str = "\
-If the missing servers can be started with their disks, do that instead: then nothing is lost.
-
-Forcing recovery restarts each of these regions from its one copy. What may be lost:
-  - every change that was acknowledged without that copy. Those are the last moments before the
-    failure, or more if the copy had fallen behind;
-  - objects that crossed the region's border in that time. Some may vanish, or be in two regions;
-  - the order of versions: a viewer may have seen a version that is now given out again.
-If the missing servers return later, their copies are thrown away.";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The regions [default: all that are stopped]
+    /// The regions [default: all that are stopped, and of which a copy is left]
     regions: Vec<u32>,
-    /// Go ahead. Without this, it only says what it would do, and what may be lost.
-    #[arg(long)]
+    /// Go ahead, whatever may be lost. With no flag, it only says what it would do and what is at risk.
+    #[arg(long, group = "action")]
     accept_loss: bool,
+    /// Go ahead, but only if nothing can be lost.
+    #[arg(long, group = "action")]
+    if_safe: bool,
+    /// Delete for good the copies that recoveries didn't choose, on the servers that run.
+    #[arg(long, group = "action", conflicts_with = "regions")]
+    drop_old_copies: bool,
     #[command(flatten)]
     console: console::Args,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> Result<()> {
     let console = args.console.open()?;
     let status = console.status()?;
+    if args.drop_old_copies {
+        return drop_old_copies(&console, &status);
+    }
     let is_meant = |region: &RegionId| args.regions.is_empty() || args.regions.contains(&region.0);
     let stopped: Vec<_> = stopped_regions(&status).filter(is_meant).collect();
-    ensure!(!stopped.is_empty(), "no such region is stopped, so there is nothing to recover");
-    let orders: Vec<_> = stopped.iter().filter_map(|&region| propose(&status, region)).collect();
-    ensure!(!orders.is_empty(), "no running server has a copy to recover from");
-    println!("\n{WHAT_MAY_BE_LOST}\n");
-    if !args.accept_loss {
-        bail!("nothing was changed; to go ahead, repeat the command with --accept-loss");
+    if stopped.is_empty() {
+        aftermath::print(&status);
+        bail!("no such region is stopped, so there is nothing to recover");
     }
+    let plan = Plan::explain(&status, &stopped, !args.regions.is_empty());
+    ensure!(!plan.orders().is_empty(), "no running server has a copy to recover from");
+    plan.print_verdict();
+    let is_agreed = args.accept_loss || (args.if_safe && plan.is_safe());
+    if !is_agreed {
+        let flag = if plan.is_safe() { "--if-safe" } else { "--accept-loss" };
+        bail!("nothing was changed; to go ahead, repeat the command with {flag}");
+    }
+    carry_out(&console, &plan, status.epoch())
+}
 
-    console.give(&Order::Recover(orders.clone()))?;
-    let is_ordered = |region| orders.iter().any(|order| order.stopped.region == region);
-    let deadline = Instant::now() + PATIENCE;
-    while stopped_regions(&console.status()?).any(is_ordered) {
-        ensure!(Instant::now() < deadline, "some are still stopped; see their servers' logs");
+fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
+    console.give(&Order::Recover(plan.orders().into()))?;
+    wait_for(console, "some are still stopped; see their servers' logs", |status| {
+        !stopped_regions(status).any(|region| plan.covers(region))
+    })?;
+    let count = plan.orders().len();
+    println!("Recovered {count} regions. Each has one copy until `meridian status` shows more.");
+    if plan.leaves_some_stopped() {
+        println!("Their objects are unavailable until the other stopped regions run too.");
+        return Ok(());
     }
-    println!(
-        "Recovered {} regions. Each has one copy until `meridian status` shows more.",
-        orders.len()
-    );
+    let problem = "the regions have yet to agree on their objects; see `meridian status`";
+    let is_done = |status: &Status| status.epoch() > old_epoch && status.is_reconciled();
+    aftermath::print(&wait_for(console, problem, is_done)?);
     Ok(())
+}
+
+fn drop_old_copies(console: &Console, status: &Status) -> Result<()> {
+    let copies: Vec<_> = status.kept_copies().collect();
+    console.give(&Order::DropCopies(copies.clone()))?;
+    wait_for(console, "some are still kept; see their servers' logs", |status| {
+        !status.kept_copies().any(|copy| copies.contains(&copy))
+    })?;
+    println!("Dropped {} copies that were set aside.", copies.len());
+    Ok(())
+}
+
+/// Each status takes a second or so, which paces this.
+fn wait_for(console: &Console, problem: &str, is_done: impl Fn(&Status) -> bool) -> Result<Status> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let status = console.status()?;
+        if is_done(&status) {
+            return Ok(status);
+        }
+        ensure!(Instant::now() < deadline, "{problem}");
+    }
 }
 
 fn stopped_regions(status: &Status) -> impl Iterator<Item = RegionId> {
     status.regions.iter().filter(|region| region.owner.is_none()).map(|region| region.region)
 }
 
-/// Finds the copy to restart `region` from, and says what it found.
-fn propose(status: &Status, region: RegionId) -> Option<Recovery> {
-    let copy_on = |server: &ServerStatus| {
-        let stopped = server.health.as_ref()?.stopped.iter().find(|copy| copy.region == region)?;
-        Some((server.id, Recovery { incarnation: server.incarnation?, stopped: stopped.clone() }))
-    };
-    let name = |id: &ServerId| {
-        let server = status.servers.iter().find(|server| server.id == *id);
-        server.map_or_else(|| format!("server {id}"), |server| server.profile.name.clone())
-    };
-    let best =
-        status.servers.iter().filter_map(copy_on).max_by_key(|(_, it)| it.stopped.last_entry);
-    match &best {
-        None => println!("Region {region}: no running server offers a copy; it may be electing."),
-        Some((survivor, Recovery { stopped, .. })) => println!(
-            "Region {region}: {} has its log up to entry {}. Missing: {}.",
-            name(survivor),
-            stopped.last_entry,
-            Vec::from_iter(stopped.missing.iter().map(name)).join(", "),
-        ),
-    }
-    best.map(|(_, order)| order)
+fn name(status: &Status, id: ServerId) -> String {
+    let server = status.servers.iter().find(|server| server.id == id);
+    server.map_or_else(|| format!("server {id}"), |server| server.profile.name.clone())
 }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
-use meridian_directory::{Health, Membership, Profile, lock_folder};
+use meridian_directory::{Health, KeptCopy, Membership, Profile, lock_folder};
 use meridian_inspector::Inspector;
 use meridian_placement::{Map, Standing};
 use meridian_server::{Config, Server, exit_on_failed_fsync};
@@ -157,18 +157,26 @@ impl Running {
         }
         let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
         let health = vitals.health.clone();
-        self.membership.set_health(health.clone());
+        self.membership.set_health(Health { affected: vitals.affected.clone(), ..health.clone() });
         let has_directory = self.membership.is_directory_reachable();
         self.admin.publish(self.id, self.map.clone(), vitals, has_directory);
         self.inspector.publish(self.membership.listings(), health.clone());
-        for region in self.membership.recoveries() {
-            let forced = self
-                .server
-                .probe()
-                .with_host(move |host| host.replicas_mut().force_recovery(region));
+        self.follow_orders();
+        Ok(Some(health))
+    }
+
+    /// Does what `meridian recover` has asked of this server.
+    fn follow_orders(&self) {
+        let probe = self.server.probe();
+        for (region, revision) in self.membership.recoveries() {
+            let forced = probe.with_host(move |host| host.force_recovery(region, revision));
             tracing::warn!(%region, ?forced, "an operator has ordered recovery from this copy");
         }
-        Ok(Some(health))
+        for KeptCopy { region, lineage, last_entry } in self.membership.dropped_copies() {
+            let copy = meridian_replication::KeptCopy { region, lineage, last_entry };
+            probe.with_host(move |host| host.drop_kept_copy(copy));
+            tracing::warn!(%region, "an operator has had a copy deleted that was set aside");
+        }
     }
 
     /// Stopping without this costs the cluster a short pause, and no more.

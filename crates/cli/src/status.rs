@@ -24,7 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn print(status: &Status) {
-    let Status { world, revision, copies, coordinator, problems, servers, regions } = status;
+    let Status { world, revision, copies, coordinator, problems, servers, regions, .. } = status;
     let coordinator = coordinator.as_deref().unwrap_or("none");
     println!("world {}   regions {}   copies {copies}", world.name, regions.len());
     println!("ledger revision {revision}   coordinator {coordinator}\n");
@@ -40,6 +40,10 @@ fn print(status: &Status) {
     }
 
     println!();
+    match status.kept_copies().count() {
+        0 => {}
+        kept => println!("{kept} old copies of regions are set aside; see `meridian recover`."),
+    }
     problems.iter().for_each(|problem| println!("! {problem}"));
     if problems.is_empty() {
         match regions.iter().filter(|region| !region.is_settled()).count() {

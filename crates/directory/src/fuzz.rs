@@ -11,7 +11,12 @@ fn report(name: &str) -> Report {
     let mut report = Report::new(Profile { name, peer_address, client_url, admin_url, domain }, 9);
     report.pid = 1;
     let voters = [0, 1].map(ServerId)[..].into();
-    report.health.owned.push(Owned { region: RegionId(1), load: Some(5), voters });
+    report.health.owned.push(Owned {
+        region: RegionId(1),
+        load: Some(5),
+        voters,
+        ..Owned::default()
+    });
     report
 }
 

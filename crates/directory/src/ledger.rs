@@ -9,7 +9,7 @@ use meridian_placement::{COPIES, Map, Member, Servers, Site, Standing};
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Profile, Report, Stopped};
+use crate::{Error, KeptCopy, Profile, Recovery, Report};
 
 /// A world, its servers, and where its regions belong.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,9 @@ pub struct Ledger {
     pub listings: BTreeMap<ServerId, Listing>,
     /// What an operator last ordered with `meridian recover`.
     pub recoveries: Vec<Recovery>,
+    /// The copies that were set aside, and that an operator has since ordered deleted.
+    #[serde(default)]
+    pub dropped_copies: Vec<(ServerId, KeptCopy)>,
     /// Where each region belongs while all its servers run.
     plan: Vec<Servers>,
     /// The servers, and their domains, that the plan was made for.
@@ -40,17 +43,6 @@ pub struct Listing {
     pub profile: Profile,
     /// What it may be given.
     pub phase: Phase,
-}
-
-/// An order to restart a stopped region from one copy, and lose whatever only the others had.
-///
-/// It holds only for the very process, and the very state, that the operator was shown.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recovery {
-    /// The survivor's process.
-    pub incarnation: u64,
-    /// What it reported.
-    pub stopped: Stopped,
 }
 
 /// Where a server is in its life.
@@ -90,6 +82,7 @@ impl Ledger {
             world,
             listings: BTreeMap::new(),
             recoveries: Vec::new(),
+            dropped_copies: Vec::new(),
             plan: Vec::new(),
             planned_for: BTreeMap::new(),
             founders: BTreeMap::new(),

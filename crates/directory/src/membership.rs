@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Error, Health, Ledger, Listing, Profile, Report, directory::LEDGER,
+    Directory, Error, Health, KeptCopy, Ledger, Listing, Profile, Report, directory::LEDGER,
     election::Candidate, folder, store::Revision,
 };
 
@@ -125,20 +125,33 @@ impl Membership {
     }
 
     /// Sets what the next report says. A server that stops calling this is taken to be hung.
-    pub fn set_health(&self, health: Health) {
+    pub fn set_health(&self, mut health: Health) {
         let mut state = self.shared.state.lock();
+        if state.known.as_ref().is_none_or(|known| known.ledger.recoveries.is_empty()) {
+            // The operator is done with the last recovery, and the lists are long.
+            health.affected.clear();
+        }
         (state.report.health, state.examined_at) = (health, Some(Instant::now()));
     }
 
     /// Those of the stopped regions in the last health that an operator has ordered recovered.
-    pub fn recoveries(&self) -> Vec<RegionId> {
+    /// Each comes with the ledger's revision, which is higher than at any earlier order.
+    pub fn recoveries(&self) -> Vec<(RegionId, u64)> {
         let State { report, known, .. } = &*self.shared.state.lock();
-        let orders = known.iter().flat_map(|known| &known.ledger.recoveries);
-        orders
+        let Some(Known { ledger, .. }) = known else { return Vec::new() };
+        (ledger.recoveries.iter())
             .filter(|order| order.incarnation == report.incarnation)
             .filter(|order| report.health.stopped.contains(&order.stopped))
-            .map(|order| order.stopped.region)
+            .map(|order| (order.stopped.region, ledger.revision))
             .collect()
+    }
+
+    /// Those of the kept copies in the last health that an operator has ordered deleted.
+    pub fn dropped_copies(&self) -> Vec<KeptCopy> {
+        let State { report, known, .. } = &*self.shared.state.lock();
+        let Some(Known { id, ledger }) = known else { return Vec::new() };
+        let kept = report.health.kept.iter().copied();
+        kept.filter(|&copy| ledger.dropped_copies.contains(&(*id, copy))).collect()
     }
 
     /// Asks for this server's regions and viewers to be given to others until it is back.

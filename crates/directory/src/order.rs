@@ -1,8 +1,9 @@
 //! All that an operator may change in a running cluster.
 
+use meridian_world::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Error, Ledger, Recovery};
+use crate::{Directory, Error, KeptCopy, Ledger, Recovery};
 
 /// An operator's edit of the ledger. Servers go by name or id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,6 +15,8 @@ pub enum Order {
     Undrain(Vec<String>),
     /// Restart stopped regions from one copy each.
     Recover(Vec<Recovery>),
+    /// Delete copies that recoveries have set aside, which ends the last recovery.
+    DropCopies(Vec<(ServerId, KeptCopy)>),
 }
 
 impl Directory {
@@ -23,7 +26,11 @@ impl Directory {
             Order::Drain(servers) => servers.iter().try_for_each(|server| ledger.drain(server)),
             Order::Undrain(servers) => servers.iter().try_for_each(|server| ledger.undrain(server)),
             Order::Recover(recoveries) => {
-                ledger.recoveries.clone_from(recoveries);
+                (ledger.recoveries, ledger.dropped_copies) = (recoveries.clone(), Vec::new());
+                Ok(())
+            }
+            Order::DropCopies(copies) => {
+                (ledger.recoveries, ledger.dropped_copies) = (Vec::new(), copies.clone());
                 Ok(())
             }
         })

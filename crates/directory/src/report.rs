@@ -4,6 +4,8 @@ use meridian_placement::Servers;
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::{Affected, KeptCopy, Stopped};
+
 /// What an operator gives a server, and the others need to know.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
@@ -69,10 +71,16 @@ pub struct Health {
     pub owned: Vec<Owned>,
     /// The stopped regions of which it holds the best copy that is left.
     pub stopped: Vec<Stopped>,
+    /// The copies that it has set aside, since forced recoveries chose others.
+    #[serde(default)]
+    pub kept: Vec<KeptCopy>,
+    /// What the last forced recovery did to the ids whose homes it owns.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub affected: Vec<Affected>,
 }
 
 /// A region, as its owner sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owned {
     /// Which region.
     pub region: RegionId,
@@ -81,15 +89,10 @@ pub struct Owned {
     pub load: Option<u64>,
     /// The servers whose copies vote.
     pub voters: Servers,
-}
-
-/// A region that can't go on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stopped {
-    /// Which region.
-    pub region: RegionId,
-    /// The last entry in this server's copy of its log.
-    pub last_entry: u64,
-    /// The servers that may hold later entries, and are silent or came back empty.
-    pub missing: Servers,
+    /// Rises with each forced recovery that the region hears of. `None` just after a change of owner.
+    #[serde(default)]
+    pub epoch: Option<u64>,
+    /// Whether it has yet to hear from every other region since the last of those.
+    #[serde(default)]
+    pub is_reconciling: bool,
 }

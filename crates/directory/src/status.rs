@@ -6,7 +6,7 @@ use meridian_placement::{COPIES, Map, Servers};
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Error, Health, Ledger, Phase, Profile, Report};
+use crate::{Directory, Error, Health, KeptCopy, Ledger, Phase, Profile, Report};
 
 /// A server that hasn't reported for this long is shown as silent.
 const WAIT: Duration = Duration::from_millis(2500);
@@ -22,6 +22,9 @@ pub struct Status {
     pub copies: usize,
     /// The name of the server that was last elected.
     pub coordinator: Option<String>,
+    /// Whether a recovery was forced, and its old copies have not been dropped since.
+    #[serde(default)]
+    pub has_recovered: bool,
     /// What needs an operator's eye. Empty when all is well.
     pub problems: Vec<String>,
     /// Every server in the ledger.
@@ -57,6 +60,12 @@ pub struct RegionStatus {
     pub owner: Option<ServerId>,
     /// The live servers whose copies vote, as far as the owner knows.
     pub voters: Servers,
+    /// As in [`Owned`](crate::Owned).
+    #[serde(default)]
+    pub epoch: Option<u64>,
+    /// The same.
+    #[serde(default)]
+    pub is_reconciling: bool,
 }
 
 /// What draining servers have yet to hand over.
@@ -103,8 +112,17 @@ impl Status {
             .collect();
         let regions = RegionStatus::survey(&map, &servers);
         let (copies, revision, problems) = (map.copies(), map.revision, Vec::new());
-        let mut status =
-            Self { world: map.world, revision, copies, coordinator, problems, servers, regions };
+        let has_recovered = !ledger.recoveries.is_empty();
+        let mut status = Self {
+            world: map.world,
+            revision,
+            copies,
+            coordinator,
+            has_recovered,
+            problems,
+            servers,
+            regions,
+        };
         status.problems = status.find_problems();
         status
     }
@@ -112,6 +130,24 @@ impl Status {
     /// Whether every region is owned and copied just where it belongs.
     pub fn is_settled(&self) -> bool {
         self.regions.iter().all(RegionStatus::is_settled)
+    }
+
+    /// Rises with each forced recovery. It is the highest that any region reports.
+    pub fn epoch(&self) -> u64 {
+        self.regions.iter().filter_map(|region| region.epoch).max().unwrap_or(0)
+    }
+
+    /// Whether every region runs, and has settled its ids since the last forced recovery.
+    pub fn is_reconciled(&self) -> bool {
+        let epoch = Some(self.epoch());
+        self.regions.iter().all(|region| region.epoch == epoch && !region.is_reconciling)
+    }
+
+    /// The copies that running servers have set aside after forced recoveries.
+    pub fn kept_copies(&self) -> impl Iterator<Item = (ServerId, KeptCopy)> {
+        self.servers.iter().flat_map(|server| {
+            server.health.iter().flat_map(|health| &health.kept).map(|&copy| (server.id, copy))
+        })
     }
 
     /// What keeps the servers with these names from being stopped for good.
@@ -162,6 +198,7 @@ impl Status {
         };
         list("stopped, with no owner", |region| region.owner.is_none());
         list("short of a copy", |r| r.owner.is_some() && r.voters.len() < r.placement.len());
+        list("waiting to hear from all others after a forced recovery", |r| r.is_reconciling);
         problems
     }
 }
@@ -178,12 +215,15 @@ impl RegionStatus {
                 placement,
                 owner: None,
                 voters: Servers::new(),
+                epoch: None,
+                is_reconciling: false,
             })
             .collect();
         for (&id, health) in &live {
             for owned in &health.owned {
                 if let Some(region) = regions.get_mut(owned.region.index()) {
                     region.owner = Some(id);
+                    (region.epoch, region.is_reconciling) = (owned.epoch, owned.is_reconciling);
                     region.voters = owned.voters.clone();
                     region.voters.retain(|voter| live.contains_key(voter));
                 }

@@ -41,6 +41,9 @@ pub struct Mirror<K> {
 struct Feed {
     /// The server and subscription that brought the newest snapshot.
     owner: Option<(ServerId, u64)>,
+    /// The same for one that was ignored as too old. It may be from a deposed owner, or from a copy
+    /// that was recovered by force. Only the second can commit a newer stamp when it is asked to.
+    claimant: Option<(ServerId, u64)>,
     /// When the owner was last asked something, unless it has spoken since.
     asked_at: Option<Moment>,
     /// The newest revision of the interest for which the scene has all of the region.
@@ -159,15 +162,23 @@ impl<K: Copy> Mirror<K> {
         let revision = self.told.get(&page.region).copied().or(feed.revision);
         match page.kind {
             // Each owner commits a stamp before its first snapshot, so a deposed one is behind.
-            PageKind::Snapshot | PageKind::Continued(_) if page.stamp < passed => return true,
+            PageKind::Snapshot | PageKind::Continued(_) if page.stamp < passed => {
+                feed.claimant = Some(sender);
+                return true;
+            }
             PageKind::Continued(from) if (from, Some(page.revision)) != (passed, revision) => {
                 return false;
             }
             PageKind::Snapshot | PageKind::Continued(_) => {
-                feed.owner = Some(sender);
+                (feed.owner, feed.claimant) = (Some(sender), None);
                 self.new_owners.push((page.region, sender.0));
             }
             PageKind::Changes if feed.owner == Some(sender) => {}
+            PageKind::Changes if feed.claimant == Some(sender) && page.stamp > passed => {
+                // Its snapshot is needed after all.
+                feed.claimant = None;
+                return false;
+            }
             PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
                 feed.owner = None;
                 return true;
@@ -221,8 +232,13 @@ impl<K: Copy> Mirror<K> {
             questions.entry(region).or_default().include(ask);
         }
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        let claimed = self.regions_where(|feed| feed.claimant.is_some());
+        for region in claimed.filter(|&region| self.claimant(region).is_some()) {
+            let past = self.merge.passed(region).next();
+            questions.entry(region).or_default().include(Ask { past, sources: Vec::new() });
+        }
         for (region, ask) in questions {
-            let Some(owner) = self.owner(region) else { continue };
+            let Some(owner) = self.claimant(region).or(self.owner(region)) else { continue };
             let asked_at = &mut self.feeds[region.index()].asked_at;
             if asked_at.is_none_or(|then| now - then >= ASK_AGAIN) {
                 *asked_at = Some(now);
@@ -231,6 +247,14 @@ impl<K: Copy> Mirror<K> {
         }
         requests.extend(by_owner.into_iter().map(|(owner, asks)| (owner, ToPublisher::Ask(asks))));
         requests
+    }
+
+    /// The server that has offered a snapshot which was too old, if no other feeds the region.
+    fn claimant(&self, region: RegionId) -> Option<ServerId> {
+        let feed = &self.feeds[region.index()];
+        let (server, subscription) =
+            feed.claimant.filter(|_| feed.is_lost || feed.owner.is_none())?;
+        (self.streams.get(&server)?.subscription == subscription).then_some(server)
     }
 
     /// Regions whose feeds have begun afresh since the last call, each with its owner.

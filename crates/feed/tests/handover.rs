@@ -105,3 +105,39 @@ fn a_deposed_owners_late_snapshot_is_ignored() {
     assert_eq!((mirror.owner(region), mirror.passed(region)), (Some(NEW), Stamp(6)));
     assert_eq!(mirror.gaps(), 0);
 }
+
+#[test]
+fn a_region_that_was_recovered_by_force_with_an_older_stamp_is_asked_to_catch_up() {
+    let mut stage = Stage::new();
+    let old_copy = stage.region.clone();
+    stage.region.apply(&Entry::encode(Stamp(900), &[]), &mut Unheard);
+    stage.publishers[0].open(&stage.region);
+    stage.deliver(OLD);
+    // The old owner dies, and the new one's clock is behind.
+    stage.mirror.set_publishers(Moment(0), &[NEW]);
+    stage.region = old_copy;
+    stage.region.apply(&Entry::encode(Stamp(5), &[]), &mut Unheard);
+    stage.publishers[1].open(&stage.region);
+
+    let Stage { mut region, publishers: [_, mut publisher], mut mirror } = stage;
+    for now in (1..5).map(|round| Moment(round * 200_000)) {
+        while let Some((_, delivery)) = publisher.poll_delivery() {
+            mirror.handle_delivery(now, NEW, &delivery, &mut Nothing);
+        }
+        for (_, request) in mirror.poll_requests(now, std::time::Duration::MAX) {
+            match request {
+                ToPublisher::Subscribe { subscription, revision, interest } => {
+                    let owned = [&region].into_iter();
+                    publisher.subscribe(VIEW_SERVER, (subscription, revision, interest), owned);
+                }
+                ToPublisher::Ask(mut asks) => {
+                    let (_, ask) = asks.remove(0);
+                    region.apply(&Entry::encode(ask.past, &[]), &mut Unheard);
+                    publisher.ask(VIEW_SERVER, &region, ask);
+                }
+                ToPublisher::Rewind { .. } => panic!("nothing was lost"),
+            }
+        }
+    }
+    assert_eq!(mirror.owner(RegionId(0)), Some(NEW));
+}

@@ -32,7 +32,9 @@ pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<V
 /// The counts are in the regions' logs, so they go on rising through a change of owner.
 fn handoffs(host: &Host, land: Land) -> Vec<(RegionId, RegionId, u64)> {
     let borders = host.owned_regions().flat_map(|region| {
-        neighbours(land, region.id()).map(|from| (from, region.id(), region.admitted(from)))
+        // A forced recovery starts them again, with numbers that count from its epoch.
+        let count = |from| region.admitted(from) - region.epoch();
+        neighbours(land, region.id()).map(move |from| (from, region.id(), count(from)))
     });
     borders.collect()
 }

@@ -92,6 +92,14 @@ pub enum Command {
     /// Count one more [`COLLECTION_INTERVAL`](crate::COLLECTION_INTERVAL), and drop what is past
     /// the retry limit. Only the owner proposes it, and never twice.
     Collect,
+    /// The log was recovered by force, so some of it may be missing. An owner must commit this
+    /// before it acts on the state in any way.
+    Recover {
+        /// Higher than at the region's last forced recovery. The upper 32 bits rise from each forced
+        /// recovery in the world to the next. The rest must be random, so that no two sets of
+        /// lineages add up to the same epoch.
+        lineage: u64,
+    },
 }
 
 impl Command {
@@ -124,6 +132,7 @@ impl Command {
             }
             Self::Admit(shipment) => shipment.fits(land),
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_PARCELS,
+            Self::Recover { lineage } => *lineage < MAX_PARCELS,
             Self::Report | Self::Sweep | Self::Collect => true,
         }
     }
@@ -226,6 +235,8 @@ pub enum Answer {
     Scanned(Box<Contents>),
     /// Nothing was done, since the record isn't here. Try this region next.
     Elsewhere(RegionId),
+    /// The answer to a scan, from a recovered region that doesn't know yet which ids are in use.
+    Unavailable,
 }
 
 impl Answer {
@@ -236,6 +247,7 @@ impl Answer {
             Self::Touched(Ok(place)) => land.contains(*place),
             Self::Read(Some(object)) => object.pose.fits(land),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
+            Self::Unavailable => true,
         }
     }
 }

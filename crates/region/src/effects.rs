@@ -3,7 +3,7 @@
 use meridian_world::{Data, ObjectId, Pose, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Answer, Command};
+use crate::{Admission, Affected, Answer, Command};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -18,6 +18,8 @@ pub trait Effects {
     fn passed_on(&mut self, _region: RegionId, _command: Command) {}
     /// A shipment came from `source`.
     fn received(&mut self, source: RegionId, admission: Admission);
+    /// This home has heard from every region since a forced recovery, and has settled its ids.
+    fn census_ended(&mut self, _affected: &Affected) {}
 }
 
 /// The effects of a replica that is not the owner.

@@ -3,13 +3,16 @@
 //! Ownership moves at the one moment when the source commits a parcel to its outbox. All the rest
 //! is delivery: the source's owner, whoever that is, resends until the target says that it has
 //! admitted the parcel, and the target admits each number once. There is no abort.
+//!
+//! A forced recovery begins a new [epoch](crate::census), in which every channel starts afresh.
+//! Its numbers start from the epoch's own, so they never go back and are never used twice.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_world::{Land, ObjectId, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, format1, record::Record, whereabouts::Hint};
+use crate::{Departure, census::Doubtful, format1, record::Record, whereabouts::Hint};
 
 /// Keeps a backlog from becoming one huge log entry at the target.
 const MAX_SHIPMENT_PARCELS: usize = 4096;
@@ -18,16 +21,25 @@ pub(crate) const MAX_PARCELS: u64 = 1 << 62;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Parcel {
-    Record { id: ObjectId, record: Box<Record>, departed: Stamp },
+    Record {
+        id: ObjectId,
+        record: Box<Record>,
+        departed: Stamp,
+    },
     Hints(Vec<(ObjectId, Hint)>),
+    /// For the id's home to keep or drop, in a census.
+    Doubtful(ObjectId, Doubtful),
+    /// All of the home's records that the source held as the epoch began. It follows the doubtful ones.
+    Claims(Vec<(ObjectId, Hint)>),
 }
 
 /// A run of parcels from one outbox.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shipment {
     pub(crate) source: RegionId,
-    /// How many parcels the source has already forgotten.
-    confirmed: u64,
+    /// The source's own, which is how others hear that it was recovered.
+    pub(crate) lineage: u64,
+    epoch: u64,
     first: u64,
     parcels: Vec<Parcel>,
 }
@@ -41,9 +53,14 @@ impl Shipment {
     pub(crate) fn fits(&self, land: &Land) -> bool {
         let fits = |parcel: &Parcel| match parcel {
             Parcel::Record { record, .. } => record.fits(land),
-            Parcel::Hints(hints) => hints.iter().all(|(_, hint)| land.has(hint.region)),
+            Parcel::Doubtful(_, doubtful) => doubtful.record.fits(land),
+            Parcel::Hints(hints) | Parcel::Claims(hints) => {
+                hints.iter().all(|(_, hint)| land.has(hint.region))
+            }
         };
-        land.has(self.source) && self.first < MAX_PARCELS && self.parcels.iter().all(fits)
+        land.has(self.source)
+            && self.first.max(self.lineage) < MAX_PARCELS
+            && self.parcels.iter().all(fits)
     }
 }
 
@@ -61,15 +78,32 @@ pub enum Admission {
 /// Parcels that their targets have not yet confirmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Outbox {
-    /// How many parcels each target has confirmed.
+    epoch: u64,
+    /// The number of the first parcel that each target has not confirmed.
     confirmed: BTreeMap<RegionId, u64>,
     /// Only targets with something waiting have a queue.
     waiting: BTreeMap<RegionId, VecDeque<Parcel>>,
 }
 
 impl Outbox {
+    pub fn starting_at(epoch: u64) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
+    /// The records in it, each of which may or may not have been admitted.
+    pub fn unpack(self) -> Vec<(ObjectId, Doubtful)> {
+        let unpack = |parcel| match parcel {
+            Parcel::Record { id, record, .. } => {
+                Some((id, Doubtful { record, is_from_old_copy: false }))
+            }
+            Parcel::Doubtful(id, doubtful) => Some((id, doubtful)),
+            Parcel::Hints(_) | Parcel::Claims(_) => None,
+        };
+        self.waiting.into_values().flatten().filter_map(unpack).collect()
+    }
+
     pub fn confirmed(&self, target: RegionId) -> u64 {
-        self.confirmed.get(&target).copied().unwrap_or(0)
+        self.confirmed.get(&target).copied().unwrap_or(self.epoch)
     }
 
     /// The number that the next parcel for `target` will get.
@@ -83,11 +117,14 @@ impl Outbox {
 
     /// Removes and returns the parcels numbered below `admitted`.
     pub fn confirm(&mut self, target: RegionId, admitted: u64) -> Vec<Parcel> {
-        let confirmed = self.confirmed.entry(target).or_default();
-        let count = admitted.saturating_sub(*confirmed) as usize;
-        *confirmed += count as u64;
+        // Any other number is a repeat, or belongs to another epoch.
+        if admitted <= self.confirmed(target) || admitted > self.next_sequence(target) {
+            return Vec::new();
+        }
+        let count = (admitted - self.confirmed(target)) as usize;
+        self.confirmed.insert(target, admitted);
         let Some(queue) = self.waiting.get_mut(&target) else { return Vec::new() };
-        let done = queue.drain(..count.min(queue.len())).collect();
+        let done = queue.drain(..count).collect();
         if queue.is_empty() {
             self.waiting.remove(&target);
         }
@@ -103,12 +140,23 @@ impl Outbox {
     }
 
     /// The waiting parcels for `target` from number `from` on, if there are any.
-    pub fn ship(&self, source: RegionId, target: RegionId, from: u64) -> Option<Shipment> {
+    pub fn ship(
+        &self,
+        (source, lineage): (RegionId, u64),
+        target: RegionId,
+        from: u64,
+    ) -> Option<Shipment> {
         let confirmed = self.confirmed(target);
         let first = from.max(confirmed);
         let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
         let parcels: Vec<_> = waiting.take(MAX_SHIPMENT_PARCELS).cloned().collect();
-        (!parcels.is_empty()).then_some(Shipment { source, confirmed, first, parcels })
+        (!parcels.is_empty()).then_some(Shipment {
+            source,
+            lineage,
+            epoch: self.epoch,
+            first,
+            parcels,
+        })
     }
 
     pub fn records(&self) -> impl Iterator<Item = (ObjectId, &Record, Departure)> {
@@ -121,27 +169,36 @@ impl Outbox {
     }
 }
 
-/// How many parcels have been admitted from each source.
+/// The number of the next parcel to admit from each source.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Inbox(BTreeMap<RegionId, u64>);
+pub(crate) struct Inbox {
+    epoch: u64,
+    admitted: BTreeMap<RegionId, u64>,
+}
 
 impl Inbox {
+    pub fn starting_at(epoch: u64) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
     pub fn admitted(&self, source: RegionId) -> u64 {
-        self.0.get(&source).copied().unwrap_or(0)
+        self.admitted.get(&source).copied().unwrap_or(self.epoch)
+    }
+
+    /// Whether `shipment` was made in this inbox's epoch.
+    pub fn is_for(&self, shipment: &Shipment) -> bool {
+        shipment.epoch == self.epoch
     }
 
     /// Counts and returns the parcels of `shipment` that are next in line.
     pub fn admit(&mut self, mut shipment: Shipment) -> (Admission, Vec<Parcel>) {
-        let admitted = self.0.entry(shipment.source).or_default();
-        // The source is ahead only if a forced recovery has cost this region some of its past.
-        // Those parcels are gone, and waiting for them would block the channel for ever.
-        let expected = shipment.confirmed.max(*admitted);
+        let expected = self.admitted(shipment.source);
         if shipment.first > expected {
             (Admission::Gap, Vec::new())
         } else if shipment.end() <= expected {
             (Admission::Repeat, Vec::new())
         } else {
-            *admitted = shipment.end();
+            self.admitted.insert(shipment.source, shipment.end());
             (Admission::Admitted, shipment.parcels.split_off((expected - shipment.first) as usize))
         }
     }
@@ -149,7 +206,7 @@ impl Inbox {
     /// The planted bug: takes a resent shipment for a new one.
     #[cfg(feature = "planted-bugs")]
     pub fn rewind_to(&mut self, shipment: &Shipment) {
-        self.0
+        self.admitted
             .entry(shipment.source)
             .and_modify(|admitted| *admitted = shipment.first.min(*admitted));
     }
@@ -172,13 +229,13 @@ impl From<format1::Outbox> for Outbox {
     fn from(format1::Outbox { confirmed, waiting }: format1::Outbox) -> Self {
         let upgrade = |queue: VecDeque<_>| queue.into_iter().map(Parcel::from).collect();
         let waiting = waiting.into_iter().map(|(target, queue)| (target, upgrade(queue))).collect();
-        Self { confirmed, waiting }
+        Self { epoch: 0, confirmed, waiting }
     }
 }
 
 impl From<BTreeMap<RegionId, u64>> for Inbox {
     /// From format 1, which had how many parcels had been admitted from each source.
     fn from(admitted: BTreeMap<RegionId, u64>) -> Self {
-        Self(admitted)
+        Self { epoch: 0, admitted }
     }
 }

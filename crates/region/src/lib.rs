@@ -10,6 +10,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod census;
 mod command;
 mod effects;
 mod encoding;
@@ -24,6 +25,7 @@ mod record;
 mod region;
 mod whereabouts;
 
+pub use census::Affected;
 pub use command::{Answer, Batch, Command, Contents, Entry, Errand, Request, WriterId};
 pub use effects::{Departure, Effects, Transition, Unheard};
 pub use encoding::append;

@@ -1,6 +1,7 @@
 //! The region itself: applying entries, and what its owner reads from it.
 
 mod collection;
+mod recovery;
 mod snapshot;
 
 use std::hint::black_box;
@@ -12,6 +13,7 @@ pub use self::snapshot::SnapshotPart;
 use crate::{
     Answer, Batch, Command, Contents, Departure, Effects, Entry, Errand, Request, Shipment,
     Transition,
+    census::Census,
     format::Stored,
     format1,
     handoff::{Inbox, Outbox, Parcel},
@@ -38,6 +40,7 @@ pub struct Region {
     inbox: Inbox,
     whereabouts: Whereabouts,
     horizon: Horizon,
+    census: Census,
     /// The real state, for as long as the log has had no entry in the current format.
     #[serde(skip)]
     format1: Option<Box<format1::Region>>,
@@ -65,6 +68,7 @@ impl Region {
             inbox: Inbox::default(),
             whereabouts: Whereabouts::default(),
             horizon: Horizon::default(),
+            census: Census::default(),
             format1: None,
             #[cfg(feature = "planted-bugs")]
             admits_twice: false,
@@ -94,6 +98,7 @@ impl Region {
                 Command::Sweep => self.sweep(effects),
                 Command::Collect => self.collect(),
                 Command::Pursue { batch, hops_left } => self.pursue(batch, hops_left, effects),
+                Command::Recover { lineage } => self.hear_of_recovery(self.id, lineage, effects),
             }
         }
     }
@@ -125,7 +130,7 @@ impl Region {
 
     fn pursue(&mut self, batch: Batch, hops_left: u8, effects: &mut impl Effects) {
         let missing = batch.quarry().filter(|id| !self.records.contains_key(id));
-        let next = missing.map(|id| self.whereabouts.next_stop(id, &self.land));
+        let next = missing.map(|id| self.next_stop(id));
         match (next.filter(|&next| next != self.id), hops_left.checked_sub(1)) {
             (Some(next), Some(hops_left)) => {
                 effects.passed_on(next, Command::Pursue { batch, hops_left })
@@ -147,14 +152,14 @@ impl Region {
         sent: Stamp,
         unsettled: &mut Option<Unsettled>,
     ) -> Answer {
-        let Some(id) = errand.object() else { return Answer::Scanned(Box::new(self.contents())) };
-        let record = self.records.get_mut(&id);
-        if record.is_none() {
-            let next = self.whereabouts.next_stop(id, &self.land);
-            if next != self.id {
-                return Answer::Elsewhere(next);
-            }
-        }
+        let Some(id) = errand.object() else { return self.scan() };
+        let record = match self.records.get_mut(&id) {
+            None => match self.next_stop(id) {
+                next if next != self.id => return Answer::Elsewhere(next),
+                _ => None,
+            },
+            found => found,
+        };
         let Errand::Change {
             ref change,
             sequence,
@@ -195,6 +200,8 @@ impl Region {
                 self.horizon.version(),
             ),
         };
+        let outcome = outcome.map(|version| version.max(self.census.version_floor()));
+        record.version = outcome.unwrap_or(record.version);
         let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
         record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
         if outcome.is_ok() {
@@ -231,6 +238,11 @@ impl Region {
     }
 
     fn admit(&mut self, shipment: Shipment, effects: &mut impl Effects) {
+        self.hear_of_recovery(shipment.source, shipment.lineage, effects);
+        if !self.inbox.is_for(&shipment) {
+            // Whichever of the two is behind will hear of the recovery that it has missed.
+            return;
+        }
         #[cfg(feature = "planted-bugs")]
         if self.admits_twice {
             self.inbox.rewind_to(&shipment);
@@ -240,8 +252,13 @@ impl Region {
         for parcel in parcels {
             match parcel {
                 Parcel::Record { id, record, .. } => self.take_ownership(id, *record, effects),
-                Parcel::Hints(hints) => {
-                    hints.into_iter().for_each(|(id, hint)| self.whereabouts.hear(id, hint));
+                Parcel::Hints(hints) => self.hear(hints),
+                Parcel::Doubtful(id, doubtful) => self.census.collect(id, doubtful),
+                Parcel::Claims(claims) => {
+                    self.hear(claims);
+                    if self.census.hear_all_from(source) {
+                        self.end_census(effects);
+                    }
                 }
             }
         }
@@ -249,7 +266,7 @@ impl Region {
     }
 
     fn take_ownership(&mut self, id: ObjectId, record: Record, effects: &mut impl Effects) {
-        // Only a forced recovery can leave two records of one id. The newer one lives on.
+        // Only a forced recovery in format 1 can have left two records. The newer one lives on.
         let rival = self.records.get(&id);
         if rival.is_some_and(|rival| rival.version > record.version) {
             return;
@@ -291,8 +308,15 @@ impl Region {
         for (id, _) in vanished {
             let record = self.records.get_mut(&id).expect("it was just counted");
             let before = record.body.take().map(|body| body.pose);
-            record.version = record.version.next();
+            record.version = record.version.next().max(self.census.version_floor());
             self.settle(Unsettled { id, before, sets_data: false }, effects);
+        }
+    }
+
+    fn scan(&self) -> Answer {
+        match self.census.is_incomplete() {
+            true => Answer::Unavailable,
+            false => Answer::Scanned(Box::new(self.contents())),
         }
     }
 
@@ -350,10 +374,10 @@ impl Region {
 
     /// The parcels waiting for `target`, from number `from` on.
     pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
-        self.outbox.ship(self.id, target, from)
+        self.outbox.ship((self.id, self.lineage()), target, from)
     }
 
-    /// How many parcels have ever been admitted from `source`.
+    /// The number of the next parcel to admit from `source`.
     pub fn admitted(&self, source: RegionId) -> u64 {
         self.inbox.admitted(source)
     }

@@ -18,6 +18,13 @@ pub(crate) struct Hint {
     pub version: Version,
 }
 
+impl Hint {
+    /// Whether it dates from before a forced recovery. No record leaves its home at version 0.
+    pub fn is_doubted(self) -> bool {
+        self.version == Version(0)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Whereabouts {
     away: HashMap<ObjectId, Hint>,
@@ -69,11 +76,30 @@ impl Whereabouts {
         ids.into_iter().filter_map(|id| Some((id, *self.away.get(&id)?))).collect()
     }
 
-    /// At the home: reports from different regions come in any order.
-    pub fn hear(&mut self, id: ObjectId, hint: Hint) {
+    /// At the home: reports from different regions come in any order. One of an id that isn't known
+    /// to be away is out of date, unless the home has lost some of its past and it `may_be_new`.
+    pub fn hear(&mut self, id: ObjectId, hint: Hint, may_be_new: bool) {
+        if may_be_new {
+            self.away.entry(id).or_insert(hint);
+        }
         if let Some(known) = self.away.get_mut(&id).filter(|known| known.version < hint.version) {
             *known = hint;
         }
+    }
+
+    /// After a forced recovery any hint may lead to a record that is lost. A home keeps its own as
+    /// guesses, which any report overrules, and all others go.
+    pub fn doubt_all(&mut self, is_at_home: impl Fn(ObjectId) -> bool) {
+        self.unreported.clear();
+        self.away.retain(|&id, hint| {
+            hint.version = Version(0);
+            is_at_home(id)
+        });
+    }
+
+    /// Forgets and returns the ids of which nothing has been heard since [`Self::doubt_all`].
+    pub fn take_unclaimed(&mut self) -> BTreeSet<ObjectId> {
+        self.away.extract_if(|_, hint| hint.is_doubted()).map(|(id, _)| id).collect()
     }
 
     /// The home has heard `hint`, so it can go, unless the record has since been here and left again.

@@ -107,7 +107,7 @@ impl Model for Handoff {
             }
         }
         let region = &mut state.regions[at.index()];
-        stop_the_clock(region);
+        stop_the_clock(region, LAND);
         for (target, _) in region.targets() {
             state.sent.insert((target, Command::Admit(region.ship(target, 0)?).encode()));
         }
@@ -131,16 +131,6 @@ impl Model for Handoff {
             }),
         ]
     }
-}
-
-/// Stamps count commits, repeats included, so they would make the states endless. They decide
-/// nothing here. A snapshot starts with its format's three bytes, the region's id and land, and
-/// then its stamp.
-fn stop_the_clock(region: &mut Region) {
-    let mut snapshot = region.snapshot();
-    snapshot[3 + postcard::to_stdvec(&(region.id(), LAND)).unwrap().len()] = 0;
-    *region = Region::restore(&snapshot);
-    assert_eq!(region.stamp().0, 0);
 }
 
 /// The regions that hold the record, live or not.

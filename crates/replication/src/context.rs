@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
     Config, Counters, Event, Message, Write,
+    kept::KeptCopies,
     record::{Record, WriteId},
 };
 
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     pub messages: VecDeque<Message>,
     pub events: VecDeque<Event>,
     pub writes: Writes,
+    pub kept: KeptCopies,
 }
 
 impl Context {
@@ -45,6 +47,7 @@ impl Context {
             messages: VecDeque::new(),
             events: VecDeque::new(),
             writes: Writes::default(),
+            kept: KeptCopies::default(),
             config,
         }
     }

@@ -46,7 +46,7 @@ counters! {
     recoveries_completed,
     /// Recoveries that an operator forced here.
     recoveries_forced,
-    /// Copies thrown away because an operator had forced recovery from another.
+    /// Copies set aside because an operator had forced recovery from another.
     copies_overruled,
     /// Messages with entries that were dropped because the disk was too far behind.
     appends_shed,

@@ -20,6 +20,7 @@ mod counters;
 #[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "the shell")]
 mod disk;
 mod entry;
+mod kept;
 mod log;
 mod message;
 mod record;
@@ -36,7 +37,8 @@ mod voters;
 pub use config::{Bug, Config};
 pub use counters::Counters;
 pub use disk::{Disk, DiskError, OnDamage};
+pub use kept::KeptCopy;
 pub use message::Message;
 pub use record::{MemoryDisk, Saved, Stored, Write};
 pub use replicas::{Event, ProposeError, Replicas};
-pub use status::{ForceError, Obstacle, Role, Status};
+pub use status::{ForceError, Obstacle, Risk, Role, Status};

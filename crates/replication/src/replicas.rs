@@ -6,8 +6,9 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Message, Saved, Status, Stored, Write,
+    Config, Counters, ForceError, KeptCopy, Message, Saved, Status, Stored, Write,
     context::{Context, Quota},
+    kept::KeptCopies,
     log::Log,
     message::Body,
     record::Header,
@@ -43,6 +44,9 @@ pub enum Event {
         region: RegionId,
         /// The last leader passed its office on, and didn't fail.
         was_handed_over: bool,
+        /// 0 until the region's first forced recovery, and higher after each. Its upper 32 bits are
+        /// at least the number of the order for it.
+        lineage: u64,
     },
     /// It no longer does. What it proposed may yet be committed, or never be.
     Deposed {
@@ -84,8 +88,9 @@ impl Replicas {
     /// Takes up what the disk held, with no vote in anything. The first events replay it.
     ///
     /// Give it the servers and every region's placement before the first [`Self::handle_timeout`].
-    pub fn new(config: Config, stored: Stored, now: Moment) -> Self {
+    pub fn new(config: Config, mut stored: Stored, now: Moment) -> Self {
         let mut context = Context::new(config);
+        context.kept = KeptCopies::take_from(&mut stored);
         let restart =
             |(region, (header, log))| (region, Replica::new(&mut context, region, header, log));
         let replicas = stored.regions.into_iter().map(restart).collect();
@@ -145,10 +150,28 @@ impl Replicas {
 
     /// Restarts a stopped region from this server's copy alone, **losing** whatever was committed
     /// without it. [`Status::obstacle`] says who is missing. If they return, their copies are
-    /// thrown away. Of the servers that can hear each other, only the best placed accepts.
-    pub fn force_recovery(&mut self, region: RegionId) -> Result<(), ForceError> {
+    /// set aside. Of the servers that can hear each other, only the best placed accepts.
+    ///
+    /// `order` must be higher than that of any earlier forced recovery in the cluster. If there is
+    /// no copy here, the region starts from `genesis`.
+    pub fn force_recovery(
+        &mut self,
+        region: RegionId,
+        order: u32,
+        genesis: Bytes,
+    ) -> Result<(), ForceError> {
         let (replica, context) = self.replica_or_blank(region);
-        replica.force_recovery(context)
+        replica.force_recovery(context, order, genesis)
+    }
+
+    /// The copies on this disk that forced recoveries have passed over.
+    pub fn kept_copies(&self) -> impl Iterator<Item = KeptCopy> {
+        self.context.kept.iter()
+    }
+
+    /// Deletes one of those for good.
+    pub fn drop_kept_copy(&mut self, copy: KeptCopy) {
+        self.context.kept.discard(&mut self.context.writes, copy);
     }
 
     /// Takes a message from the server `from`.

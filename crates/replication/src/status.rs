@@ -25,6 +25,22 @@ pub struct Status {
     pub is_settled: bool,
     /// Why the region can't go on from here, if it has no leader and can't elect one.
     pub obstacle: Option<Obstacle>,
+    /// What forcing recovery here could lose. `None` if it can't be forced here.
+    pub risk: Option<Risk>,
+}
+
+/// Whether restarting a stopped region from one copy can lose committed entries, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Risk {
+    /// It can't, unless a disk that answers is an old one: every majority of the voters includes
+    /// a copy that answers, and this is the best of those.
+    MinorityAbsent,
+    /// The voters that are silent or have no copy may have committed entries by themselves.
+    MajorityAbsent,
+    /// Some server remembers that more was committed than any copy that answers holds.
+    Outdated,
+    /// No server that answers has a copy, so the region would start empty.
+    NoCopy,
 }
 
 /// The part that a server plays in a region's group.

@@ -9,7 +9,7 @@ use meridian_world::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Obstacle,
+    Obstacle, Risk,
     entry::Position,
     voters::{ReplicaId, Voters, is_majority},
 };
@@ -131,6 +131,20 @@ impl Survey<'_> {
             (is_majority(emptied.len(), voters.len()) && !self.is_unused)
                 .then_some(Obstacle::Emptied(emptied))
         })
+    }
+
+    /// What a restart from this replica's log could lose, given that no other that answers is better.
+    pub fn risk(&self) -> Risk {
+        let is_absent = |server: &_| self.report_of(*server).is_none_or(|it| !it.has_copy);
+        let could_commit = |voters: &Voters| {
+            let servers = voters.iter().map(|voter| voter.server());
+            is_majority(servers.filter(is_absent).count(), voters.len())
+        };
+        if self.voter_sets.iter().any(could_commit) {
+            Risk::MajorityAbsent
+        } else {
+            Risk::MinorityAbsent
+        }
     }
 
     fn reports(&self) -> impl Iterator<Item = &Report> {

@@ -29,6 +29,7 @@ pub use crate::{
     report::{Percentiles, Promise, Report},
     run::{Excuse, Fault, Run, Scope},
     timeline::{Timeline, Timelines},
+    truth::check_recovered,
 };
 
 /// Checks every change, every witness and the stored world, on all cores.

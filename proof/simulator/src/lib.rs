@@ -18,8 +18,11 @@ use std::{
 
 use meridian_checker::{History, Report};
 pub use meridian_workloads::Links;
+use meridian_world::{Moment, Object, ObjectId};
 
-pub use crate::scenario::{Bug, FIRST_SEED_WITH_CROWDS, Scenario, Weather};
+pub use crate::scenario::{
+    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FORCED_RECOVERY, Scenario, Weather,
+};
 use crate::simulation::Simulation;
 
 /// How often each rare path was taken, by name.
@@ -32,6 +35,8 @@ pub struct Verdict {
     pub history: Option<History>,
     /// What the checker made of that.
     pub report: Option<Report>,
+    /// If any recovery was forced: when the last one was, and all that the regions held at the end.
+    pub recovered: Option<(Moment, BTreeMap<ObjectId, Object>)>,
     /// What the checker can't see: a panic, a stale read, a cluster that never settled.
     pub complaints: Vec<String>,
     /// Which rare paths were taken.
@@ -49,9 +54,15 @@ impl Scenario {
                 let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
                 Verdict { complaints: vec![format!("panic: {text}")], ..Verdict::default() }
             });
-        let check =
-            |history| meridian_checker::check(history).expect("the recorder keeps the format");
-        verdict.report = verdict.history.as_ref().map(check);
+        let check = |history| match &verdict.recovered {
+            None => meridian_checker::check(history),
+            Some((at, objects)) => meridian_checker::check_recovered(history, *at, objects),
+        };
+        let report = verdict.history.as_ref().map(check).transpose();
+        verdict.report = report.expect("the recorder keeps the format");
+        if let (Some(_), Some(report)) = (&verdict.recovered, &verdict.report) {
+            verdict.coverage.insert("recovered: changes accepted afterwards", report.timed_changes);
+        }
         let untraced = verdict.report.as_ref().map_or(0, |report| report.untraced_objects);
         verdict.coverage.insert("objects that the checker could not trace", untraced);
         verdict

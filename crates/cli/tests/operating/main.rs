@@ -4,6 +4,7 @@ mod backup;
 mod failing_disk;
 mod lifetime;
 mod monitoring;
+mod recovery;
 mod stage;
 mod up;
 mod upgrade;

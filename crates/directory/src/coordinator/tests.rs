@@ -58,7 +58,12 @@ impl Cluster {
                 let owned = (0..16).map(RegionId).filter_map(|region| {
                     let voters = Servers::from(map.servers_of(region));
                     let load = Some(self.loads[region.index()]);
-                    (voters[0].0 as usize == server).then_some(Owned { region, load, voters })
+                    (voters[0].0 as usize == server).then_some(Owned {
+                        region,
+                        load,
+                        voters,
+                        ..Owned::default()
+                    })
                 });
                 let is_ready = map.members.contains_key(&ServerId(server as u32));
                 report.health = Health { is_ready, owned: owned.collect(), ..Health::default() };

@@ -321,6 +321,11 @@ impl<O: Outlet> Front<O> {
             .filter_map(|region| Some((region, self.mirror.owner(region)?)))
     }
 
+    /// The regions that have had no owner for longer than any failover takes.
+    pub fn stopped_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.mirror.stopped_regions()
+    }
+
     /// What has been done so far, and how things stand.
     pub fn counters(&self) -> FrontCounters {
         FrontCounters {

@@ -78,10 +78,14 @@ impl Host {
                 self.replicas.handle_snapshot(region, snapshot.into());
                 self.snapshot_ids.insert(region, self.regions[&region].id_count());
             }
-            Event::Leading { region, was_handed_over } => {
+            Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
                 self.clear_arrears(region);
-                let ownership = Ownership::new(self.now, region, &self.map.world, was_handed_over);
+                let mut ownership =
+                    Ownership::new(self.now, region, &self.map.world, was_handed_over);
+                if lineage > self.regions[&region].lineage() {
+                    ownership.begin_with_recovery(lineage);
+                }
                 self.owned.insert(region, ownership);
                 self.succeed(region);
                 self.has_waiting = true;
@@ -155,6 +159,10 @@ impl Host {
     pub(super) fn dispatch_parcels(&mut self, region: RegionId) {
         let Some(ownership) = self.owned.get_mut(&region) else { return };
         let region = &self.regions[&region];
+        if region.lineage() < ownership.lineage {
+            // These parcels' numbers may have been used for others, in the part that is lost.
+            return;
+        }
         self.clock = self.clock.max(region.stamp());
         for (target, shipment) in ownership.courier.dispatch(self.now, region) {
             self.command(target, &Command::Admit(shipment));

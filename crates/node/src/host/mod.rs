@@ -16,7 +16,7 @@ use bytes::Bytes;
 use meridian_feed::{Publisher, ToPublisher};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
-use meridian_replication::{Replicas, Saved, Stored, Write};
+use meridian_replication::{ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings};
 
 use self::{ownership::Ownership, succession::Kept, understudy::Arrears};
@@ -91,6 +91,8 @@ pub struct HostCounters {
     pub repeated_shipments: u64,
     /// Shipments that came ahead of a lost one.
     pub early_shipments: u64,
+    /// Times that a region settled its ids after a forced recovery.
+    pub censuses: u64,
     /// Times that commands were dropped, since their region had no owner, or too many waiting.
     pub dropped_commands: u64,
     /// Packets carried between two servers that had lost each other.
@@ -271,9 +273,16 @@ impl Host {
         &self.replicas
     }
 
-    /// The Raft groups, for an operator to act on.
-    pub fn replicas_mut(&mut self) -> &mut Replicas {
-        &mut self.replicas
+    /// Restarts a stopped region from this server's copy, or empty if there is none, and loses
+    /// whatever was committed without it. `revision` is the map's, as of the operator's order.
+    pub fn force_recovery(&mut self, region: RegionId, revision: u64) -> Result<(), ForceError> {
+        let genesis = Region::new(region, self.map.world.land).snapshot().into();
+        self.replicas.force_recovery(region, revision.try_into().unwrap_or(u32::MAX), genesis)
+    }
+
+    /// Deletes a copy that was set aside because a forced recovery chose another.
+    pub fn drop_kept_copy(&mut self, copy: KeptCopy) {
+        self.replicas.drop_kept_copy(copy);
     }
 
     /// The regions that this server owns and publishes.

@@ -4,7 +4,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
 use meridian_region::{
-    Admission, Answer, COLLECTION_INTERVAL, Command, Effects, Region, SWEEPS_PER_GRACE, Transition,
+    Admission, Affected, Answer, COLLECTION_INTERVAL, Command, Effects, Region, SWEEPS_PER_GRACE,
+    Transition,
 };
 use meridian_world::{Moment, RegionId, ServerId, World};
 
@@ -18,12 +19,15 @@ const BACKED_UP: Duration = Duration::from_millis(250);
 /// A touch stands for two seconds of serving a viewer, which usually falls to the owner's server.
 /// This is an estimate of what that costs, in changes.
 const WORK_OF_A_TOUCH: u64 = 100;
+const IDS_A_LOG_LINE: usize = 1000;
 
 pub(super) struct Ownership {
     /// Whether this owner has committed an entry of its own, and so may publish.
     pub is_open: bool,
     /// The last owner gave the region up on purpose, so mirrors have all that it committed.
     pub was_handed_over: bool,
+    /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
+    pub lineage: u64,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
     /// For each entry that is not yet committed. Replication bounds those.
@@ -46,6 +50,7 @@ impl Ownership {
         Self {
             is_open: false,
             was_handed_over,
+            lineage: 0,
             slot: Some(Vec::new()),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
@@ -55,6 +60,13 @@ impl Ownership {
             sweep_interval,
             collect_at: now + COLLECTION_INTERVAL + turn,
         }
+    }
+
+    /// Makes the first thing that this owner commits the news that the log was recovered by force.
+    pub fn begin_with_recovery(&mut self, lineage: u64) {
+        // Mirrors need a snapshot, since what they have may be from the part that is lost.
+        (self.lineage, self.was_handed_over) = (lineage, false);
+        self.slot = Some(Command::Recover { lineage }.encode());
     }
 
     /// Adds an encoded command to the next entry, if there is room.
@@ -118,6 +130,16 @@ impl Effects for Consequences<'_> {
 
     fn passed_on(&mut self, region: RegionId, command: Command) {
         self.pursuits.push((region, command));
+    }
+
+    fn census_ended(&mut self, Affected { gone, restored, superseded }: &Affected) {
+        self.counters.censuses += 1;
+        for (fate, ids) in [("gone", gone), ("restored", restored), ("superseded", superseded)] {
+            for ids in ids.chunks(IDS_A_LOG_LINE) {
+                let ids = Vec::from_iter(ids.iter().map(|id| id.0));
+                tracing::warn!(fate, ?ids, "objects were affected by a forced recovery");
+            }
+        }
     }
 
     fn received(&mut self, source: RegionId, admission: Admission) {

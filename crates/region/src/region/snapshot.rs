@@ -56,7 +56,10 @@ impl Region {
         snapshot.extend_from_slice(&MARK);
         append(&(self.id, self.land, self.stamp, records.len()), &mut snapshot);
         parts.iter().for_each(|part| snapshot.extend_from_slice(&part.bytes));
-        append(&(&self.outbox, &self.inbox, &self.whereabouts, &self.horizon), &mut snapshot);
+        append(
+            &(&self.outbox, &self.inbox, &self.whereabouts, &self.horizon, &self.census),
+            &mut snapshot,
+        );
         snapshot
     }
 

@@ -128,3 +128,13 @@ pub fn serve(regions: &mut [Region], writer: u64, errand: Errand) -> Answer {
     }
     panic!("the pointers lead nowhere");
 }
+
+/// Stamps count commits, repeats included, so they would make the states endless. They decide
+/// nothing in the models. A snapshot starts with its format's three bytes, the region's id and land, and
+/// then its stamp.
+pub fn stop_the_clock(region: &mut Region, land: Land) {
+    let mut snapshot = region.snapshot();
+    snapshot[3 + postcard::to_stdvec(&(region.id(), land)).unwrap().len()] = 0;
+    *region = Region::restore(&snapshot);
+    assert_eq!(region.stamp().0, 0);
+}

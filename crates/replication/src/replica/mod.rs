@@ -118,6 +118,7 @@ impl Replica {
         }
         if message.lineage > self.header.lineage {
             cx.counters.copies_overruled += u64::from(!self.log().is_blank());
+            cx.kept.keep(&mut cx.writes, self.region, self.header, self.raft.store());
             self.delete_copy(cx, Header { lineage: message.lineage, ..Header::default() });
         }
         if cx.is_disk_behind() && message.payload_bytes() > 0 {
@@ -168,6 +169,7 @@ impl Replica {
             last: self.log().last().index,
             is_settled: self.is_settled(cx),
             obstacle: self.obstacle(cx),
+            risk: self.risk(cx),
         })
     }
 

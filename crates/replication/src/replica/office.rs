@@ -164,7 +164,8 @@ impl Replica {
             cx.counters.leaderships += 1;
             cx.counters.recoveries_completed += u64::from(office.reopening.take().is_some());
             let was_handed_over = self.summoned_for == self.raft.term;
-            cx.events.push_back(Event::Leading { region: self.region, was_handed_over });
+            let (region, lineage) = (self.region, self.header.lineage);
+            cx.events.push_back(Event::Leading { region, was_handed_over, lineage });
         }
     }
 

@@ -9,16 +9,19 @@
 //!
 //! A fault at any step leaves only replicas that have no vote, and the survey starts again.
 
+use bytes::Bytes;
 use meridian_world::Moment;
 use raft::eraftpb;
 use rand::RngExt;
 
 use super::{Replica, set_voters};
 use crate::{
-    ForceError, Obstacle,
+    ForceError, Obstacle, Risk,
     context::Context,
-    entry::{Payload, Position},
+    entry::{Payload, Position, Snapshot},
+    log::Log,
     message::Body,
+    record::{Base, Header},
     survey::{Fence, Report, Survey},
     voters::{ReplicaId, Voters},
 };
@@ -205,20 +208,45 @@ impl Replica {
         (has_waited && !survey.has_leader() && !survey.can_elect()).then(|| survey.obstacle())?
     }
 
-    pub fn force_recovery(&mut self, cx: &mut Context) -> Result<(), ForceError> {
-        match self.obstacle(cx).ok_or(ForceError::NotStopped)? {
-            Obstacle::Outdated if self.log().is_blank() => {
-                return Err(ForceError::WrongServer(Obstacle::NoCopy));
-            }
-            Obstacle::Outdated | Obstacle::Unheard(_) | Obstacle::Emptied(_) => {}
-            other => return Err(ForceError::WrongServer(other)),
+    /// What forcing recovery here would put at risk, if it can be forced here.
+    pub(super) fn risk(&self, cx: &Context) -> Option<Risk> {
+        match self.obstacle(cx)? {
+            Obstacle::BetterCopy(_) => None,
+            _ if self.log().is_blank() => Some(Risk::NoCopy),
+            Obstacle::Outdated | Obstacle::NoCopy => Some(Risk::Outdated),
+            Obstacle::Unheard(_) | Obstacle::Emptied(_) => Some(self.survey(cx).risk()),
+        }
+    }
+
+    pub fn force_recovery(
+        &mut self,
+        cx: &mut Context,
+        order: u32,
+        genesis: Bytes,
+    ) -> Result<(), ForceError> {
+        let obstacle = self.obstacle(cx).ok_or(ForceError::NotStopped)?;
+        if self.risk(cx).ok_or(ForceError::WrongServer(obstacle))? == Risk::NoCopy {
+            self.start_empty(cx, genesis);
         }
         cx.counters.recoveries_forced += 1;
-        // At random, so that survivors forced apart from each other don't pass for one lineage.
-        self.header.lineage += cx.rng.random_range(1..1 << 32);
+        // This disk may have missed an earlier forced recovery, so only the order's number can put
+        // this lineage above that one. The rest is random, so that survivors forced apart from each
+        // other don't pass for one lineage.
+        let order = u64::from(order).max((self.header.lineage >> 32) + 1);
+        self.header.lineage = order << 32 | cx.rng.random_range(0..1 << 31);
         self.header.horizon = Position::NONE;
         self.bid(cx, self.raft.term, Voters::new());
         Ok(())
+    }
+
+    fn start_empty(&mut self, cx: &mut Context, state: Bytes) {
+        let voters = [self.id()].into_iter().collect();
+        let snapshot = Snapshot { position: Position::GENESIS, voters, state };
+        let Position { term, index: commit } = snapshot.position;
+        let header = Header { term: term.max(self.raft.term), commit, ..self.header };
+        self.begin_life(cx, Log::starting_at(Some(snapshot.clone())), header);
+        self.save(cx, Base::Snapshot(snapshot), Vec::new());
+        self.restore_state(cx);
     }
 
     fn bid_when_best(&mut self, cx: &mut Context) {

@@ -3,8 +3,11 @@
 use bytes::Bytes;
 use meridian_world::{RegionId, ServerId};
 
-use super::cluster::{CRAMPED, Cluster, USUAL, ids};
-use crate::{ForceError, MemoryDisk, Obstacle, ProposeError, Role};
+use super::{
+    cluster::{CRAMPED, Cluster, USUAL, ids},
+    ledger::Chain,
+};
+use crate::{ForceError, MemoryDisk, Obstacle, ProposeError, Risk, Role};
 
 const REGION: RegionId = RegionId(0);
 
@@ -24,6 +27,15 @@ impl Cluster {
 
     fn obstacle(&self, server: usize) -> Option<Obstacle> {
         self.status(server, 0).unwrap().obstacle
+    }
+
+    fn force(&mut self, server: usize, order: u32) -> Result<(), ForceError> {
+        self.replicas(server).force_recovery(REGION, order, Chain::default().encode())
+    }
+
+    fn risks(&self) -> Vec<Risk> {
+        let running = (0..self.servers.len()).filter(|&it| self.servers[it].process.is_some());
+        running.filter_map(|server| self.status(server, 0)?.risk).collect()
     }
 
     fn place(&mut self, servers: &[usize]) {
@@ -191,16 +203,16 @@ fn a_region_with_two_replicas_down_refuses_writes_until_they_return() {
 #[test]
 fn two_wiped_disks_stop_the_region_until_an_operator_accepts_the_risk() {
     let mut cluster = running(&[0, 1, 2]);
-    assert_eq!(cluster.replicas(0).force_recovery(REGION), Err(ForceError::NotStopped));
+    assert_eq!(cluster.force(0, 1), Err(ForceError::NotStopped));
     (1..3).for_each(|server| cluster.kill(server));
     cluster.run(2_000);
     (1..3).for_each(|server| cluster.restart_with(server, MemoryDisk::default()));
     cluster.assert_stopped();
     assert_eq!(cluster.obstacle(0), Some(Obstacle::Emptied(ids(&[1, 2]))));
     let elsewhere = ForceError::WrongServer(Obstacle::BetterCopy(ServerId(0)));
-    assert_eq!(cluster.replicas(1).force_recovery(REGION), Err(elsewhere));
+    assert_eq!(cluster.force(1, 1), Err(elsewhere));
     cluster.checks_disks = false;
-    cluster.replicas(0).force_recovery(REGION).unwrap();
+    cluster.force(0, 1).unwrap();
     cluster.converge(2_000);
 }
 
@@ -212,7 +224,7 @@ fn forced_recovery_overrules_the_lost_replicas_if_they_return_after_all() {
     cluster.checks_disks = false;
     cluster.load = 0.0;
     cluster.run(500);
-    cluster.replicas(2).force_recovery(REGION).unwrap();
+    cluster.force(2, 1).unwrap();
     let kept = cluster.servers[2].process.as_ref().unwrap().states[&REGION].length;
     assert!(kept < cluster.committed());
     cluster.ledgers[0].forget_after(kept);
@@ -223,13 +235,101 @@ fn forced_recovery_overrules_the_lost_replicas_if_they_return_after_all() {
 }
 
 #[test]
+fn forcing_is_said_to_risk_a_loss_only_if_the_absent_servers_are_a_majority() {
+    let mut cluster = running(&[0, 1, 2]);
+    assert_eq!(cluster.risks(), []);
+    cluster.kill(0);
+    (1..3).for_each(|server| cluster.restart(server));
+    cluster.run(2_000);
+    assert_eq!(cluster.risks(), [Risk::MinorityAbsent]);
+    cluster.restart_with(1, MemoryDisk::default());
+    cluster.run(2_000);
+    assert_eq!(cluster.risks(), [Risk::MajorityAbsent]);
+    cluster.kill(2);
+    cluster.run(2_000);
+    assert_eq!(cluster.risks(), [Risk::NoCopy]);
+}
+
+#[test]
+fn a_region_with_no_copy_left_can_be_forced_to_start_empty() {
+    let mut cluster = running(&[0, 1, 2]);
+    (0..3).for_each(|server| cluster.kill(server));
+    (0..3).for_each(|server| cluster.restart_with(server, MemoryDisk::default()));
+    cluster.run(2_000);
+    cluster.checks_disks = false;
+    cluster.ledgers[0].forget_after(0);
+    cluster.force(0, 1).unwrap();
+    cluster.converge(3_000);
+    assert!(cluster.committed() > 0);
+}
+
+#[test]
+fn a_later_order_overrules_an_earlier_one_that_its_survivor_never_heard_of() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::found(seed, 3, &[&[0, 1, 2]], USUAL);
+        cluster.converge(200);
+        (cluster.checks_disks, cluster.load) = (false, 0.0);
+        cluster.run(1_000);
+        (0..3).for_each(|server| cluster.kill(server));
+        for (survivor, order) in [(0, 5), (1, 6)] {
+            cluster.start(survivor);
+            cluster.run(2_000);
+            cluster.force(survivor, order).unwrap();
+            cluster.run(1_000);
+            cluster.kill(survivor);
+        }
+        (0..3).for_each(|server| cluster.start(server));
+        cluster.converge(5_000);
+        let kept = [0, 1, 2].map(|server| cluster.replicas(server).kept_copies().count());
+        assert_eq!(kept, [1, 0, 1], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_passed_over_is_kept_whole_through_restarts_until_it_is_dropped() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.kill(2);
+    cluster.run(1_000);
+    (cluster.checks_disks, cluster.load) = (false, 0.0);
+    cluster.run(500);
+    let whole = cluster.ledgers[0].head();
+    (0..2).for_each(|server| cluster.kill(server));
+    cluster.start(2);
+    cluster.run(2_000);
+    cluster.force(2, 1).unwrap();
+    cluster.run(500);
+    let length = cluster.servers[2].process.as_ref().unwrap().states[&REGION].length;
+    (0..2).for_each(|server| cluster.start(server));
+    // They replay their own logs before they hear of the recovery.
+    cluster.run(1);
+    cluster.ledgers[0].forget_after(length);
+    cluster.converge(3_000);
+    cluster.restart(0);
+    cluster.converge(3_000);
+
+    let salvage = |cluster: &Cluster| -> Vec<Chain> {
+        let stored = cluster.servers[0].disk.stored();
+        let copies = stored.kept_copies();
+        copies
+            .map(|(state, log)| log.fold(Chain::decode(state), |it, next| it.then(next)))
+            .collect()
+    };
+    assert!(length < whole.length);
+    assert_eq!(salvage(&cluster), [whole]);
+    let copy = cluster.replicas(0).kept_copies().next().unwrap();
+    cluster.replicas(0).drop_kept_copy(copy);
+    cluster.run(100);
+    cluster.restart(0);
+    assert_eq!((salvage(&cluster), cluster.replicas(0).kept_copies().count()), (vec![], 0));
+}
+
+#[test]
 fn a_crash_just_after_forcing_leaves_every_copy_alone() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(0);
     cluster.restart(1);
     cluster.run(2_000);
-    let best =
-        (1..3).find(|server| cluster.replicas(*server).force_recovery(REGION).is_ok()).unwrap();
+    let best = (1..3).find(|server| cluster.force(*server, 1).is_ok()).unwrap();
     let unforced = cluster.servers[best].disk.clone();
     cluster.servers[best].fsync_ms = 10_000;
     cluster.run(2_000);

@@ -4,6 +4,7 @@ mod answers;
 mod chain;
 mod guess;
 mod ledger;
+mod recovered;
 mod skips;
 mod stored;
 mod track;
@@ -17,6 +18,7 @@ use crate::{
     findings::Findings,
     spans::{NEVER, time},
 };
+pub use recovered::check_recovered;
 pub(crate) use track::{End, Presence, Start, State, Track};
 
 /// Submissions take more memory than the tracks made of them. So long logs are read several

@@ -64,6 +64,11 @@ pub(crate) enum Fault {
     StalledClients {
         one_in: usize,
     },
+    /// From now on an operator forces the recovery of any region that stops. These servers, which
+    /// are down, will come back with empty disks.
+    ForcedRecovery {
+        wiped: Vec<usize>,
+    },
     /// No failure: the planner moves regions, for new loads or to drain a server.
     Replan {
         draining: Option<usize>,
@@ -94,6 +99,7 @@ impl Fault {
             Self::ClockJump { .. } => "faults: clock jumps",
             Self::Resets { .. } => "faults: connection resets",
             Self::StalledClients { .. } => "faults: stalled clients",
+            Self::ForcedRecovery { .. } => "faults: operators called",
             Self::Replan { .. } => "new placements",
         }
     }
@@ -113,6 +119,41 @@ pub(super) fn draw(
     }
     plan.faults.sort_by_key(|(span, _)| span.start);
     plan.faults
+}
+
+/// Once or twice, a server misses some changes, and comes back as two others fail for a long time.
+/// Half the time, that happens in the middle of `storm`.
+pub(super) fn add_forced_recovery(
+    dice: &mut Dice,
+    machines: &[usize],
+    mut storm: Vec<(Range<Moment>, Fault)>,
+) -> Vec<(Range<Moment>, Fault)> {
+    if dice.chance(50) {
+        storm.clear();
+    }
+    for (_, fault) in &mut storm {
+        // A recovered region has one copy at first, and nothing is promised if that one lies.
+        if let Fault::Crash { lie, .. } = fault {
+            *lie = None;
+        }
+    }
+    let mut start = OPENING;
+    for round in 0..dice.pick(&[1, 1, 2]) {
+        let mut servers: Vec<usize> = (0..machines.len()).collect();
+        let mut draw = || (!servers.is_empty()).then(|| servers.remove(dice.index(servers.len())));
+        let [laggard, lost] = [1, 2].map(|count| Vec::from_iter((0..count).filter_map(|_| draw())));
+        let behind = start + dice.millis(0..3000);
+        let failure = behind + Duration::from_millis(dice.scale(10..=3000).into());
+        let (back, end) = (failure + dice.millis(0..1000), failure + dice.millis(3000..9000));
+        let wiped = if round == 0 && dice.chance(50) { lost.clone() } else { Vec::new() };
+        for (span, servers) in [(behind..back, laggard), (failure..end, lost)] {
+            storm.push((span, Fault::Crash { servers, is_power_loss: dice.chance(50), lie: None }));
+        }
+        storm.push((failure..end, Fault::ForcedRecovery { wiped }));
+        start = if dice.chance(50) { end } else { failure + dice.millis(1500..3000) };
+    }
+    storm.sort_by_key(|(span, _)| span.start);
+    storm
 }
 
 struct Plan<'a> {

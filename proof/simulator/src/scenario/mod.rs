@@ -19,6 +19,8 @@ pub(crate) const OPENING: Moment = Moment(2_500_000);
 
 /// Crowds came later than the first seeds, which must go on asking what they always did.
 pub const FIRST_SEED_WITH_CROWDS: u64 = 1_000_000;
+/// So did forced recovery, which half of the storms from this seed on have.
+pub const FIRST_SEED_WITH_FORCED_RECOVERY: u64 = 100_000_000;
 
 /// One run's world, clients and faults.
 #[derive(Debug)]
@@ -86,7 +88,14 @@ impl Scenario {
             _ => Weather::Storm,
         };
         let world = draw_world(&mut dice, weather);
-        let faults = faults::draw(&mut Dice::new(dice.any()), weather, &machines);
+        let mut faults = faults::draw(&mut Dice::new(dice.any()), weather, &machines);
+        let has_recovery = seed >= FIRST_SEED_WITH_FORCED_RECOVERY
+            && weather == Weather::Storm
+            && server_count > 1
+            && dice.chance(50);
+        if has_recovery {
+            faults = faults::add_forced_recovery(&mut Dice::new(dice.any()), &machines, faults);
+        }
         let healed = faults.iter().map(|(span, _)| span.end).fold(OPENING, Moment::max);
         let last_began = faults.iter().map(|(span, _)| span.start).fold(OPENING, Moment::max);
         let quiet = match weather {
@@ -94,6 +103,7 @@ impl Scenario {
             Weather::Showers => {
                 (healed + Duration::from_secs(3)).max(last_began + Duration::from_secs(7))
             }
+            Weather::Storm if has_recovery => healed + Duration::from_secs(dice.pick(&[3, 7])),
             // A storm's damage may show best with nothing written over it.
             Weather::Storm => healed + Duration::from_secs(dice.pick(&[0, 0, 1, 7])),
         };

@@ -68,6 +68,7 @@ impl Simulation<'_> {
                 servers.iter().for_each(|&server| self.stop(server));
             }
             Fault::ClockJump { server, by_us } => self.servers[*server].clock_offset_us += by_us,
+            Fault::ForcedRecovery { wiped } => self.call_operator(wiped),
             Fault::Resets { percent } => self.reset_pipes(*percent),
             Fault::Replan { .. } => self.replan(),
             _ => {}

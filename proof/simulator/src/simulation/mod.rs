@@ -5,6 +5,7 @@ mod clients;
 mod ending;
 mod mischief;
 mod network;
+mod operator;
 mod pipes;
 mod servers;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use self::{
     clients::Clients,
     mischief::Mischief,
     network::Network,
+    operator::Operator,
     pipes::Pipes,
     servers::Server,
 };
@@ -40,6 +42,7 @@ pub(crate) struct Simulation<'a> {
     pipes: Pipes,
     clients: Clients<'a>,
     mischief: Mischief,
+    operator: Operator,
     recorder: Recorder,
     complaints: Vec<String>,
     coverage: Coverage,
@@ -72,6 +75,7 @@ impl<'a> Simulation<'a> {
             pipes: Pipes::default(),
             clients: Clients::new(&scenario.roles, &recorder),
             mischief: Mischief::default(),
+            operator: Operator::default(),
             recorder,
             complaints: Vec::new(),
             coverage: Coverage::new(),
@@ -102,10 +106,12 @@ impl<'a> Simulation<'a> {
 
         let run = self.account();
         (0..self.servers.len()).for_each(|server| self.tally(server));
+        let recovered = self.operator.last_forced_at.map(|at| (at, self.take_stock()));
         drop(self.clients);
         Verdict {
             history: Some(self.recorder.into_history(run)),
             report: None,
+            recovered,
             complaints: self.complaints,
             coverage: self.coverage,
             digest: self.digest.finish(),
@@ -123,6 +129,7 @@ impl<'a> Simulation<'a> {
                 Event::Pipe(pipe, way) => self.pump(pipe, way),
                 Event::Cue(client) => self.take_cue(client),
                 Event::ClientTimeout(client) => self.wake_client(client),
+                Event::Operator => self.make_operators_round(),
                 Event::Backup(fault) => self.back_up(fault),
                 Event::Begin(fault) => self.begin(fault),
                 Event::End(fault) => self.end(fault),

@@ -208,6 +208,7 @@ impl Simulation<'_> {
             ("handoffs", host.handoffs),
             ("handoffs: shipments repeated", host.repeated_shipments),
             ("handoffs: shipments ahead of a lost one", host.early_shipments),
+            ("recovered: censuses ended", host.censuses),
             ("commands for a deposed owner", host.dropped_commands),
             ("packets relayed round a cut", host.relayed_packets),
             ("batches retried", front.retried_batches),

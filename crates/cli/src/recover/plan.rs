@@ -1,0 +1,106 @@
+//! Which copy each stopped region would restart from, and what that puts at risk.
+
+use meridian_directory::{Recovery, Risk, ServerStatus, Status, Stopped};
+use meridian_world::{RegionId, ServerId};
+
+use super::{name, stopped_regions};
+
+const NOTHING_CAN_BE_LOST: &str = "\
+Nothing can be lost, as long as none of the running servers has had its disk put back to an
+earlier state. Every acknowledged change was saved on a majority of its region's copies, so one
+that is left has it, and the most complete of those is chosen.";
+
+const WHAT_MAY_BE_LOST: &str = "\
+If the missing servers can be started with their disks, do that instead: then nothing is lost.
+
+What may be lost, in the regions that are marked above:
+  - every change that was acknowledged without the chosen copy. Those are the last moments before
+    the failure, or more if the copy had fallen behind;
+  - objects that were created in the region, or entered it, in that time.";
+
+const WHAT_FOLLOWS: &str = "\
+Afterwards each id is in one region or gone, and the ids affected are listed. Every object's next
+version is far above its last. The other copies are set aside, and kept until you drop them.";
+
+/// The orders that `recover` would give.
+pub struct Plan {
+    orders: Vec<Recovery>,
+    leaves_some_stopped: bool,
+}
+
+impl Plan {
+    /// Finds the copy to restart each of `regions` from, and says what it found. A region is
+    /// restarted empty only if it was `named`.
+    pub fn explain(status: &Status, regions: &[RegionId], are_named: bool) -> Self {
+        let mut orders = Vec::new();
+        for &region in regions {
+            match best_copy(status, region) {
+                Some((_, order)) if order.stopped.risk == Risk::NoCopy && !are_named => println!(
+                    "Region {region}: no running server has a copy. Name it to start it empty."
+                ),
+                Some((survivor, order)) => {
+                    println!("Region {region}: {}", describe(status, survivor, &order.stopped));
+                    orders.push(order);
+                }
+                None => println!(
+                    "Region {region}: no running server offers a copy; it may be electing."
+                ),
+            }
+        }
+        Self { leaves_some_stopped: orders.len() < stopped_regions(status).count(), orders }
+    }
+
+    pub fn print_verdict(&self) {
+        let verdict = if self.is_safe() { NOTHING_CAN_BE_LOST } else { WHAT_MAY_BE_LOST };
+        println!("\n{verdict}\n\n{WHAT_FOLLOWS}\n");
+        if self.leaves_some_stopped {
+            println!("Other regions are stopped too, and may hold newer records of these regions'");
+            println!("objects. So those objects stay unavailable until every region runs.\n");
+        }
+    }
+
+    pub fn orders(&self) -> &[Recovery] {
+        &self.orders
+    }
+
+    pub fn covers(&self, region: RegionId) -> bool {
+        self.orders.iter().any(|order| order.stopped.region == region)
+    }
+
+    pub fn is_safe(&self) -> bool {
+        self.orders.iter().all(|order| order.stopped.risk == Risk::MinorityAbsent)
+    }
+
+    pub fn leaves_some_stopped(&self) -> bool {
+        self.leaves_some_stopped
+    }
+}
+
+fn best_copy(status: &Status, region: RegionId) -> Option<(ServerId, Recovery)> {
+    let copy_on = |server: &ServerStatus| {
+        let stopped = server.health.as_ref()?.stopped.iter().find(|copy| copy.region == region)?;
+        Some((server.id, Recovery { incarnation: server.incarnation?, stopped: stopped.clone() }))
+    };
+    status.servers.iter().filter_map(copy_on).max_by_key(|(_, it)| it.stopped.last_entry)
+}
+
+fn describe(status: &Status, survivor: ServerId, stopped: &Stopped) -> String {
+    let verdict = match stopped.risk {
+        Risk::MinorityAbsent => {
+            "It loses nothing: too few copies are missing to have acknowledged a change by themselves."
+        }
+        Risk::MajorityAbsent => {
+            "It CAN LOSE acknowledged changes: enough copies are missing to have saved some by themselves."
+        }
+        Risk::Outdated => {
+            "It WILL LOSE the end of its log: a running server remembers that the log went further."
+        }
+        Risk::NoCopy => {
+            return "no running server has a copy. It WILL LOSE all its objects.".into();
+        }
+    };
+    let missing = Vec::from_iter(stopped.missing.iter().map(|&id| name(status, id))).join(", ");
+    let missing = if missing.is_empty() { missing } else { format!(" Missing: {missing}.") };
+    let (survivor, last) = (name(status, survivor), stopped.last_entry);
+    format!("{survivor} has its log up to entry {last}.{missing}\n  {verdict}")
+}

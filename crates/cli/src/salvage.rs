@@ -1,0 +1,54 @@
+//! `meridian salvage`: reads the copies that a forced recovery didn't choose.
+
+use std::{fs::File, io::BufWriter, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use meridian_backup::{Backup, Item};
+use meridian_directory::lock_folder;
+use meridian_region::{Contents, Region, Unheard};
+use meridian_replication::{Disk, OnDamage};
+use meridian_world::HashSet;
+
+use crate::console;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The data folder of a server that is stopped, or a copy of it.
+    data: PathBuf,
+    /// The file to write, in the format of `export`.
+    file: PathBuf,
+    #[command(flatten)]
+    console: console::Args,
+}
+
+pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
+    let folder = data.display();
+    ensure!(data.join("log").is_dir(), "{folder} is not a server's data folder");
+    let _lock = lock_folder(&data)?;
+    let (_, stored) = Disk::open(&data, OnDamage::Refuse)?;
+    let (mut backup, mut copies) = (Backup::default(), 0);
+    for (snapshot, entries) in stored.kept_copies() {
+        let mut region = Region::restore(snapshot);
+        entries.for_each(|entry| region.apply(entry, &mut Unheard));
+        add_newest(&mut backup, region.into_contents());
+        copies += 1;
+    }
+    ensure!(copies > 0, "{folder} holds no copy that was set aside; `meridian recover` lists them");
+
+    let world = console.open()?.status()?.world;
+    let write = || backup.write(&world, BufWriter::new(File::create(&file)?));
+    write().with_context(|| format!("can't write {}", file.display()))?;
+    let objects = backup.items.len();
+    println!("Salvaged {objects} objects from {copies} copies to {}.", file.display());
+    Ok(())
+}
+
+fn add_newest(backup: &mut Backup, Contents { owned, departed, avatars, .. }: Contents) {
+    let avatars = HashSet::from_iter(avatars);
+    for object in owned.into_iter().chain(departed) {
+        if backup.items.get(&object.id).is_none_or(|seen| seen.object.version < object.version) {
+            let is_avatar = avatars.contains(&object.id);
+            backup.items.insert(object.id, Item { object, is_avatar });
+        }
+    }
+}

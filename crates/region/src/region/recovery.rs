@@ -1,0 +1,123 @@
+//! A region's steps in a [census](crate::census).
+
+use std::collections::BTreeMap;
+
+use meridian_world::{ObjectId, RegionId};
+
+use super::{Region, Unsettled};
+use crate::{
+    Affected, Contents, Effects,
+    census::Doubtful,
+    handoff::{Inbox, Outbox, Parcel},
+    whereabouts::Hint,
+};
+
+impl Region {
+    /// Takes word that `region`, which may be this one, was recovered by force as `lineage`.
+    pub(super) fn hear_of_recovery(
+        &mut self,
+        region: RegionId,
+        lineage: u64,
+        effects: &mut impl Effects,
+    ) {
+        if !self.census.learn(region, lineage) {
+            return;
+        }
+        let (epoch, has_lost_its_past) = (self.census.epoch(), region == self.id);
+        self.census.begin(self.id, &self.land, has_lost_its_past);
+        self.inbox = Inbox::starting_at(epoch);
+        self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.id);
+        let mut doubtful = std::mem::replace(&mut self.outbox, Outbox::starting_at(epoch)).unpack();
+        if has_lost_its_past {
+            doubtful.iter_mut().for_each(|(_, it)| it.is_from_old_copy = true);
+            // Replicas' tables differ in order, and their outboxes must not.
+            let records = BTreeMap::from_iter(self.records.drain()).into_iter();
+            doubtful.extend(records.map(|(id, record)| {
+                (id, Doubtful { record: Box::new(record), is_from_old_copy: true })
+            }));
+        }
+        for (id, doubtful) in doubtful {
+            match self.land.home_of(id) {
+                home if home == self.id => self.census.collect(id, doubtful),
+                home => self.outbox.post(home, Parcel::Doubtful(id, doubtful)),
+            }
+        }
+        self.claim_records();
+        if self.census.awaited().is_empty() {
+            self.end_census(effects);
+        }
+    }
+
+    /// Tells every home which of its records are here, and that this is all.
+    fn claim_records(&mut self) {
+        let mut claims = vec![Vec::new(); self.land.region_count()];
+        for (&id, record) in &self.records {
+            let hint = Hint { region: self.id, version: record.version };
+            claims[self.land.home_of(id).index()].push((id, hint));
+        }
+        for (home, mut claims) in self.land.regions().zip(claims).filter(|it| it.0 != self.id) {
+            claims.sort_unstable_by_key(|(id, _)| *id);
+            self.outbox.post(home, Parcel::Claims(claims));
+        }
+    }
+
+    /// At the home: takes word of where some records are.
+    pub(super) fn hear(&mut self, hints: Vec<(ObjectId, Hint)>) {
+        for (id, hint) in hints {
+            let may_be_new = self.census.is_incomplete() && !self.records.contains_key(&id);
+            self.whereabouts.hear(id, hint, may_be_new);
+        }
+    }
+
+    pub(super) fn end_census(&mut self, effects: &mut impl Effects) {
+        let unclaimed = self.whereabouts.take_unclaimed();
+        let is_held = |id| self.records.contains_key(&id) || self.whereabouts.hint(id).is_some();
+        for (id, record) in self.census.end(unclaimed, is_held) {
+            self.records.insert(id, record);
+            self.settle(Unsettled { id, before: None, sets_data: true }, effects);
+        }
+        effects.census_ended(self.census.affected());
+    }
+
+    /// Where to look for a record that isn't here. This very region, if there is none anywhere.
+    ///
+    /// While a home can't tell, it names a region that it is waiting for. If that one has stopped,
+    /// the request is then refused or kept like any other that needs a stopped region.
+    pub(super) fn next_stop(&self, id: ObjectId) -> RegionId {
+        let (next, awaited) = (self.whereabouts.next_stop(id, &self.land), self.census.awaited());
+        let Some(&first_awaited) = awaited.first() else { return next };
+        let is_unknown = match self.whereabouts.hint(id) {
+            Some(hint) => hint.is_doubted() && !awaited.contains(&next),
+            None => next == self.id && self.census.is_incomplete(),
+        };
+        if is_unknown { first_awaited } else { next }
+    }
+
+    /// All that a copy holds which a forced recovery has passed over.
+    pub fn into_contents(mut self) -> Contents {
+        if let Some(old) = self.format1.take() {
+            self.upgrade(*old);
+        }
+        self.contents()
+    }
+
+    /// The lineage in which this region was last recovered by force, or 0.
+    pub fn lineage(&self) -> u64 {
+        self.census.lineage_of(self.id)
+    }
+
+    /// Rises with each forced recovery, of any region, that this one hears of.
+    pub fn epoch(&self) -> u64 {
+        self.census.epoch()
+    }
+
+    /// The regions that this one must still hear from, since the last forced recovery.
+    pub fn awaited_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.census.awaited().iter().copied()
+    }
+
+    /// What the last census that has ended here did to the ids whose home this is.
+    pub fn affected(&self) -> &Affected {
+        self.census.affected()
+    }
+}
