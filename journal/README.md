@@ -16,6 +16,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
+| [Forced recovery](forced-recovery.md) | The world begins a new epoch, and each home takes a census of its ids. | simulated for versions, argued for the rest; the choice is model-checked |
 | [The write path](write-path.md) | Followers apply in batches, a slot has one fsync, and small writers spread out. | measured together; two rivals argued |
 | [Partial partitions](partial-partitions.md) | Relay through a third server. | argued |
 | [Lost letters](lost-letters.md) | Retries back off for silence, but not for a known loss. | simulated |

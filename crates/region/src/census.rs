@@ -10,7 +10,8 @@
 //!    that it can't be sure is the only one: those that were in its outbox and, if it is the
 //!    recovered region, all that it had. Nobody can read or change those *doubtful* records.
 //! 3. A home that has heard from every region drops the doubtful records of each id that some region
-//!    holds. Of the others it restores the newest. An id with no record at all is gone.
+//!    holds. Of the others it restores the newest, at a version above any that may
+//!    have been lost. An id with no record at all is gone.
 //!
 //! Records that are held by regions that lost nothing are served throughout.
 
@@ -61,8 +62,8 @@ impl Census {
         self.lineages.values().fold(0, |sum, lineage| sum.saturating_add(*lineage))
     }
 
-    /// No change in this epoch makes a lower version. That puts it above all that a lost part of a
-    /// log gave out, unless one object had 4 billion changes since the recovery before.
+    /// Above every version that a lost part of a log can have given out, unless one object had
+    /// 4 billion changes since the recovery before. It is a multiple of 2^32.
     pub fn version_floor(&self) -> Version {
         Version(self.lineages.values().max().map_or(0, |lineage| lineage >> 32 << 32))
     }
@@ -120,10 +121,14 @@ impl Census {
     ) -> Vec<(ObjectId, Record)> {
         let was_incomplete = std::mem::take(&mut self.is_incomplete);
         let (mut affected, mut restored) = (Affected::default(), Vec::new());
-        for (id, Doubtful { record, is_from_old_copy }) in std::mem::take(&mut self.doubtful) {
+        let floor = self.version_floor();
+        for (id, Doubtful { mut record, is_from_old_copy }) in std::mem::take(&mut self.doubtful) {
             // A home that lost nothing, and knows nothing of the id, has collected it as deleted.
             if unclaimed.remove(&id) || (was_incomplete && !is_held(id)) {
                 affected.restored.extend(record.body.is_some().then_some(id));
+                // Viewers may hold later versions, with other contents. The low bits go on counting.
+                let raised = Version(floor.0 | u64::from(record.version.0 as u32));
+                record.version = raised.max(record.version);
                 restored.push((id, *record));
             } else if is_from_old_copy && record.body.is_some() {
                 affected.superseded.push(id);

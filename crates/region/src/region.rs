@@ -200,8 +200,6 @@ impl Region {
                 self.horizon.version(),
             ),
         };
-        let outcome = outcome.map(|version| version.max(self.census.version_floor()));
-        record.version = outcome.unwrap_or(record.version);
         let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
         record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
         if outcome.is_ok() {
@@ -308,7 +306,7 @@ impl Region {
         for (id, _) in vanished {
             let record = self.records.get_mut(&id).expect("it was just counted");
             let before = record.body.take().map(|body| body.pose);
-            record.version = record.version.next().max(self.census.version_floor());
+            record.version = record.version.next();
             self.settle(Unsettled { id, before, sets_data: false }, effects);
         }
     }

@@ -3,7 +3,9 @@
 use std::io::{Write, stderr};
 
 use meridian_checker::Promise;
-use meridian_simulator::{Bug, FIRST_SEED_WITH_CROWDS, Scenario, Weather};
+use meridian_simulator::{
+    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FORCED_RECOVERY, Scenario, Weather,
+};
 use rayon::prelude::*;
 
 fn check(seeds: Vec<u64>) {
@@ -23,6 +25,11 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn the_first_seeds_with_crowds_keep_every_promise() {
     check((FIRST_SEED_WITH_CROWDS..).take(100).collect());
+}
+
+#[test]
+fn the_first_seeds_with_forced_recovery_lose_nothing_afterwards() {
+    check((FIRST_SEED_WITH_FORCED_RECOVERY..).take(100).collect());
 }
 
 #[test]

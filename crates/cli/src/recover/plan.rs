@@ -19,8 +19,8 @@ What may be lost, in the regions that are marked above:
   - objects that were created in the region, or entered it, in that time.";
 
 const WHAT_FOLLOWS: &str = "\
-Afterwards each id is in one region or gone, and the ids affected are listed. Every object's next
-version is far above its last. The other copies are set aside, and kept until you drop them.";
+Afterwards each id is in one region or gone, and the ids affected are listed. The versions of
+restored objects leap. The other copies are set aside, and kept until you drop them.";
 
 /// The orders that `recover` would give.
 pub struct Plan {

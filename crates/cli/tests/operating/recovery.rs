@@ -15,6 +15,11 @@ fn pose_in(land: Land, region: RegionId) -> Pose {
     Pose { place: Place::new(x, y, 0), size_mm: 100, ..Pose::default() }
 }
 
+/// How many changes lie behind a version. A recovery raises only its upper half.
+fn changes_in(version: Version) -> u64 {
+    version.0 % (1 << 32)
+}
+
 #[track_caller]
 fn answer<T>(stage: &Stage, request: impl Future<Output = T>) -> T {
     let patiently = async { tokio::time::timeout(PATIENCE, request).await };
@@ -92,11 +97,12 @@ fn after_recovery_from_a_copy_that_missed_a_handoff_each_id_is_in_one_place_and_
     }
     let again = answer(&stage, client.create(forgotten_by_its_home, in_source, b""));
     assert_eq!(again, Err(Refusal::DuplicateId.into()));
-    assert_eq!(answer(&stage, client.read(changed)).unwrap().version, Version(lost_version.0 - 1));
-    assert!(answer(&stage, client.move_to(changed, in_source.place)).unwrap() > lost_version);
+    let restored = answer(&stage, client.read(changed)).unwrap().version;
+    assert!(restored > lost_version);
+    assert_eq!(changes_in(restored), lost_version.0 - 1);
     assert_eq!(answer(&stage, client.read(unsaved)), Err(Error::Refused(Refusal::UnknownId)));
     assert_says(&stage.run("export world.jsonl").unwrap(), "Exported 4 objects");
-    answer(&stage, client.create(unsaved, in_source, b"")).unwrap();
+    assert!(answer(&stage, client.create(unsaved, in_source, b"")).unwrap() > Version(1));
 
     assert_says(&warned, "CAN LOSE acknowledged changes");
     assert_says(&said, &format!("Gone (1): {unsaved}\n"));
@@ -127,7 +133,7 @@ fn after_a_power_cut_that_one_server_never_returns_from_the_rest_are_ready_and_n
     assert_says(&stage.run("recover --if-safe").unwrap(), "No object is known to be gone");
     let client = stage.connect();
     for id in Traffic::IDS.map(ObjectId) {
-        assert_eq!(answer(&stage, client.read(id)).unwrap().version, version);
+        assert_eq!(changes_in(answer(&stage, client.read(id)).unwrap().version), version.0);
     }
 
     // The copies that weren't chosen outlive a restart, and can be read while their server is down.

@@ -25,6 +25,8 @@ impl Region {
         }
         let (epoch, has_lost_its_past) = (self.census.epoch(), region == self.id);
         self.census.begin(self.id, &self.land, has_lost_its_past);
+        // An id of which nothing is known here may have had versions in the part that is lost.
+        self.horizon.cover(self.census.version_floor());
         self.inbox = Inbox::starting_at(epoch);
         self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.id);
         let mut doubtful = std::mem::replace(&mut self.outbox, Outbox::starting_at(epoch)).unpack();

@@ -24,7 +24,8 @@ use crate::{
 type Set = BTreeMap<ObjectId, (u64, u32)>;
 
 /// Checks that no change submitted after the last recovery was lost, that each id has one owner at
-/// most, that no version was made twice, and that each witness ends with the right set.
+/// most, that no version was made twice, and that each witness sees versions in order and
+/// ends with the right set.
 ///
 /// `objects` is all that the regions hold at the end.
 pub fn check_recovered(
@@ -87,7 +88,11 @@ fn check_changes(
         Some(object) if object.version.0 == version => {
             last.verb != Verb::Delete && last.place.is_none_or(|place| place == object.pose.place)
         }
-        Some(object) => object.version.0 > version && changes.iter().any(Submission::is_open),
+        Some(object) => {
+            // A census may have restored it, even after the last change, if that was in mid-handoff.
+            let is_restored = object.version.0 as u32 == version as u32;
+            object.version.0 > version && (is_restored || changes.iter().any(Submission::is_open))
+        }
     };
     if !is_kept {
         let found = stored.map(|object| (object.version, object.pose));
@@ -98,7 +103,7 @@ fn check_changes(
 
 /// A witness's avatar and what it holds at the end, unless it stopped before then.
 fn last_set(log: &Log, findings: &mut Findings) -> Result<Option<(ObjectId, Set)>, HistoryError> {
-    let (mut avatar, mut set) = (None, Set::new());
+    let (mut avatar, mut set, mut newest) = (None, Set::new(), BTreeMap::new());
     log.read(|word, line| {
         match word {
             b"watch" => avatar = Some(line.time().and_then(|_| line.number().map(ObjectId))?),
@@ -107,6 +112,10 @@ fn last_set(log: &Log, findings: &mut Findings) -> Result<Option<(ObjectId, Set)
                 let (id, version, state) =
                     (ObjectId(line.number()?), line.number()?, line.number()?);
                 findings.doubtful_sightings.insert((id, version, state));
+                if let Some(old) = newest.insert(id, version).filter(|&old| old > version) {
+                    let describe = || format!("a viewer saw {id} at {old}, and then at {version}");
+                    findings.broke(Promise::Order, NEVER, describe);
+                }
                 set.insert(id, (version, state));
             }
             b"-" => _ = set.remove(&ObjectId(line.number()?)),

@@ -1,0 +1,93 @@
+# Forced recovery
+
+## Problem
+
+`meridian recover --accept-loss` restarts a region from one copy, which may lack the end of the log. The
+operator accepts the loss of that end. An outside review showed that the world also lost changes made
+*afterwards*. The recovered region numbered its next handoff with a number that the lost end had already used, so
+the target took it for a repeat, and the object was in no region. An object that had left in the lost end was in two.
+`cli/tests/operating/recovery.rs` repeats the review's steps on six processes, and failed in just that way.
+
+The handoff's number was one of many things that go back with a log:
+
+| what goes back | what went wrong | what stops it now |
+| --- | --- | --- |
+| The numbers of outgoing handoffs | Later handoffs were dropped as repeats. | Every channel starts afresh in a new epoch, with higher numbers. |
+| The count of incoming handoffs | An object was admitted twice, or never. | The same, and the census. |
+| The records | Objects that had left or been deleted came back. | The census. |
+| A home's list of the ids in use | A live id could be created a second time. | The home creates nothing until the census has ended. |
+| Pointers to where a record went | Requests went round in a circle for ever, and `export` hung. | All are drawn up again in the census. |
+| Versions | A version was made twice, and viewers kept the lost one. | Restored objects and new ids leap above all earlier versions. |
+| The region's stamp | A mirror that had seen a higher stamp took the new owner for a deposed one, for ever. | The mirror asks that owner to commit a higher stamp, which a deposed one can't. |
+| The lineage, which decides which copy overrules which | It rose by a random amount, so a second recovery, from a copy that had missed the first, could be overruled by the first. | It starts with the number of the operator's order. |
+
+Raft's terms go back too, but are compared only within one lineage. Receipts go back together with the changes that
+they stand for, so a retry of a lost change is made again, which is right.
+
+## Options
+
+**Making the regions agree.** These were weighed on paper.
+
+| design | verdict |
+| --- | --- |
+| Only skip ahead in the handoff numbers | Mends the first row of the table, and no other. |
+| The `recover` command scans the world and mends it | The world moves during a scan, and a command that is interrupted leaves it half mended. |
+| The recovered region asks every other about its objects | An object can move from a region that has yet to answer into one that has. Closing that gap takes two more rounds. |
+| Stop all handoffs until the regions agree | Simple, but one more stopped region would stop the whole world. |
+| **A new epoch, and a census by each id's home** | Chosen. It is one message from each region to each other, on the channels that exist. |
+
+**Versions.** Both were built, and run on the same simulator seeds (`simulate 100000000 --count 1000`).
+
+| design | runs that failed, of 288 with a forced recovery |
+| --- | --- |
+| A restored object keeps its version, and every object's *next* version leaps | 15 |
+| **An object leaps as it is restored** | 0 |
+
+The first is in the commit "After a forced recovery, the regions take a census of their records". It fails because a
+client that changes server names a version that it has *at least*, and the server sends only what has changed since. If the
+client holds a lost version, it keeps that state or its data for good. It also shows viewers an older version after a newer one.
+
+## Choice
+
+`region/src/census.rs` describes the steps. In short:
+
+1. The new owner's first entry tells the region that it was recovered. It sends no handoff before then.
+2. Each shipment names its sender's lineage, so every region hears of it, and enters a new epoch. Shipments
+   are admitted only within one epoch, so no record is on its way while the regions are counted.
+3. Each region tells each home which records it holds. The recovered region's records, and any that were in an
+   outbox, are doubtful, and go to their homes.
+4. A home that has heard from all drops the doubtful records of ids that some region holds, and restores the newest of the rest.
+
+A region that lost nothing serves its objects throughout. The price is that the recovered region's objects wait until **every**
+region runs, since any may hold a newer record. So `recover` can now start a region empty, if no copy of it is left.
+
+The epoch is the sum of the lineages of all recovered regions, and no clock has a part in it. We first meant to use a plain
+counter. But a recovered region's counter has gone back too, so it could join an epoch that its own lost past had been in.
+
+## Evidence
+
+- **The model** (`region/tests/recovery_model.rs`) puts a region back to any earlier state, with every message ever sent deliverable
+  at any later time. It tries all 19,321 and 19,585 states of two stories with two regions and one recovery. With three regions and three
+  recoveries it takes random walks: 150 in each test run, and it passed 20,000 with `WALKS=20000`. With the census left out, it finds two owners,
+  a version made twice, and a later change lost.
+- **The simulator** has forced recovery in half of the storms from seed 100,000,000 on. Earlier seeds draw what they always did.
+  @SWEEP@
+  The usual checker traces one chain of versions for each object, which a loss breaks. So these runs have a smaller one,
+  `checker/src/truth/recovered.rs`, which judges no deadlines.
+
+## Wrong guesses
+
+- Leaping only at the next change looked gentler, and passed the one older test of forced recovery as it stood. The simulator's viewers showed that it was wrong.
+  That test [had to change](test-changes.md#forced-recovery).
+- The model's lineages were 1, 2 and 3 at first, with no random part. Its 481st walk lost an object, because one region's epoch was 1 + 2 and another's was 3.
+  Real lineages have 31 random bits, so two epochs are confused about once in 2 billion pairs. We had not noticed that safety rests on that. The model's now have such a part too.
+- We took a viewer that kept its set after its avatar was lost (seed 100002672) for a bug in the census. Its server was waiting the usual 10 s
+  for a login that might be on its way, and the run ended first. Runs with a forced recovery now last that much longer.
+
+## Limits
+
+- A recovered region acknowledges changes on one disk until it has a second copy. Waiting for one would keep a cluster that has
+  lost two servers of three stopped, which is what the operator is trying to end.
+- If the missing servers are in fact running, out of the operator's sight, what they acknowledge is lost when they are heard again.
+- An id is listed as gone only if its home remembers it.
+- A census costs a message for each pair of regions, and starts again with each recovery that is heard of. It has not been run with 1,024 regions.
