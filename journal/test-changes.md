@@ -77,6 +77,17 @@ fixed seeds pass, and so did `simulate 5000000 --count 5000` at the time, before
 
 The crowd's limits, the grazing rule, the 5 s and the choice of witnesses are as promised.
 
+## Forced recovery
+
+`recovery_from_one_survivor_is_forced_only_once_the_loss_is_accepted`, in `cli/tests/operating/lifetime.rs`, destroys two of three disks and forces a recovery.
+Its last line asked that object 1 still have the very version that it had before. But the survivor can't tell this story from one in which it missed
+later versions. In that one, a viewer would be sent an older version after a newer one, which breaks `order`, and
+[could keep the lost state for good](forced-recovery.md#options). So a restored object's version now leaps by a multiple of 2^32, and the test failed.
+
+The test now asks that the version's lower 32 bits be the old version, that the upper ones have leapt, and that the pose be that of the old version. So it still fails
+if a single change is lost. Its faults, timing and workload are the same. The commit is "The test of recovery from one survivor expects the version to leap".
+**A second reader has yet to check it.**
+
 ## Wrong guesses
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the

@@ -119,5 +119,10 @@ fn recovery_from_one_survivor_is_forced_only_once_the_loss_is_accepted() {
     assert_says(&stage.run("recover --accept-loss").unwrap(), "Recovered 9 regions");
     stage.cluster.restart(0).unwrap();
     stage.settle();
-    assert_says(&stage.run("object 1").unwrap(), &format!("version   {version}"));
+    // The survivor can't know that it missed nothing, so the version's upper half has leapt.
+    let restored = stage.runtime.block_on(stage.connect().read(ObjectId(1))).unwrap();
+    assert_eq!(restored.version.0 % (1 << 32), version.0);
+    assert_eq!(restored.pose, Traffic::pose(ObjectId(1), version));
+    assert!(restored.version.0 >= 1 << 32);
+    assert_says(&stage.run("object 1").unwrap(), &format!("version   {}\n", restored.version));
 }
