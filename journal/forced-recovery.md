@@ -71,7 +71,7 @@ counter. But a recovered region's counter has gone back too, so it could join an
   recoveries it takes random walks: 150 in each test run, and it passed 20,000 with `WALKS=20000`. With the census left out, it finds two owners,
   a version made twice, and a later change lost.
 - **The simulator** has forced recovery in half of the storms from seed 100,000,000 on. Earlier seeds draw what they always did.
-  @SWEEP@
+  `simulate 100000000 --count 20000` passed. It forced 29,826 recoveries in 5,624 runs, which accepted 5.6 million changes afterwards.
   The usual checker traces one chain of versions for each object, which a loss breaks. So these runs have a smaller one,
   `checker/src/truth/recovered.rs`, which judges no deadlines.
 
