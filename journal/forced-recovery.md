@@ -18,6 +18,7 @@ The handoff's number was one of many things that go back with a log:
 | A home's list of the ids in use | A live id could be created a second time. | The home creates nothing until the census has ended. |
 | Pointers to where a record went | Requests went round in a circle for ever, and `export` hung. | All are drawn up again in the census. |
 | Versions | A version was made twice, and viewers kept the lost one. | Restored objects and new ids leap above all earlier versions. |
+| The version above which a collected id is created again | It could start below one that it had had. | The same leap. A recovered home also collects nothing until its census has ended, or an old record could undo a later deletion. |
 | The region's stamp | A mirror that had seen a higher stamp took the new owner for a deposed one, for ever. | The mirror asks that owner to commit a higher stamp, which a deposed one can't. |
 | The lineage, which decides which copy overrules which | It rose by a random amount, so a second recovery, from a copy that had missed the first, could be overruled by the first. | It starts with the number of the operator's order. |
 

@@ -8,6 +8,10 @@ impl Region {
     /// A record with no object is always at its id's home. So is the next creation of that id, which
     /// the horizon's stamp keeps from being an old one, and its version from starting too low.
     pub(super) fn collect(&mut self) {
+        if self.census.is_incomplete() {
+            // An old record of a deleted id may yet come, and only its deletion would overrule it.
+            return;
+        }
         let Self { records, horizon, stamp, .. } = self;
         horizon.advance(*stamp);
         records.retain(|_, record| {

@@ -1,0 +1,56 @@
+//! A census that waits for a stopped region, while the rest of the world goes on.
+
+mod kit;
+
+use kit::*;
+use meridian_region::{Answer, Command, Entry, Errand, Region, Unheard};
+use meridian_world::{Edit, ObjectId, RegionId, Stamp, Version};
+
+fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
+    let shipment = world[from.index()].ship(to, 0).unwrap();
+    commit(&mut world[to.index()], &Command::Admit(shipment));
+}
+
+fn ask(world: &mut [Region], region: RegionId, errand: Errand) -> Answer {
+    commit(&mut world[region.index()], &batch(1, [errand])).answers.remove(0)
+}
+
+/// The cup is in A. Its home is recovered from a copy that still holds it, and B has stopped.
+fn recovered_home() -> Vec<Region> {
+    let mut world = regions();
+    serve(&mut world, 1, change(1, create_in(HOME)));
+    let old_copy = world[HOME.index()].clone();
+    serve(&mut world, 1, change(2, move_to(A)));
+    world[HOME.index()] = old_copy;
+    commit(&mut world[HOME.index()], &Command::Recover { lineage: 1 << 32 });
+    ship(&mut world, HOME, A);
+    world
+}
+
+#[test]
+fn a_home_that_cant_tell_yet_sends_requests_to_the_region_that_it_waits_for() {
+    let world = &mut recovered_home();
+    assert_eq!(ask(world, HOME, Errand::Scan), Answer::Unavailable);
+    assert_eq!(ask(world, HOME, change(3, create_in(HOME))), Answer::Elsewhere(A));
+    assert_eq!(ask(world, A, change(3, move_to(A))), Answer::Changed(Ok(Version(3)), A));
+
+    ship(world, A, HOME);
+    assert_eq!(ask(world, HOME, Errand::Read(CUP)), Answer::Elsewhere(A));
+    let unknown = (4..).map(ObjectId).find(|&id| LAND.home_of(id) == HOME);
+    assert_eq!(ask(world, HOME, Errand::Read(unknown.unwrap())), Answer::Elsewhere(B));
+}
+
+#[test]
+fn a_deletion_is_not_collected_while_an_old_record_could_still_undo_it() {
+    let world = &mut recovered_home();
+    assert_eq!(ask(world, A, change(3, Edit::Delete)), Answer::Changed(Ok(Version(3)), HOME));
+    ship(world, A, HOME);
+    for half_minutes in 1..100 {
+        let entry = Entry::encode(Stamp(half_minutes * 30_000_000), &Command::Collect.encode());
+        world[HOME.index()].apply(&entry, &mut Unheard);
+    }
+    ship(world, HOME, B);
+    ship(world, B, HOME);
+    assert_eq!(world[HOME.index()].affected().superseded, [CUP]);
+    assert_eq!(ask(world, HOME, Errand::Read(CUP)), Answer::Read(None));
+}
