@@ -36,6 +36,9 @@ pub struct Mirror<K> {
 struct Feed {
     /// The server and subscription that brought the newest snapshot.
     owner: Option<(ServerId, u64)>,
+    /// The same for one that was ignored as too old. It may be from a deposed owner, or from a copy
+    /// that was recovered by force. Only the second can commit a newer stamp when it is asked to.
+    claimant: Option<(ServerId, u64)>,
     /// When the owner was last asked something, unless it has spoken since.
     asked_at: Option<Moment>,
     /// The newest revision of the interest for which the scene has all of the region.
@@ -162,15 +165,23 @@ impl<K: Copy> Mirror<K> {
         let revision = self.told.get(&page.region).copied().or(feed.revision);
         match page.kind {
             // Each owner commits a stamp before its first snapshot, so a deposed one is behind.
-            PageKind::Snapshot | PageKind::Continued(_) if page.stamp < passed => return true,
+            PageKind::Snapshot | PageKind::Continued(_) if page.stamp < passed => {
+                feed.claimant = Some(sender);
+                return true;
+            }
             PageKind::Continued(from) if (from, Some(page.revision)) != (passed, revision) => {
                 return false;
             }
             PageKind::Snapshot | PageKind::Continued(_) => {
-                feed.owner = Some(sender);
+                (feed.owner, feed.claimant) = (Some(sender), None);
                 self.new_owners.push((page.region, sender.0));
             }
             PageKind::Changes if feed.owner == Some(sender) => {}
+            PageKind::Changes if feed.claimant == Some(sender) && page.stamp > passed => {
+                // Its snapshot is needed after all.
+                feed.claimant = None;
+                return false;
+            }
             PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
                 feed.owner = None;
                 return true;
@@ -233,8 +244,13 @@ impl<K: Copy> Mirror<K> {
             questions.entry(region).or_default().include(ask);
         }
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        let claimed = self.regions_where(|feed| feed.claimant.is_some());
+        for region in claimed.filter(|&region| self.claimant(region).is_some()) {
+            let past = self.merge.passed(region).next();
+            questions.entry(region).or_default().include(Ask { past, sources: Vec::new() });
+        }
         for (region, ask) in questions {
-            let Some(owner) = self.owner(region) else { continue };
+            let Some(owner) = self.claimant(region).or(self.owner(region)) else { continue };
             let asked_at = &mut self.feeds[region.index()].asked_at;
             if asked_at.is_none_or(|then| now - then >= ASK_AGAIN) {
                 *asked_at = Some(now);
@@ -243,6 +259,16 @@ impl<K: Copy> Mirror<K> {
         }
         requests.extend(by_owner.into_iter().map(|(owner, asks)| (owner, ToPublisher::Ask(asks))));
         requests
+    }
+
+    /// The server that has offered a snapshot which was too old, if no other feeds the region.
+    fn claimant(&self, region: RegionId) -> Option<ServerId> {
+        let feed = &self.feeds[region.index()];
+        let is_subscribed = |&(server, subscription): &(ServerId, u64)| {
+            self.streams.get(&server).is_some_and(|stream| stream.subscription == subscription)
+        };
+        let is_fed = feed.owner.as_ref().is_some_and(is_subscribed);
+        feed.claimant.filter(|it| !is_fed && is_subscribed(it)).map(|(server, _)| server)
     }
 
     /// Regions whose feeds have begun afresh since the last call, each with its owner.
@@ -258,7 +284,12 @@ impl<K: Copy> Mirror<K> {
 
     /// The regions that have had no owner for so long that nothing waits for them.
     pub fn stopped_regions(&self) -> impl Iterator<Item = RegionId> {
-        self.feeds.iter().zip(0..).filter(|(feed, _)| feed.is_stopped).map(|(_, at)| RegionId(at))
+        self.regions_where(|feed| feed.is_stopped)
+    }
+
+    fn regions_where(&self, is_meant: impl Fn(&Feed) -> bool) -> impl Iterator<Item = RegionId> {
+        let feeds = self.feeds.iter().zip(0..);
+        feeds.filter(move |(feed, _)| is_meant(feed)).map(|(_, at)| RegionId(at))
     }
 
     /// The newest revision of the interest that every region has delivered in full, unless it has

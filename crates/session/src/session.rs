@@ -27,6 +27,10 @@ use crate::{
 
 /// A request can take fifty times as much memory once it is decoded.
 const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
+/// Over five times the mean set of the concert. Each 10,000 hold up the front for about 1 ms.
+const MAX_HELD_BY_A_PLAYER: usize = 60_000;
+/// An id and a version for each of those, and room for the floor.
+const MAX_NUMBERS_IN_A_WATCH: usize = 2 * MAX_HELD_BY_A_PLAYER + 1024;
 const MAX_BACKED_UP: Duration = Duration::from_secs(15);
 const TIMESTAMP_EVERY: Duration = Duration::from_secs(10);
 
@@ -121,6 +125,13 @@ impl Session {
         if !matches!(self.viewing().map(Viewing::link), Some(ViewLink::Unwatched { .. })) {
             let problem =
                 format!("a player's request may have {MAX_PLAYER_REQUEST_BYTES} bytes; split it");
+            return Err(Farewell(Reason::OverLimit, problem));
+        }
+        // Each number ends in a byte below 128. Counting those is far cheaper than decoding them.
+        if bytes.iter().filter(|&&byte| byte < 0x80).count() > MAX_NUMBERS_IN_A_WATCH {
+            let problem = format!(
+                "a player's Watch may list {MAX_HELD_BY_A_PLAYER} objects; start a new session"
+            );
             return Err(Farewell(Reason::OverLimit, problem));
         }
         Ok(OnlyWatch::decode(bytes).map_err(Malformed::from)?.watch.map(Kind::Watch))
