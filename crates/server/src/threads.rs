@@ -30,9 +30,6 @@ use crate::{
 /// Beyond any link's token, and not the peer listener's.
 pub const WAKER: Token = Token(usize::MAX - 1);
 
-/// Being woken costs a host more than a packet does, so it looks for packets only this often.
-const NAP: Duration = Duration::from_millis(5);
-
 /// Even when steps follow each other with no rest, arrivals get this share of the time. A client
 /// that can't get in loses its avatar in the end.
 const STEP_TIME_OVER_DOOR_TIME: u32 = 2;
@@ -174,8 +171,9 @@ impl HostThread {
             shared.end_round(now, |rounds| &mut rounds.host_turn);
             let has_work = self.host.next_timeout() <= now || self.peers.has_unread();
             if !(has_work || self.host.is_hurried()) {
+                // Being woken costs a host more than a packet does, so it takes a few at a time.
                 let now = shared.clock.now();
-                let nap = now.next_beat(NAP, Duration::ZERO) - now;
+                let nap = now.next_beat(Host::HOP, Duration::ZERO) - now;
                 thread::park_timeout(nap);
             }
         }

@@ -5,10 +5,10 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
-use meridian_world::{ObjectId, RegionId, Version};
+use meridian_world::{Moment, ObjectId, RegionId, Version};
 
 use super::{
-    HURRIED_SLOT, Host,
+    HURRIED_SLOT, Host, SLOT_PHASE,
     ownership::{Consequences, Ownership},
 };
 use crate::message::{ForFront, ForHost, Message};
@@ -33,7 +33,14 @@ impl Host {
     pub(super) fn enqueue(&mut self, region: RegionId, command: &[u8], is_inherited: bool) {
         let is_taken = match self.owned.get_mut(&region) {
             Some(ownership) => {
-                self.has_waiting = true;
+                if !mem::replace(&mut self.has_waiting, true) && self.now >= self.hurried_until {
+                    // Other servers' commands are on their way too. One that has only just missed
+                    // its slot still gets it.
+                    let slot = self.settings.slot;
+                    let late_until = self.now.next_beat(slot, SLOT_PHASE + Self::HOP);
+                    let closes = Moment(late_until.0.saturating_sub(Self::HOP.as_micros() as u64));
+                    self.next_slot = self.next_slot.max(closes);
+                }
                 ownership.enqueue(command)
             }
             None => self.keep(region, command, is_inherited),

@@ -29,6 +29,9 @@ use crate::{
 
 /// How often timeouts are looked at.
 const TICK: Duration = Duration::from_millis(20);
+/// All fronts begin their steps together, and have sent their changes by this long after. A slot
+/// closes then, which leaves time to commit and publish its entry before the next step.
+const SLOT_PHASE: Duration = Duration::from_millis(4);
 /// When a region changes owner its writers are already waiting, so for this long nothing is batched.
 const HURRY: Duration = Duration::from_millis(150);
 /// A backlog of entries is applied this much at a time, so that heartbeats go on and load sets off
@@ -107,6 +110,10 @@ pub struct HostCounters {
 }
 
 impl Host {
+    /// How long a packet may wait for a host to look at it. A change makes four such hops between
+    /// its slot and a mirror, and they must fit inside a step together with an fsync.
+    pub const HOP: Duration = Duration::from_millis(2);
+
     /// Starts from what the disk holds.
     pub fn new(settings: &Settings, map: Arc<Map>, stored: Stored, now: Moment) -> Self {
         let mut host = Self {
@@ -225,16 +232,16 @@ impl Host {
         self.clock = self.clock.max(wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
-            self.next_tick = now.next_beat(TICK, self.settings.slot);
+            self.next_tick = now.next_beat(TICK, SLOT_PHASE + self.settings.slot);
             self.tick();
         }
         self.next_write.take_if(|due| now >= *due);
         if now >= self.next_slot {
             let slot = if self.is_hurried() { HURRIED_SLOT } else { self.settings.slot };
-            self.next_slot = now.next_beat(slot, Duration::ZERO);
+            self.next_slot = now.next_beat(slot, SLOT_PHASE);
             if self.has_waiting && !self.is_hurried() {
                 // Other servers close their slots now too, and their entries can share the fsync.
-                self.next_write.get_or_insert(now.next_beat(slot / 2, Duration::ZERO));
+                self.next_write.get_or_insert(now.next_beat(Self::HOP, Duration::ZERO));
             }
             self.close_slot();
         }
