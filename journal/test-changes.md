@@ -91,6 +91,13 @@ The test now asks that the version's lower 32 bits be the old version, that the 
 if a single change is lost. Its faults, timing and workload are the same. The commit is "The test of recovery from one survivor expects the version to leap".
 **A second reader has yet to check it.**
 
+## A distant login that takes an avatar over
+
+The promise says that a distant login counts as scheduled three round trips late. The checker moved the login's own deadline, but it still started the 500 ms
+of a grazing miss from the script's time. So while a client 200 ms away was connecting, and the old session's last moves were rightly shown, it reported `late` or `leaked`
+(simulator seeds 1000170, 1000462 and 1008149 with `--links internet`). Now those 500 ms start at the login's own deadline. Nothing changes for a client with no round trip, and a miss past
+that deadline is still reported at once. The commit is "The checker starts a grazing miss no sooner than a distant login's deadline". **A second reader has yet to check it.**
+
 ## Wrong guesses
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the

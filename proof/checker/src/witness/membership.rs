@@ -72,8 +72,11 @@ impl Witness<'_> {
         findings: &mut Findings,
     ) {
         let offence = |miss: &Span| {
-            let too_long =
-                (miss.end - miss.start > GRAZING_LIMIT).then_some(miss.start + GRAZING_LIMIT);
+            // A distant login may not count as scheduled yet. Until it does, it is not the truth.
+            let start = pair.start(miss.start);
+            let from =
+                if start.counted > miss.start { start.owed + pair.deadline } else { miss.start };
+            let too_long = (miss.end - from > GRAZING_LIMIT).then_some(from + GRAZING_LIMIT);
             pair.first_beyond_doubt(miss, verdict).or(too_long)
         };
         if let Some(pause) = self.terms.normal.pause(&miss, &[pair.viewer, pair.object]) {

@@ -110,3 +110,18 @@ fn an_answer_gets_the_whole_excess_and_the_opening() {
         }
     }
 }
+
+#[test]
+fn an_avatar_is_its_old_sessions_until_a_distant_login_counts_as_scheduled() {
+    const NEW_SESSION: u64 = 9;
+    for (shown_ms, broken) in [(5890, &[][..]), (5891, &[Leaked, Stale])] {
+        let mut story = street(&[(NEW_SESSION, 200)], 400_000);
+        story.write(2000, GUEST, login(300_000));
+        story.write(5020, GUEST, move_to(110_000));
+        let takeover = story.write(5840, GUEST, login(300_000));
+        (takeover.session, takeover.at_ms) = (NEW_SESSION, 5000);
+        let mut story = story.serve();
+        story.frame(5900).at_ms = shown_ms;
+        story.check(broken);
+    }
+}
