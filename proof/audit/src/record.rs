@@ -54,15 +54,27 @@ pub(crate) struct Log {
 pub(crate) enum Entry {
     /// A request that the workload made, connected or not. Deadlines run from here.
     Scheduled(Bytes),
-    /// A server's answer to a Hello.
+    /// The Greeting of a connection that the session takes in place of any other.
     Greeted {
         url: String,
         message: Bytes,
     },
     Sent(Bytes),
     Received(Bytes),
-    /// The connection broke, or fell silent.
-    Lost,
+    /// The Greeting of the connection on which the session goes on after `moved`.
+    Transferred {
+        url: String,
+        message: Bytes,
+    },
+    /// A Redirect came to nothing. The messages of its connection are no part of the session.
+    Stayed(Vec<Bytes>),
+    /// The connection broke, was closed for now, or fell silent.
+    Lost {
+        url: String,
+        why: String,
+    },
+    /// The client has closed its connection, and every Watch from now on is false in this way.
+    Lied(String),
     /// A viewer's first entry: its round trip to the servers, without jitter.
     RoundTripUs(u64),
 }
@@ -73,6 +85,11 @@ impl Log {
             Some((_, Entry::RoundTripUs(round_trip_us))) => *round_trip_us,
             _ => 0,
         }
+    }
+
+    /// When it began to lie about its set, if it did.
+    pub fn lied_us(&self) -> Option<u64> {
+        self.entries.iter().find(|it| matches!(it.1, Entry::Lied(_))).map(|it| it.0)
     }
 
     /// What its round trip has over the 120 ms that the deadlines include.
@@ -101,6 +118,10 @@ pub struct Fault {
     /// When a majority was back. For a single machine, however long it stays away, the start.
     pub(crate) end_us: u64,
     pub(crate) what: String,
+    /// The addresses of the servers that may lose their clients. If it is empty, all may.
+    pub(crate) victims: Vec<String>,
+    /// A drain lets its server send clients away, and excuses nothing else.
+    pub(crate) is_drain: bool,
 }
 
 impl FromStr for Fault {
@@ -112,7 +133,10 @@ impl FromStr for Fault {
         let (start_us, end_us) = time_us()
             .zip(time_us())
             .with_context(|| format!("`{line}` is not `START END WHAT`, in seconds since 1970"))?;
-        Ok(Self { start_us, end_us, what: words.collect::<Vec<_>>().join(" ") })
+        let words: Vec<_> = words.collect();
+        let victims = words.iter().filter(|it| it.contains("://")).map(|it| it.to_string());
+        let (what, is_drain) = (words.join(" "), words.first() == Some(&"drain"));
+        Ok(Self { start_us, end_us, what, victims: victims.collect(), is_drain })
     }
 }
 

@@ -18,7 +18,7 @@ pub enum Event {
     Enter,
     Update,
     Leave,
-    /// A leave of something that the viewer brought from another connection.
+    /// A leave of something that the viewer brought from another view.
     Drop,
 }
 
@@ -35,10 +35,23 @@ pub fn eye_version(frame: &[u8]) -> Result<u64> {
 }
 
 impl Sight {
-    /// Starts on a new connection, whose Watch held these ids.
-    pub fn watch(&mut self, held_ids: &[u64]) {
+    /// The ids of the set, in rising order.
+    pub fn ids(&self) -> Vec<u64> {
+        let mut ids: Vec<_> = self.set.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Forgets all handles and positions.
+    pub fn forget_names(&mut self) {
         self.handles.clear();
-        self.positions = held_ids.iter().copied().map(Some).collect();
+        self.positions.clear();
+    }
+
+    /// Starts a new view.
+    pub fn renumber(&mut self) {
+        self.handles.clear();
+        self.positions = self.ids().into_iter().map(Some).collect();
     }
 
     /// Applies a frame, and tells of each event. An error means that the frame is malformed.
@@ -77,7 +90,7 @@ impl Sight {
             let (id, state) = self.update(&mut reader)?;
             tell(Event::Update, id, state);
         }
-        ensure!(reader.0.is_empty(), "bytes after the last section");
+        ensure!(reader.0.is_empty(), "bytes after the last section, but no extension is defined");
         Ok(())
     }
 

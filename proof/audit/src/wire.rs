@@ -3,7 +3,11 @@
 use bytes::Bytes;
 use prost::{DecodeError, Message};
 
-include!(concat!(env!("OUT_DIR"), "/meridian.v1.rs"));
+include!(concat!(env!("OUT_DIR"), "/meridian.v2.rs"));
+
+pub const PROTOCOL: u32 = 2;
+/// The window that holds until the Welcome, and the least that a Welcome may name.
+pub const MIN_WINDOW: u32 = 1024;
 
 /// Splits a server's message into its notice and its frame, which may be empty.
 pub fn split(mut message: Bytes) -> Result<(Notice, Bytes), DecodeError> {

@@ -39,6 +39,7 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
         fans: 0,
         links: Links::Fixed(0),
         real_round_trip: 0,
+        relayed: 25,
         seed: 1,
     };
 
@@ -46,9 +47,15 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
     let report = check(&record, Scope { safety_only: true, witnesses: 0 });
 
     assert!(report.has_passed(), "{report}");
-    for what in
-        ["border crossings", "answers given twice", "enters, updates and leaves", "settled sets"]
-    {
+    for what in [
+        "border crossings",
+        "answers given twice",
+        "enters, updates and leaves",
+        "settled sets",
+        "transfers",
+        "new views without a Watch",
+        "false Watches",
+    ] {
         assert!(report.count_of(what) > 0, "there were no {what}: {report}");
     }
 }

@@ -193,11 +193,18 @@ impl Answers<'_> {
         let is_taken = |it: &Version| it.author != Some(*session);
         let is_deserved = close.as_ref().is_none_or(|(_, close)| match close.reason() {
             Reason::Superseded => since_login.iter().any(is_taken),
+            Reason::BadTicket => log.lied_us().is_some(),
             Reason::AvatarGone => since_login.iter().any(|it| it.state().is_none()),
             _ => false,
         });
         if !is_deserved {
             self.report.broken(Promise::WrongClose, closed_us, evidence);
+        }
+        if log.lied_us().is_some() {
+            self.report.tally("false Watches", 1);
+            if close.is_none() {
+                self.report.broken(Promise::FalseWatch, closed_us, evidence);
+            }
         }
         let end = since_login.iter().find(|it| is_taken(it) || it.content == Content::Absent);
         if end.is_some_and(|it| {

@@ -4,6 +4,7 @@
 //! clients were told is compared with it.
 
 mod answers;
+mod connections;
 mod deadlines;
 mod history;
 mod report;
@@ -17,7 +18,7 @@ mod viewing;
 
 use rayon::prelude::*;
 
-use self::{answers::Answers, deadlines::Deadlines, report::Promise};
+use self::{answers::Answers, connections::Connections, deadlines::Deadlines, report::Promise};
 pub use self::{report::Report, trace::trace};
 use self::{transcript::Transcript, truth::Truth, viewing::Viewing};
 use crate::record::Record;
@@ -43,9 +44,11 @@ pub fn check(record: &Record, scope: Scope) -> Report {
     let transcripts: Vec<_> =
         logs.map(|(index, log)| Transcript::new(index, log, &report)).collect();
     let truth = Truth::new(record, &transcripts, &report);
-    let stride = transcripts.len().div_ceil(scope.witnesses.max(1));
+    let honest = record.sessions.iter().filter(|log| log.lied_us().is_none());
+    let stride = honest.count().div_ceil(scope.witnesses.max(1));
     transcripts.par_iter().with_max_len(1).for_each(|transcript| {
         Answers { transcript, truth: &truth, report: &report }.check();
+        Connections::new(transcript, &report).check();
         let is_witness = !scope.safety_only && transcript.session % stride == 0;
         let deadlines = is_witness.then(|| Deadlines::new(transcript, &truth, &report)).flatten();
         Viewing::new(transcript, &truth, &report).check(deadlines);

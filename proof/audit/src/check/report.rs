@@ -25,17 +25,20 @@ pub(super) enum Promise {
     StaleRead,
     WrongClose,
     Unrecovered,
+    Protocol,
+    FalseWatch,
     Late,
     Leaked,
     Stale,
     Refused,
     Silent,
     Lingered,
+    Disconnected,
 }
 
 use Promise::*;
 
-const ALWAYS: [Promise; 12] = [
+const ALWAYS: [Promise; 14] = [
     Lost,
     TwoOwners,
     Replayed,
@@ -48,8 +51,10 @@ const ALWAYS: [Promise; 12] = [
     StaleRead,
     WrongClose,
     Unrecovered,
+    Protocol,
+    FalseWatch,
 ];
-const NORMALLY: [Promise; 6] = [Late, Leaked, Stale, Refused, Silent, Lingered];
+const NORMALLY: [Promise; 7] = [Late, Leaked, Stale, Refused, Silent, Lingered, Disconnected];
 
 #[derive(Default)]
 struct Violations {
@@ -95,7 +100,8 @@ impl Report {
             if self.scope.safety_only {
                 return;
             }
-            let excuses = |it: &Fault| (it.start_us..it.end_us + EXCUSED_US).contains(&at_us);
+            let excuses =
+                |it: &Fault| !it.is_drain && (it.start_us..it.end_us + EXCUSED_US).contains(&at_us);
             if let Some(fault) = self.faults.iter().rposition(excuses) {
                 let last = findings.last_excused.entry(fault).or_default();
                 if at_us > last.0 {
@@ -104,6 +110,35 @@ impl Report {
                 return;
             }
         }
+        self.note(&mut findings, promise, at_us, evidence);
+    }
+
+    /// Notes that a client needed a new connection. Only a fault of that same server excuses it.
+    ///
+    /// A fault's record doesn't say how long its server stayed away, so that is taken to be until
+    /// the next fault.
+    pub(super) fn disconnected(&self, url: &str, at_us: u64, evidence: impl FnOnce() -> String) {
+        let begun = &self.faults[..self.faults.partition_point(|it| it.start_us <= at_us)];
+        let is_excused = begun.iter().rev().enumerate().any(|(age, fault)| {
+            let is_recent = at_us < fault.end_us + EXCUSED_US;
+            if fault.victims.is_empty() {
+                is_recent
+            } else {
+                fault.victims.iter().any(|it| it == url) && (is_recent || age == 0)
+            }
+        });
+        if !is_excused && !self.scope.safety_only {
+            self.note(&mut self.findings(), Disconnected, at_us, evidence);
+        }
+    }
+
+    fn note(
+        &self,
+        findings: &mut Findings,
+        promise: Promise,
+        at_us: u64,
+        evidence: impl FnOnce() -> String,
+    ) {
         let violations = findings.violations.entry(promise).or_default();
         violations.count += 1;
         let second = at_us.saturating_sub(self.started_us) / SECOND;
@@ -111,7 +146,8 @@ impl Report {
     }
 
     pub(super) fn is_undisturbed(&self, from_us: u64, until_us: u64) -> bool {
-        self.faults.iter().all(|it| until_us < it.start_us || it.end_us + EXCUSED_US < from_us)
+        let mut faults = self.faults.iter().filter(|it| !it.is_drain);
+        faults.all(|it| until_us < it.start_us || it.end_us + EXCUSED_US < from_us)
     }
 
     /// Counts what was checked, so that a run which tested nothing can be told from a clean one.
@@ -167,7 +203,7 @@ impl fmt::Display for Report {
             self.findings().tallies.iter().map(|(what, n)| format!("{n} {what}")).collect();
         writeln!(out, "Checked {}.", tallies.join(", "))?;
         writeln!(out, "Faults, in seconds from {:.3}:", self.started_us as f64 / 1e6)?;
-        for (index, Fault { start_us, end_us, what }) in self.faults.iter().enumerate() {
+        for (index, Fault { start_us, end_us, what, .. }) in self.faults.iter().enumerate() {
             write!(
                 out,
                 "  {:8.3} to {:8.3}  {what}",
@@ -185,7 +221,7 @@ impl fmt::Display for Report {
         if !self.scope.safety_only {
             writeln!(out, "In normal operation:")?;
             NORMALLY.into_iter().try_for_each(|promise| self.write_promise(out, promise))?;
-            let verdict = if self.is_punctual() { "" } else { " So those six say NOTHING." };
+            let verdict = if self.is_punctual() { "" } else { " So those seven say NOTHING." };
             let percent = self.late_ticks_percent;
             writeln!(
                 out,

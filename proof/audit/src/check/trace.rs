@@ -6,7 +6,7 @@ use super::transcript::Transcript;
 use super::{Report, Scope};
 use crate::record::{Entry, Log, Record};
 use crate::sight::{Sight, eye_version};
-use crate::wire::{self, Request, request::Kind};
+use crate::wire::{self, Redirect, Request, request::Kind};
 
 /// Each change to `id`, each sending of it and each answer, in order of time. With `viewer`, also
 /// what that session was told of the id, and its connections.
@@ -34,7 +34,9 @@ fn trace_changes(transcript: &Transcript, id: u64, tell: &mut impl FnMut(u64, St
     let mut url = "";
     for &(at_us, ref entry) in &transcript.log.entries {
         match entry {
-            Entry::Greeted { url: greeter, .. } => url = greeter,
+            Entry::Greeted { url: greeter, .. } | Entry::Transferred { url: greeter, .. } => {
+                url = greeter
+            }
             Entry::Sent(request) => {
                 let Some(Kind::Submit(submit)) = decode(request) else { continue };
                 for it in submit.changes.iter().filter(|change| change.id == id) {
@@ -50,7 +52,7 @@ fn trace_changes(transcript: &Transcript, id: u64, tell: &mut impl FnMut(u64, St
                     }
                 }
             }
-            Entry::Scheduled(_) | Entry::Lost | Entry::RoundTripUs(_) => {}
+            _ => {}
         }
     }
 }
@@ -59,22 +61,28 @@ fn trace_view(log: &Log, id: u64, tell: &mut impl FnMut(u64, String)) {
     let mut sight = Sight::default();
     for &(at_us, ref entry) in &log.entries {
         match entry {
-            Entry::Greeted { url, message } => {
-                let it = wire::split(message.clone()).unwrap_or_default().0;
-                tell(at_us, format!("greets {url}: {:?} {:?}", it.redirect, it.close));
+            Entry::Greeted { url, .. } => {
+                let held = sight.set.get(&id).map(|it| it.version);
+                tell(at_us, format!("is greeted by {url}, holding {held:?}"));
             }
-            Entry::Sent(request) => {
-                let Some(Kind::Watch(watch)) = decode(request) else { continue };
-                sight.watch(&watch.held_ids);
-                tell(
-                    at_us,
-                    format!("watches, holding {:?}", sight.set.get(&id).map(|it| it.version)),
-                );
+            Entry::Transferred { url, .. } => tell(at_us, format!("is transferred to {url}")),
+            Entry::Stayed(unread) => {
+                let close = unread.last().and_then(|it| wire::split(it.clone()).ok()?.0.close);
+                tell(at_us, format!("gives up a redirect, leaving {close:?} unread"));
             }
+            Entry::Lied(how) => tell(at_us, format!("begins to lie: {how}")),
             Entry::Received(message) => {
                 let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
-                if notice.redirect.is_some() || notice.close.is_some() {
-                    tell(at_us, format!("hears {:?} {:?}", notice.redirect, notice.close));
+                if let Some(Redirect { urls, transfer }) = &notice.redirect {
+                    let kind = if transfer.is_empty() { "without" } else { "with" };
+                    tell(at_us, format!("is redirected to {urls:?}, {kind} a transfer"));
+                }
+                if let Some(close) = &notice.close {
+                    tell(at_us, format!("hears {close:?}"));
+                }
+                if notice.renumber {
+                    sight.renumber();
+                    tell(at_us, "gets a new view".into());
                 }
                 if !notice.stopped_regions.is_empty() {
                     tell(at_us, format!("hears that {:?} have stopped", notice.stopped_regions));
@@ -86,8 +94,8 @@ fn trace_view(log: &Log, id: u64, tell: &mut impl FnMut(u64, String)) {
                     }
                 });
             }
-            Entry::Lost => tell(at_us, "loses its connection".into()),
-            Entry::Scheduled(_) | Entry::RoundTripUs(_) => {}
+            Entry::Lost { url, why } => tell(at_us, format!("finds that {url} {why}")),
+            Entry::Scheduled(_) | Entry::Sent(_) | Entry::RoundTripUs(_) => {}
         }
     }
 }

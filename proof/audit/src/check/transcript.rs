@@ -76,13 +76,13 @@ impl<'a> Transcript<'a> {
         for &(at_us, ref entry) in &log.entries {
             match entry {
                 Entry::Scheduled(request) => transcript.schedule(at_us, request),
-                Entry::Greeted { message, .. } | Entry::Received(message) => {
-                    match wire::split(message.clone()) {
-                        Ok((notice, _)) => transcript.hear(at_us, notice, report),
-                        Err(error) => report.broken(Promise::Stream, at_us, || error.to_string()),
-                    }
-                }
-                Entry::Sent(_) | Entry::Lost | Entry::RoundTripUs(_) => {}
+                Entry::Greeted { message, .. }
+                | Entry::Transferred { message, .. }
+                | Entry::Received(message) => match wire::split(message.clone()) {
+                    Ok((notice, _)) => transcript.hear(at_us, notice, report),
+                    Err(error) => report.broken(Promise::Stream, at_us, || error.to_string()),
+                },
+                _ => {}
             }
         }
         transcript

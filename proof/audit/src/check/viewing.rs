@@ -1,20 +1,16 @@
 //! Replays what one viewer was sent, and checks each state in it.
 
 use foldhash::HashMap;
-use prost::Message;
 
 use super::deadlines::Deadlines;
 use super::history::Content;
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use super::truth::Truth;
-use crate::record::{Ending, Entry, MS};
+use crate::record::{Ending, Entry};
 use crate::sight::{Event, Sight, eye_version};
-use crate::wire::{self, Place, Request, request::Kind};
+use crate::wire::{self, Place};
 use crate::world::State;
-
-/// The promised 250 ms, and some for the network and for this program's own reading.
-const SILENCE_US: u64 = 350 * MS;
 
 /// What a session has been told of one id.
 #[derive(Default)]
@@ -44,51 +40,42 @@ impl<'a> Viewing<'a> {
     pub fn check(mut self, mut deadlines: Option<Deadlines>) {
         let log = self.transcript.log;
         let mut sight = Sight::default();
-        let (mut heard_us, mut greeter) = (None, "");
+        let mut lie = None;
         for &(at_us, ref entry) in &log.entries {
             match entry {
-                Entry::Scheduled(_) | Entry::RoundTripUs(_) => {}
-                Entry::Greeted { url, .. } => greeter = url,
-                Entry::Lost => heard_us = None,
-                Entry::Sent(request) => {
-                    if let Ok(Request { kind: Some(Kind::Watch(watch)) }) =
-                        Request::decode(&request[..])
-                    {
-                        sight.watch(&watch.held_ids);
-                        // The server has yet to get this, and its first word has to come back.
-                        (heard_us, self.url) = (Some(at_us + log.round_trip_us()), greeter);
-                        self.report.tally("connections", 1);
-                    }
+                Entry::Greeted { url, .. } => {
+                    // Handles and positions don't outlast a Watch, as they do a transfer.
+                    sight.forget_names();
+                    self.url = url;
                 }
+                Entry::Transferred { url, .. } => self.url = url,
+                Entry::Lied(how) => lie = Some(how),
                 Entry::Received(message) => {
-                    let silence_us =
-                        heard_us.replace(at_us).map_or(0, |it| at_us.saturating_sub(it));
-                    if silence_us > SILENCE_US {
-                        self.broken(
-                            Promise::Silent,
-                            at_us,
-                            format!("heard nothing for {} ms", silence_us / MS),
-                        );
-                    }
-                    let (_, frame) = wire::split(message.clone()).unwrap_or_default();
+                    let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
                     if frame.is_empty() {
                         continue;
+                    }
+                    if let Some(lie) = lie {
+                        let evidence = format!("got a frame for a false Watch ({lie})");
+                        return self.broken(Promise::FalseWatch, at_us, evidence);
                     }
                     if let Some(deadlines) = &mut deadlines {
                         deadlines.check_until(at_us, &sight.set, &self.traces, self.url);
                     }
+                    if notice.renumber {
+                        sight.renumber();
+                    }
                     if let Err(error) = self.check_frame(&mut sight, &frame, at_us) {
-                        return self.broken(
-                            Promise::Stream,
-                            at_us,
-                            format!("got a bad frame: {error}"),
-                        );
+                        let evidence = format!("got a bad frame: {error}");
+                        return self.broken(Promise::Stream, at_us, evidence);
                     }
                 }
+                _ => {}
             }
         }
         if let Some(deadlines) = &mut deadlines {
-            deadlines.check_until(log.ended_us, &sight.set, &self.traces, self.url);
+            let until_us = log.lied_us().unwrap_or(log.ended_us);
+            deadlines.check_until(until_us, &sight.set, &self.traces, self.url);
         }
         if log.ending == Ending::Stayed && log.avatar != 0 {
             self.check_convergence(&sight.set);

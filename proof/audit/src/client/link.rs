@@ -1,5 +1,6 @@
 //! One WebSocket connection.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,8 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use super::distance::Distance;
 
-const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a client waits for a Greeting, and for `moved`.
+pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 /// Messages that a server has yet to take. Beyond this the connection counts as broken.
 const OUTBOX: usize = 65_536;
 
@@ -56,7 +58,15 @@ impl Access {
 trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
+/// A connection, and the server's first message on it.
+pub(super) struct Greeted {
+    pub url: String,
+    pub link: Link,
+    pub greeting: Bytes,
+}
+
 pub(super) struct Link {
+    unread: VecDeque<Bytes>,
     incoming: SplitStream<WebSocketStream<Box<dyn Socket>>>,
     outbox: mpsc::Sender<Bytes>,
     /// Writes apart from the session, so that a server which stops reading can't hold that up.
@@ -64,21 +74,14 @@ pub(super) struct Link {
 }
 
 impl Link {
-    /// Connects, says Hello, and returns the answer too.
-    pub async fn greet(
-        access: &Access,
-        url: &str,
-        hello: Bytes,
-        on_open: impl FnOnce(),
-    ) -> Result<(Self, Bytes)> {
-        let greeting = async {
-            let mut link = Self::open(access, url).await?;
-            on_open();
-            link.send(hello);
-            let answer = link.receive().await.context("it closed without a word")?;
-            Ok((link, answer))
+    /// Connects, and waits for the Greeting.
+    pub async fn dial(access: Access, url: String) -> Result<Greeted> {
+        let greeted = async {
+            let mut link = Self::open(&access, &url).await?;
+            let greeting = link.receive().await.context("it closed without a word")?;
+            Ok(Greeted { url, link, greeting })
         };
-        tokio::time::timeout(GREETING_TIMEOUT, greeting).await?
+        tokio::time::timeout(PATIENCE, greeted).await?
     }
 
     async fn open(access: &Access, url: &str) -> Result<Self> {
@@ -109,7 +112,7 @@ impl Link {
                 && sink.send(Message::Binary(message)).await.is_ok()
             {}
         });
-        Ok(Self { incoming, outbox, writer })
+        Ok(Self { unread: VecDeque::new(), incoming, outbox, writer })
     }
 
     pub fn send(&mut self, message: Bytes) {
@@ -120,6 +123,24 @@ impl Link {
 
     /// The next message, or `None` once the connection is broken.
     pub async fn receive(&mut self) -> Option<Bytes> {
+        match self.unread.pop_front() {
+            None => self.next_message().await,
+            message => message,
+        }
+    }
+
+    /// Keeps messages for a later [`Link::receive`], until the connection is broken.
+    pub async fn set_aside(&mut self) {
+        while let Some(message) = self.next_message().await {
+            self.unread.push_back(message);
+        }
+    }
+
+    pub fn take_unread(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.unread).into()
+    }
+
+    async fn next_message(&mut self) -> Option<Bytes> {
         loop {
             if let Message::Binary(message) = self.incoming.next().await?.ok()? {
                 // A copy, since the record would otherwise keep every read buffer alive.

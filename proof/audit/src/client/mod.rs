@@ -1,33 +1,41 @@
 //! A client that follows `docs/protocol.md`, and records all that it sends and receives.
 
+mod changes;
 mod distance;
+mod lie;
 mod link;
+mod redirection;
 mod search;
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::time::Duration;
 
-use anyhow::Result;
 use bytes::Bytes;
 use foldhash::HashMap;
 use rand::rngs::StdRng;
 
+pub(crate) use self::lie::Lie;
+use self::link::{Greeted, Link};
+use self::redirection::{Outcome, Redirection};
+use self::{changes::Changes, search::Search};
 pub use self::{distance::Links, link::Access};
-use self::{link::Link, search::Search};
 use crate::record::{Ending, Entry, Log, MS, now_us};
 use crate::sight::Sight;
-use crate::wire::{self, Change, Close, Hello, Notice, Place, Submit, Watch, request::Kind};
+use crate::wire::{self, Change, Close, Hello, Notice, Pong, Redirect, Submit, Watch};
+use crate::wire::{MIN_WINDOW, PROTOCOL, request::Kind};
 
 const SILENCE_US: u64 = 1500 * MS;
-const CHANGES_PER_SUBMIT: usize = 1000;
 /// Half of what the protocol allows.
 const MAX_QUESTIONS: usize = 128;
 
 struct Connection {
     url: String,
     link: Link,
-    heard_us: u64,
+    /// When it counts as silent, unless it speaks first.
+    silent_us: u64,
     is_silent: bool,
+    has_spoken: bool,
     window: u64,
     changes_sent: u64,
     answers_read: u64,
@@ -35,6 +43,8 @@ struct Connection {
     next_sequence: u64,
     /// From this moment it looks for another connection. Until it has one, it mislays answers.
     forget_until_us: Option<u64>,
+    /// Where the last Redirect with a transfer pointed.
+    transfer_urls: Vec<String>,
 }
 
 pub(crate) struct Session {
@@ -44,41 +54,42 @@ pub(crate) struct Session {
     pub close: Option<Close>,
     /// Signs of life since the last frame, or the last change of connection.
     pub quiet_messages: u32,
+    pub follows_transfers: bool,
     log: Log,
     search: Search,
     connection: Option<Connection>,
-    ticket: Bytes,
+    redirection: Option<Redirection>,
+    /// How long a connection may be silent after its Hello.
+    first_silence_us: u64,
+    /// What the next connection will say first.
+    hello: Hello,
     floor: Bytes,
-    near: Option<Place>,
     sight: Sight,
-    next_sequence: u64,
-    /// One more than the highest sequence number that has been put on a connection.
-    next_unsent: u64,
-    changes: BTreeMap<u64, Change>,
-    /// Each timestamp that was read, by the first sequence number that had not been sent by then.
-    timestamps: BTreeMap<u64, Bytes>,
+    lie: Option<Lie>,
+    changes: Changes,
     next_request: u64,
     questions: BTreeMap<u64, Bytes>,
 }
 
 impl Session {
     pub fn new(access: Access, avatar: u64, rng: StdRng) -> Self {
+        let token = access.token.clone();
         Self {
             outcomes: HashMap::default(),
             world: None,
             close: None,
             quiet_messages: 0,
+            follows_transfers: true,
             log: Log { avatar, ..Log::default() },
             search: Search::new(access, rng),
             connection: None,
-            ticket: Bytes::new(),
+            redirection: None,
+            first_silence_us: SILENCE_US,
+            hello: Hello { protocol: PROTOCOL, token, avatar, ..Hello::default() },
             floor: Bytes::new(),
-            near: None,
             sight: Sight::default(),
-            next_sequence: 1,
-            next_unsent: 1,
-            changes: BTreeMap::new(),
-            timestamps: BTreeMap::new(),
+            lie: None,
+            changes: Changes::default(),
             next_request: 0,
             questions: BTreeMap::new(),
         }
@@ -91,17 +102,13 @@ impl Session {
 
     pub fn submit(&mut self, mut changes: Vec<Change>) {
         for change in &mut changes {
-            change.sequence = self.next_sequence;
-            self.next_sequence += 1;
-            self.changes.insert(change.sequence, change.clone());
+            self.changes.add(change);
             if change.id == self.log.avatar {
-                self.near = change.place.or(self.near);
+                self.hello.near = change.place.or(self.hello.near);
             }
         }
-        self.note(Entry::Scheduled(wire::encode(Kind::Submit(Submit {
-            changes,
-            ..Submit::default()
-        }))));
+        let submit = Submit { changes, ..Submit::default() };
+        self.note(Entry::Scheduled(wire::encode(Kind::Submit(submit))));
         self.send_changes();
     }
 
@@ -116,11 +123,15 @@ impl Session {
 
     /// Whether it may be asked for more. Changes beyond the window wait here.
     pub fn has_room(&self) -> bool {
-        self.questions.len() < MAX_QUESTIONS && self.changes.len() < 100_000
+        self.questions.len() < MAX_QUESTIONS && self.changes.count() < 100_000
     }
 
     pub fn is_answered(&self) -> bool {
-        self.changes.is_empty() && self.questions.is_empty()
+        self.changes.count() == 0 && self.questions.is_empty()
+    }
+
+    pub fn holds_anything(&self) -> bool {
+        !self.sight.set.is_empty()
     }
 
     /// Acts as if the next answers were lost with the connection. So their changes are sent again,
@@ -129,6 +140,12 @@ impl Session {
         if let Some(connection) = &mut self.connection {
             connection.forget_until_us.get_or_insert(now_us() + 300 * MS);
         }
+    }
+
+    /// Closes its connection, and sends a false Watch on every later one. It must hold something.
+    pub fn start_lying(&mut self, lie: Lie) {
+        (self.connection, self.redirection, self.lie) = (None, None, Some(lie));
+        self.note(Entry::Lied(format!("{lie:?}")));
     }
 
     pub fn end(self, ending: Ending) -> Log {
@@ -145,8 +162,17 @@ impl Session {
             tokio::select! {
                 biased;
                 message = receive(&mut self.connection) => self.handle_message(message),
-                Some(Ok((url, greeting))) = self.search.attempts.join_next() => {
-                    self.handle_greeting(url, greeting);
+                outcome = follow(&mut self.redirection, &self.hello) => match outcome {
+                    Outcome::Arrived(greeted) => self.start_on(greeted),
+                    Outcome::Failed(unread) => {
+                        self.redirection = None;
+                        self.note(Entry::Stayed(unread));
+                    }
+                },
+                greeted = self.search.outcome() => {
+                    if let Some(greeted) = greeted {
+                        self.start_on(greeted);
+                    }
                 }
                 () = tokio::time::sleep(pause) => self.search_if_due(),
             }
@@ -156,10 +182,8 @@ impl Session {
     }
 
     fn search_due_us(&self) -> u64 {
-        let needed_us = self.connection.as_ref().map_or(0, |connection| {
-            (connection.heard_us + SILENCE_US).min(connection.forget_until_us.unwrap_or(u64::MAX))
-        });
-        needed_us.max(self.search.due_us())
+        let needed_us = |it: &Connection| it.silent_us.min(it.forget_until_us.unwrap_or(u64::MAX));
+        self.connection.as_ref().map_or(0, needed_us).max(self.search.due_us())
     }
 
     fn search_if_due(&mut self) {
@@ -167,81 +191,78 @@ impl Session {
             return;
         }
         if let Some(connection) = &mut self.connection
-            && now_us() >= connection.heard_us + SILENCE_US
+            && now_us() >= connection.silent_us
             && !std::mem::replace(&mut connection.is_silent, true)
         {
-            self.search.shun(connection.url.clone(), 0);
-            self.note(Entry::Lost);
+            let url = connection.url.clone();
+            self.search.rest(url.clone(), 0);
+            self.note(Entry::Lost { url, why: "fell silent".into() });
         }
-        if let Some(url) = self.search.choose() {
-            self.search.attempt(url, self.hello(), true);
-        }
+        self.search.dial();
     }
 
-    fn hello(&self) -> Bytes {
-        wire::encode(Kind::Hello(Hello {
-            protocol: 1,
-            token: self.search.access.token.clone(),
-            ticket: self.ticket.clone(),
-            avatar: self.log.avatar,
-            near: self.near,
-            detours: self.search.detours,
-            next_sequence: self.next_unsent,
-        }))
+    /// Steps 2 to 4 of "Finding a server".
+    fn start_on(&mut self, Greeted { url, link, greeting }: Greeted) {
+        self.note(Entry::Greeted { url: url.clone(), message: greeting.clone() });
+        let notice = wire::split(greeting).unwrap_or_default().0;
+        if self.hello.ticket.is_empty() {
+            self.hello.ticket = notice.greeting.clone().unwrap_or_default().ticket;
+        }
+        self.take(url, link);
+        self.send(wire::encode(Kind::Hello(self.hello.clone())));
+        if self.log.avatar != 0 {
+            let held_ids = self.sight.ids();
+            let held_versions = held_ids.iter().map(|id| self.sight.set[id].version).collect();
+            let mut watch = Watch { floor: self.floor.clone(), held_ids, held_versions };
+            if let Some(lie) = self.lie {
+                lie.tell(&mut watch);
+            }
+            self.send(wire::encode(Kind::Watch(watch)));
+        }
+        self.ask_again(notice);
     }
 
-    fn handle_greeting(&mut self, url: String, greeting: Result<(Link, Bytes)>) {
-        self.search.trying.remove(&url);
-        let Ok((link, message)) = greeting else {
-            self.search.shun(url, 0);
-            return self.search.turn_back();
+    /// Steps 3 and 4 of following a transfer.
+    fn handle_moved(&mut self) {
+        let Some(Greeted { url, link, greeting }) =
+            self.redirection.take().and_then(Redirection::into_connection)
+        else {
+            // The fault is the new server's, if the old one has named one.
+            if let Some(connection) = &mut self.connection
+                && let Some(url) = connection.transfer_urls.pop()
+            {
+                connection.url = url;
+            }
+            return self.hang_up("was gone when `moved` came".into(), 0);
         };
-        self.note(Entry::Greeted { url: url.clone(), message: message.clone() });
-        let notice = wire::split(message).unwrap_or_default().0;
-        if let Some(welcome) = &notice.welcome {
-            (self.ticket, self.world) = (welcome.ticket.clone(), welcome.world.clone());
-            self.move_to(url, link, welcome.window);
-            return self.handle_notice(notice);
-        }
-        match (notice.redirect, notice.close) {
-            (_, Some(close)) if close.is_final() => self.close = Some(close),
-            (Some(redirect), _) if !self.search.is_shunned(&redirect.url) => {
-                self.search.detours += 1;
-                self.search.attempt(redirect.url, self.hello(), false);
-            }
-            (Some(_), _) => self.search.turn_back(),
-            (None, close) => {
-                self.search.shun(url, close.unwrap_or_default().retry_after_ms);
-                self.search.turn_back();
-            }
-        }
+        self.note(Entry::Transferred { url: url.clone(), message: greeting.clone() });
+        self.take(url, link);
+        self.ask_again(wire::split(greeting).unwrap_or_default().0);
     }
 
-    /// Steps 2 to 4 of "Changing server".
-    fn move_to(&mut self, url: String, link: Link, window: u32) {
+    /// Makes a connection the session's only one.
+    fn take(&mut self, url: String, link: Link) {
         self.search.finish();
-        self.quiet_messages = 0;
+        (self.redirection, self.quiet_messages) = (None, 0);
+        let was_mute = self.connection.as_ref().is_some_and(|it| it.is_silent && !it.has_spoken);
+        self.first_silence_us = if was_mute { self.first_silence_us * 2 } else { SILENCE_US };
         self.connection = Some(Connection {
             url,
             link,
-            heard_us: now_us(),
+            silent_us: now_us() + self.first_silence_us,
             is_silent: false,
-            window: window.into(),
+            has_spoken: false,
+            window: MIN_WINDOW.into(),
             changes_sent: 0,
             answers_read: 0,
             next_sequence: 0,
             forget_until_us: None,
+            transfer_urls: Vec::new(),
         });
-        let (held_ids, held_versions): (Vec<_>, _) =
-            self.sight.set.iter().map(|(&id, state)| (id, state.version)).unzip();
-        self.sight.watch(&held_ids);
-        self.send(wire::encode(Kind::Watch(Watch {
-            floor: self.floor.clone(),
-            held_ids,
-            held_versions,
-            budget_bytes_per_s: 0,
-            next_sequence: self.next_unsent,
-        })));
+    }
+
+    fn ask_again(&mut self, greeting: Notice) {
+        self.handle_notice(greeting);
         for question in self.questions.clone().into_values() {
             self.send(question);
         }
@@ -249,47 +270,68 @@ impl Session {
 
     fn handle_message(&mut self, message: Option<Bytes>) {
         let (Some(message), Some(connection)) = (message, &mut self.connection) else {
-            return self.hang_up(0);
+            return self.hang_up("broke".into(), 0);
         };
-        (connection.heard_us, connection.is_silent) = (now_us(), false);
+        (connection.silent_us, connection.has_spoken) = (now_us() + SILENCE_US, true);
+        if std::mem::take(&mut connection.is_silent) {
+            self.search.finish();
+        }
         self.note(Entry::Received(message.clone()));
         // Whatever is malformed is in the record by now, for the check to report.
         let (notice, frame) = wire::split(message).unwrap_or_default();
         self.quiet_messages += 1;
+        if notice.renumber {
+            self.sight.renumber();
+        }
         if !frame.is_empty() {
-            self.quiet_messages = 0;
+            (self.quiet_messages, self.floor) = (0, notice.floor.clone());
             self.sight.apply(&frame, |_, _, _| ()).ok();
         }
         self.handle_notice(notice);
     }
 
     fn handle_notice(&mut self, notice: Notice) {
+        if let (Some(welcome), Some(connection)) = (&notice.welcome, &mut self.connection) {
+            (self.hello.ticket, self.world) = (welcome.ticket.clone(), welcome.world.clone());
+            connection.window = welcome.window.into();
+        }
         self.take_answers(&notice);
         if !notice.timestamp.is_empty() {
-            self.timestamps.insert(self.next_unsent, notice.timestamp);
+            self.changes.note_timestamp(notice.timestamp);
+        }
+        if notice.ping != 0 {
+            self.send(wire::encode(Kind::Pong(Pong { ping: notice.ping })));
         }
         self.send_changes();
-        if !notice.floor.is_empty() {
-            self.floor = notice.floor;
-        }
         if !notice.servers.is_empty() {
-            let urls = &mut self.search.access.urls;
-            urls.extend(notice.servers);
-            urls.sort();
-            urls.dedup();
+            self.search.learn(notice.servers);
         }
         match (notice.redirect, notice.close) {
             (_, Some(close)) if close.is_final() => self.close = Some(close),
-            (_, Some(close)) => self.hang_up(close.retry_after_ms),
-            (Some(redirect), _) => self.search.attempt(redirect.url, self.hello(), false),
+            (_, Some(close)) => self.hang_up(format!("sent {close:?}"), close.retry_after_ms),
+            _ if notice.moved => self.handle_moved(),
+            (Some(redirect), _) => self.handle_redirect(redirect),
             _ => {}
         }
+    }
+
+    fn handle_redirect(&mut self, redirect: Redirect) {
+        let is_repeat =
+            self.redirection.as_ref().map(Redirection::transfer) == Some(&redirect.transfer);
+        let is_transfer = !redirect.transfer.is_empty();
+        if is_repeat || is_transfer && !self.follows_transfers {
+            return;
+        }
+        if is_transfer && let Some(connection) = &mut self.connection {
+            connection.transfer_urls = redirect.urls.clone();
+        }
+        self.redirection = Some(Redirection::new(redirect, self.search.access()));
     }
 
     fn take_answers(&mut self, notice: &Notice) {
         let Some(connection) = &mut self.connection else { return };
         let is_mislaying = connection.forget_until_us.is_some();
-        for (sequence, &outcome) in notice.answered.iter().zip(&notice.outcomes) {
+        for (&sequence, &outcome) in notice.answered.iter().zip(&notice.outcomes) {
             connection.answers_read += u64::from(!is_mislaying);
             // No region has heard of such a change, so to send it again would be to make it anew.
             let is_unavailable = outcome == -(wire::Refusal::Unavailable as i64);
@@ -308,11 +350,12 @@ impl Session {
         }
     }
 
-    fn hang_up(&mut self, retry_after_ms: u32) {
-        if let Some(connection) = self.connection.take() {
-            self.search.shun(connection.url, retry_after_ms);
+    fn hang_up(&mut self, why: String, retry_after_ms: u32) {
+        if let Some(Connection { url, .. }) = self.connection.take() {
+            self.search.rest(url.clone(), retry_after_ms);
+            self.redirection.take_if(|it| !it.transfer().is_empty() || retry_after_ms > 0);
             self.quiet_messages = 0;
-            self.note(Entry::Lost);
+            self.note(Entry::Lost { url, why });
         }
     }
 
@@ -321,21 +364,13 @@ impl Session {
         let Some(connection) = &mut self.connection else { return };
         let answers_read = connection.answers_read;
         let room = (connection.window + answers_read).saturating_sub(connection.changes_sent);
-        let unsent = self.changes.range(connection.next_sequence..).map(|(_, it)| it.clone());
-        let changes: Vec<_> = unsent.take(room as usize).collect();
-        let Some(last) = changes.last() else { return };
-        connection.changes_sent += changes.len() as u64;
-        connection.next_sequence = last.sequence + 1;
-        self.next_unsent = self.next_unsent.max(connection.next_sequence);
-        let timestamp = |it: &Change| self.timestamps.range(..=it.sequence).next_back();
-        let runs = changes.chunk_by(|one, next| timestamp(one) == timestamp(next));
-        let submits = runs.flat_map(|run| run.chunks(CHANGES_PER_SUBMIT)).map(|changes| Submit {
-            answers_read,
-            timestamp: timestamp(&changes[0]).map(|it| it.1.clone()).unwrap_or_default(),
-            changes: changes.to_vec(),
-        });
-        for submit in Vec::from_iter(submits) {
-            self.send(wire::encode(Kind::Submit(submit)));
+        let submits = self.changes.pack(connection.next_sequence, room as usize);
+        for change in submits.iter().flat_map(|submit| &submit.changes) {
+            connection.changes_sent += 1;
+            connection.next_sequence = change.sequence + 1;
+        }
+        for submit in submits {
+            self.send(wire::encode(Kind::Submit(Submit { answers_read, ..submit })));
         }
     }
 
@@ -354,6 +389,14 @@ impl Session {
 async fn receive(connection: &mut Option<Connection>) -> Option<Bytes> {
     match connection {
         Some(connection) => connection.link.receive().await,
-        None => std::future::pending().await,
+        None => pending().await,
+    }
+}
+
+async fn follow(redirection: &mut Option<Redirection>, hello: &Hello) -> Outcome {
+    let hello = |transfer| wire::encode(Kind::Hello(Hello { transfer, ..hello.clone() }));
+    match redirection {
+        Some(redirection) => redirection.outcome(hello).await,
+        None => pending().await,
     }
 }

@@ -1,31 +1,28 @@
-//! Finding a server, as "Losing a server" in `docs/protocol.md` advises.
+//! Dialling, as "Finding a server" in `docs/protocol.md` describes it.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
-
-use anyhow::Result;
-use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, rngs::StdRng};
 use tokio::task::JoinSet;
 
-use super::link::{Access, Link};
+use super::link::{Access, Greeted, Link};
 use crate::record::{MS, SECOND, now_us};
 
+const ATTEMPTS_AT_ONCE: usize = 3;
+/// How long an address is left alone after it has failed.
+const REST_US: u64 = 300 * MS;
+/// How often a search that is short of attempts looks for an address that has had its rest.
+const POLL_US: u64 = 50 * MS;
+
 pub(super) struct Search {
-    pub access: Access,
-    pub attempts: JoinSet<(String, Result<(Link, Bytes)>)>,
-    /// The servers of those attempts. None gets two.
-    pub trying: HashSet<String>,
-    pub detours: u32,
-    /// When another attempt may race those that are under way.
-    next_us: u64,
-    /// The end of the latest attempt's head start, once its socket is open.
-    head_start_us: Arc<AtomicU64>,
-    shunned_until_us: HashMap<String, u64>,
+    access: Access,
+    attempts: JoinSet<(String, Option<Greeted>)>,
+    /// The address of each attempt.
+    dialled: Vec<String>,
+    /// When one more attempt is added. `None` while there is no search.
+    extra_us: Option<u64>,
+    due_us: u64,
+    resting_until_us: HashMap<String, u64>,
     rng: StdRng,
 }
 
@@ -34,71 +31,80 @@ impl Search {
         Self {
             access,
             attempts: JoinSet::new(),
-            trying: HashSet::default(),
-            detours: 0,
-            next_us: 0,
-            head_start_us: Arc::default(),
-            shunned_until_us: HashMap::default(),
+            dialled: Vec::new(),
+            extra_us: None,
+            due_us: 0,
+            resting_until_us: HashMap::default(),
             rng,
         }
     }
 
-    /// Any server that isn't being tried, but for choice one that hasn't failed lately.
-    pub fn choose(&mut self) -> Option<String> {
-        if !self.attempts.is_empty() {
-            self.detours += 1;
-        }
-        let all: Vec<_> = self.access.urls.iter().filter(|it| !self.trying.contains(*it)).collect();
-        let sound: Vec<_> = all.iter().copied().filter(|url| !self.is_shunned(url)).collect();
-        let choice = if sound.is_empty() { &all } else { &sound }.choose(&mut self.rng);
-        self.next_us = now_us() + 50 * MS;
-        choice.map(|url| url.to_string())
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
-    /// An attempt has 300 ms, but a guess has only 50 ms to open its socket.
-    pub fn attempt(&mut self, url: String, hello: Bytes, is_guess: bool) {
-        if !self.trying.insert(url.clone()) {
-            return;
-        }
-        let until_us = now_us() + self.rng.random_range(300..350) * MS;
-        self.next_us = if is_guess { now_us() + 50 * MS } else { until_us };
-        self.head_start_us = Arc::default();
-        let (access, head_start_us) = (self.access.clone(), self.head_start_us.clone());
-        self.attempts.spawn(async move {
-            let on_open = || head_start_us.store(until_us, Relaxed);
-            let greeting = Link::greet(&access, &url, hello, on_open).await;
-            (url, greeting)
-        });
+    pub fn learn(&mut self, servers: Vec<String>) {
+        self.access.urls.extend(servers);
+        self.access.urls.sort();
+        self.access.urls.dedup();
     }
 
+    /// When [`Search::dial`] should next be called, if a connection is needed.
     pub fn due_us(&self) -> u64 {
-        if self.attempts.is_empty() {
-            self.next_us
-        } else {
-            self.next_us.max(self.head_start_us.load(Relaxed))
+        self.due_us
+    }
+
+    /// Starts the search, or adds the attempts that it is short of.
+    pub fn dial(&mut self) {
+        let now_us = now_us();
+        while self.dialled.len() < ATTEMPTS_AT_ONCE && self.attempt(false) {}
+        if now_us >= *self.extra_us.get_or_insert(now_us + SECOND)
+            && (self.attempt(false) || self.attempt(true))
+        {
+            self.extra_us = Some(now_us + SECOND);
+        }
+        self.due_us = now_us + POLL_US;
+    }
+
+    /// False if no address is free.
+    fn attempt(&mut self, may_repeat: bool) -> bool {
+        let is_rested = |url: &&String| self.resting_until_us.get(*url) < Some(&now_us());
+        let urls = self.access.urls.iter().filter(is_rested);
+        let free: Vec<_> = urls.filter(|url| may_repeat || !self.dialled.contains(url)).collect();
+        let Some(url) = free.choose(&mut self.rng).map(|url| url.to_string()) else { return false };
+        self.dialled.push(url.clone());
+        let access = self.access.clone();
+        self.attempts.spawn(async move { (url.clone(), Link::dial(access, url).await.ok()) });
+        true
+    }
+
+    /// Waits for an attempt to end, and returns its connection if it was greeted.
+    pub async fn outcome(&mut self) -> Option<Greeted> {
+        let Some(Ok((url, greeted))) = self.attempts.join_next().await else {
+            return std::future::pending().await;
+        };
+        if let Some(index) = self.dialled.iter().position(|it| *it == url) {
+            self.dialled.swap_remove(index);
+        }
+        if greeted.is_none() {
+            self.rest(url, 0);
+        }
+        greeted
+    }
+
+    /// Leaves a server that has failed alone, and all of them for as long as it has asked.
+    pub fn rest(&mut self, url: String, retry_after_ms: u32) {
+        self.resting_until_us.insert(url, now_us() + REST_US);
+        self.due_us = 0;
+        if retry_after_ms > 0 {
+            self.finish();
+            self.due_us = now_us() + u64::from(retry_after_ms + self.rng.random_range(0..100)) * MS;
         }
     }
 
-    /// Counts a detour, and asks again shortly.
-    pub fn turn_back(&mut self) {
-        self.detours += 1;
-        if self.attempts.is_empty() {
-            let pause_ms = self.rng.random_range(10..30) * u64::from(self.detours.min(10));
-            self.next_us = now_us() + pause_ms * MS;
-        }
-    }
-
-    pub fn shun(&mut self, url: String, retry_after_ms: u32) {
-        let period_us = (u64::from(retry_after_ms) * MS).max(2 * SECOND);
-        self.shunned_until_us.insert(url, now_us() + period_us);
-    }
-
-    pub fn is_shunned(&self, url: &str) -> bool {
-        self.shunned_until_us.get(url).is_some_and(|&until_us| now_us() < until_us)
-    }
-
+    /// Closes all attempts.
     pub fn finish(&mut self) {
-        (self.attempts, self.detours, self.next_us) = (JoinSet::new(), 0, 0);
-        self.trying.clear();
+        (self.attempts, self.extra_us, self.due_us) = (JoinSet::new(), None, 0);
+        self.dialled.clear();
     }
 }

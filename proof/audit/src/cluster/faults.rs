@@ -83,8 +83,15 @@ impl Cluster {
         let outcome = self.inflict(mishap, victim, others).await;
         let is_lasting = [Mishap::Flap, Mishap::TwoDown, Mishap::Amnesia, Mishap::Blackout];
         let end_us = if is_lasting.contains(&mishap) { now_us() } else { start_us };
-        if ![Mishap::None, Mishap::Drain].contains(&mishap) {
-            self.faults.push(Fault { start_us, end_us, what });
+        let victims = match mishap {
+            Mishap::TwoDown | Mishap::Amnesia | Mishap::Blackout => &[],
+            Mishap::Sever => &servers[..2],
+            _ => &servers[..1],
+        };
+        let victims = victims.iter().map(|&server| self.url(server)).collect();
+        if mishap != Mishap::None {
+            let is_drain = mishap == Mishap::Drain;
+            self.faults.push(Fault { start_us, end_us, what, victims, is_drain });
         }
         outcome?;
         self.await_ready().await

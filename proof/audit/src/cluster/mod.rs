@@ -115,14 +115,17 @@ impl Cluster {
     }
 
     async fn access(&self) -> Result<Access> {
-        let scheme = if self.plan.tls { "wss" } else { "ws" };
-        let url = |server| format!("{scheme}://{}", self.address(CLIENT_PORTS + server));
-        let urls = (0..self.servers.len()).map(url).collect();
+        let urls = (0..self.servers.len()).map(|server| self.url(server)).collect();
         if !self.plan.tls {
             return Access::new(urls, String::new(), None);
         }
         let authority = self.folder.path().join("authority.pem");
         Access::new(urls, self.token("service").await?, Some(&authority))
+    }
+
+    fn url(&self, server: usize) -> String {
+        let scheme = if self.plan.tls { "wss" } else { "ws" };
+        format!("{scheme}://{}", self.address(CLIENT_PORTS + server))
     }
 
     async fn token(&self, role: &str) -> Result<String> {

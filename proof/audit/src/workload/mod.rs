@@ -28,6 +28,7 @@ const HERD: usize = 250;
 /// More than the 8 writers that an object remembers for ever.
 const RIVALS: u64 = 12;
 const VANISHERS: u64 = 3;
+const LIARS: u64 = 1;
 const FIRST_OBJECT: u64 = 1000;
 const FIRST_AVATAR: u64 = 1 << 40;
 
@@ -52,6 +53,9 @@ pub struct Load {
     /// The round trip of the real network to the servers. It is not added, but viewers get time for it
     #[arg(long, value_name = "MS", default_value_t = 0)]
     pub real_round_trip: u16,
+    /// The percentage of viewers that ignore transfers, so that their frames go on being relayed
+    #[arg(long, value_name = "PERCENT", default_value_t = 25)]
+    pub relayed: u8,
     /// Chooses the routes, the changes and the faults' victims
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -84,7 +88,7 @@ pub async fn play(
 
     let herds = Herd::all(load);
     let walkers = load.viewers + load.fans;
-    let barrier = Barrier::new(herds.len() + (walkers + RIVALS + VANISHERS) as usize + 1);
+    let barrier = Barrier::new(herds.len() + (walkers + RIVALS + VANISHERS + LIARS) as usize + 1);
     let stage = Arc::new(Stage { access, world, load, is_stopping: false.into(), barrier });
     let mut players = JoinSet::new();
     for herd in herds {
@@ -98,6 +102,9 @@ pub async fn play(
     }
     for avatar in FIRST_AVATAR - VANISHERS..FIRST_AVATAR {
         players.spawn(walker::vanish(stage.clone(), avatar, fork(&mut rng)));
+    }
+    for avatar in FIRST_AVATAR - VANISHERS - LIARS..FIRST_AVATAR - VANISHERS {
+        players.spawn(walker::lie(stage.clone(), avatar, fork(&mut rng)));
     }
 
     attend(&mut clerk, disturbance).await;
@@ -127,6 +134,8 @@ impl Stage {
             access.distance.round_trip_us + u64::from(self.load.real_round_trip) * MS;
         let mut session = Session::new(access, avatar, fork(rng));
         session.note_round_trip(round_trip_us);
+        let percentile = StdRng::seed_from_u64(self.load.seed ^ avatar).random_range(0..100);
+        session.follows_transfers = percentile >= self.load.relayed;
         session
     }
 

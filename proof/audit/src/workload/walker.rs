@@ -1,4 +1,4 @@
-//! Viewers. They walk, teleport, log out and in, log in twice, and vanish.
+//! Viewers. They walk, teleport, log out and in, log in twice, vanish, and lie about their sets.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +8,14 @@ use tokio::task::JoinSet;
 
 use super::route::Route;
 use super::{FIRST_AVATAR, PATIENCE_US, Stage, fork, step, wait_until, whole};
-use crate::client::Session;
+use crate::client::{Lie, Session};
 use crate::record::{Ending, Log, MS, SECOND};
 use crate::wire::{Change, Read, change::Verb, request::Kind};
 
 const TICK_US: u64 = 100 * MS;
 const TICKS_PER_TELEPORT: u32 = 150;
 const TICKS_PER_LIFE: u32 = 500;
+const TICKS_PER_LIE: u32 = 20;
 
 /// One session of one avatar.
 struct Life {
@@ -116,4 +117,33 @@ pub(super) async fn vanish(stage: Arc<Stage>, id: u64, mut rng: StdRng) -> Vec<L
     // Or it might expire while the settled world is being read.
     session.submit(vec![Change::new(Verb::Delete, id)]);
     vec![vanished, stage.wind_down(session).await]
+}
+
+/// Logs in, walks a little, and comes back with a false Watch. Then it does so again.
+pub(super) async fn lie(stage: Arc<Stage>, avatar: u64, mut rng: StdRng) -> Vec<Log> {
+    let mut logs = Vec::new();
+    for lie in Lie::ALL.into_iter().cycle().take_while(|_| !stage.is_stopping()) {
+        let mut life = Life::new(&stage, avatar, fork(&mut rng));
+        if life.log_in().await {
+            for _ in 0..TICKS_PER_LIE {
+                life.step().await;
+            }
+            let is_ready = |it: &Session| it.is_answered() && it.holds_anything();
+            if wait_until(&mut life.session, PATIENCE_US, is_ready).await
+                && life.session.close.is_none()
+            {
+                life.session.start_lying(lie);
+                wait_until(&mut life.session, PATIENCE_US, |it| it.quiet_messages > 100).await;
+            }
+        } else {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        let ending = if life.session.is_answered() { Ending::Left } else { Ending::Stuck };
+        logs.push(life.session.end(ending));
+    }
+    // Or it might expire while the settled world is being read.
+    let mut session = stage.session(0, &mut rng);
+    session.submit(vec![Change::new(Verb::Delete, avatar)]);
+    logs.push(stage.wind_down(session).await);
+    logs
 }

@@ -1,5 +1,9 @@
 //! One short, honest record, and the ways to corrupt it that the check must notice.
 
+mod connections;
+
+use std::ops::Range;
+
 use prost::Message;
 use prost::encoding::encode_varint;
 
@@ -7,7 +11,7 @@ use super::report::Promise::{self, *};
 use super::{Scope, check};
 use crate::record::{Ending, Entry, Fault, Log, MS, Record};
 use crate::wire::{
-    self, Change, Close, Notice, Object, Place, Read, Reading, Scan, Scanned, Submit, Watch,
+    self, Change, Close, Notice, Object, Place, Read, Reading, Scan, Scanned, Submit,
 };
 use crate::wire::{change::Verb, close::Reason, request::Kind};
 use crate::world::World;
@@ -24,7 +28,7 @@ enum Told {
     Enter(At),
     Update(At),
     Leave,
-    /// The viewer changes server, holding the lamp and then its avatar.
+    /// The viewer gets a new view, in which its avatar has position 0 and the lamp 1.
     Move,
     Stopped(u32),
     Drop,
@@ -40,6 +44,10 @@ struct Story {
     stored: Vec<At>,
     close: Option<Reason>,
     faults: Vec<Fault>,
+    /// Whatever else is in the viewer's record.
+    extras: Vec<(u64, Entry)>,
+    /// When the viewer's server says nothing.
+    silence_ms: Range<u64>,
     /// The viewer's and the writer's. The writer's session starts with its first change.
     round_trips_ms: [u64; 2],
 }
@@ -63,6 +71,8 @@ impl Story {
             stored: vec![(4, 30_000)],
             close: None,
             faults: vec![],
+            extras: vec![],
+            silence_ms: 0..0,
             round_trips_ms: [0, 0],
         }
     }
@@ -83,16 +93,17 @@ impl Story {
             (9000, Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 2, region: 0 })))),
             (9010, received(Notice { scans, ..Notice::default() }, &[])),
         ]);
-        log(0, self.round_trips_ms[1], entries)
+        log(0, self.round_trips_ms[1], 0..0, entries)
     }
 
-    fn viewer(&self) -> Log {
+    fn viewer(&mut self) -> Log {
         let mut entries = vec![(0, submit(AVATAR, Verb::Login, 0)), (10, answer(1, 1))];
         entries.push((20, frame(AVATAR, Told::Enter((1, 0)))));
         entries.extend(self.told.iter().map(|&(at_ms, told)| (at_ms, frame(LAMP, told))));
         let close = self.close.map(|reason| Close { reason: reason.into(), ..Close::default() });
         entries.push((9000, received(Notice { close, ..Notice::default() }, &[])));
-        log(AVATAR, self.round_trips_ms[0], entries)
+        entries.append(&mut self.extras);
+        log(AVATAR, self.round_trips_ms[0], self.silence_ms.clone(), entries)
     }
 }
 
@@ -101,8 +112,14 @@ fn at_us(at_ms: u64) -> u64 {
 }
 
 /// Adds signs of life, and puts all in order.
-fn log(avatar: u64, round_trip_ms: u64, mut entries: Vec<(u64, Entry)>) -> Log {
-    entries.extend((0..9000).step_by(200).map(|at_ms| (at_ms, received(Notice::default(), &[]))));
+fn log(
+    avatar: u64,
+    round_trip_ms: u64,
+    silence_ms: Range<u64>,
+    mut entries: Vec<(u64, Entry)>,
+) -> Log {
+    let moments = (0..9000).step_by(200).filter(|at_ms| !silence_ms.contains(at_ms));
+    entries.extend(moments.map(|at_ms| (at_ms, received(Notice::default(), &[]))));
     entries.sort_by_key(|entry| entry.0);
     entries.insert(0, (0, Entry::RoundTripUs(round_trip_ms * MS)));
     let entries = entries.into_iter().map(|(at_ms, entry)| (at_us(at_ms), entry)).collect();
@@ -129,21 +146,19 @@ fn answer(sequence: u64, outcome: i64) -> Entry {
 /// The id is its own handle.
 fn frame(id: u64, told: Told) -> Entry {
     let varints = match told {
-        Told::Move => {
-            let watch = Watch { held_ids: vec![LAMP, AVATAR], ..Watch::default() };
-            return Entry::Sent(wire::encode(Kind::Watch(watch)));
-        }
+        Told::Move => vec![1, 0, 0, 0, 0, 0],
         Told::Stopped(region) => {
             return received(Notice { stopped_regions: vec![region], ..Notice::default() }, &[]);
         }
-        Told::Drop => vec![1, 1, 0, 0, 0, 0, 0],
+        Told::Drop => vec![1, 1, 1, 0, 0, 0, 0],
         Told::Leave => vec![1, 0, 1, id, 0, 0, 0],
         Told::Update((version, x)) => vec![1, 0, 0, 0, 0, 1, 3, id, version, x.into(), 0],
         Told::Enter((version, x)) => {
             [&[1, 0, 0, 0, 1, id, id, version, x.into(), 0, 0, 1000][..], &[0; 8]].concat()
         }
     };
-    received(Notice::default(), &varints)
+    let renumber = matches!(told, Told::Move);
+    received(Notice { floor: "floor".into(), renumber, ..Notice::default() }, &varints)
 }
 
 fn received(notice: Notice, frame: &[u64]) -> Entry {
@@ -169,8 +184,12 @@ fn expect(broken: &[Promise], corrupt: impl FnOnce(&mut Story)) {
 }
 
 fn fault_at(at_ms: i64) -> Fault {
+    described_fault_at(at_ms, "a kill")
+}
+
+fn described_fault_at(at_ms: i64, what: &str) -> Fault {
     let at_s = (START_MS as i64 + at_ms) as f64 / 1000.0;
-    format!("{at_s} {at_s} a kill").parse().unwrap()
+    format!("{at_s} {at_s} {what}").parse().unwrap()
 }
 
 #[test]

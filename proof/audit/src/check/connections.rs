@@ -1,0 +1,143 @@
+//! Whether a session's connections kept to the order of the protocol, spoke often, and lasted.
+
+use super::report::{Promise, Report};
+use super::transcript::Transcript;
+use crate::record::{Entry, MS, SECOND};
+use crate::wire::{self, MIN_WINDOW, Notice, PROTOCOL};
+
+/// The promised 250 ms, and some for the network and for this program's own reading.
+const SILENCE_US: u64 = 350 * MS;
+/// The promised 10 s, and a tenth more, since the schema says "about".
+const TIMESTAMP_US: u64 = 11 * SECOND;
+
+pub(super) struct Connections<'a> {
+    transcript: &'a Transcript<'a>,
+    report: &'a Report,
+    url: &'a str,
+    heard_us: Option<u64>,
+    timestamp_us: Option<u64>,
+    awaits_welcome: bool,
+    /// Whether it has sent a Watch that no frame has answered yet.
+    awaits_view: bool,
+    was_offered_transfer: bool,
+}
+
+impl<'a> Connections<'a> {
+    pub fn new(transcript: &'a Transcript<'a>, report: &'a Report) -> Self {
+        Self {
+            transcript,
+            report,
+            url: "",
+            heard_us: None,
+            timestamp_us: None,
+            awaits_welcome: false,
+            awaits_view: false,
+            was_offered_transfer: false,
+        }
+    }
+
+    pub fn check(mut self) {
+        let log = self.transcript.log;
+        for &(at_us, ref entry) in &log.entries {
+            match entry {
+                Entry::Greeted { url, message } => {
+                    // The server has yet to get the Hello, and its first word has to come back.
+                    (self.heard_us, self.awaits_view) = (Some(at_us + log.round_trip_us()), true);
+                    self.check_greeting(url, message.clone(), at_us);
+                    self.report.tally("connections", 1);
+                }
+                // A transfer has no gap, so the silence is counted straight through it.
+                Entry::Transferred { url, message } => {
+                    self.check_greeting(url, message.clone(), at_us);
+                    self.report.tally("transfers", 1);
+                }
+                Entry::Received(message) => {
+                    let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
+                    self.check_silence(&notice, at_us);
+                    self.check_order(&notice, !frame.is_empty(), at_us);
+                    self.check_redirect(&notice, at_us);
+                }
+                Entry::Lost { url, why } => {
+                    self.heard_us = None;
+                    self.report.disconnected(url, at_us, || self.describe(url, why));
+                }
+                Entry::Stayed(_) => self.report.tally("redirects that came to nothing", 1),
+                Entry::Scheduled(_) | Entry::Sent(_) | Entry::RoundTripUs(_) | Entry::Lied(_) => {}
+            }
+        }
+    }
+
+    fn check_greeting(&mut self, url: &'a str, message: bytes::Bytes, at_us: u64) {
+        (self.url, self.timestamp_us) = (url, Some(at_us));
+        (self.awaits_welcome, self.was_offered_transfer) = (true, false);
+        let (notice, frame) = wire::split(message).unwrap_or_default();
+        let greeting = notice.greeting.as_ref();
+        let is_right = greeting.is_some_and(|it| it.protocol == PROTOCOL && !it.ticket.is_empty());
+        if !is_right || notice.timestamp.is_empty() || !frame.is_empty() {
+            self.broken(Promise::Protocol, at_us, &format!("began with {notice:?}"));
+        }
+    }
+
+    fn check_silence(&mut self, notice: &Notice, at_us: u64) {
+        let silence_us = self.heard_us.replace(at_us).map_or(0, |it| at_us.saturating_sub(it));
+        if silence_us > SILENCE_US {
+            self.broken(Promise::Silent, at_us, &format!("was silent for {} ms", silence_us / MS));
+        }
+        if !notice.timestamp.is_empty() {
+            self.timestamp_us = Some(at_us);
+        } else if self.timestamp_us.take_if(|it| at_us > *it + TIMESTAMP_US).is_some() {
+            self.broken(Promise::Silent, at_us, "is overdue with a timestamp");
+        }
+    }
+
+    fn check_order(&mut self, notice: &Notice, has_frame: bool, at_us: u64) {
+        let welcome = notice.welcome.as_ref();
+        let has_answers = notice.answered.len() + notice.readings.len() + notice.scans.len() > 0;
+        let is_unwelcomed = self.awaits_welcome && welcome.is_none();
+        let is_unfit = |it: &wire::Welcome| {
+            it.ticket.is_empty() || it.world.is_none() || it.window < MIN_WINDOW || it.features != 0
+        };
+        for (is_wrong, what) in [
+            (notice.greeting.is_some(), "sent a second Greeting"),
+            (welcome.is_some() && !self.awaits_welcome, "sent a second Welcome"),
+            (welcome.is_some_and(is_unfit), "sent an unfit Welcome"),
+            (is_unwelcomed && (has_answers || has_frame), "served it before the Welcome"),
+            (notice.answered.len() != notice.outcomes.len(), "sent answers that don't pair up"),
+            (has_frame && notice.floor.is_empty(), "sent a frame without a floor"),
+            (has_frame && self.awaits_view && !notice.renumber, "began without `renumber`"),
+            (notice.renumber && !has_frame, "sent `renumber` without a frame"),
+            (notice.moved && !self.was_offered_transfer, "sent `moved`, but no transfer"),
+        ] {
+            if is_wrong {
+                self.broken(Promise::Protocol, at_us, what);
+            }
+        }
+        if notice.renumber && !self.awaits_view {
+            self.report.tally("new views without a Watch", 1);
+        }
+        self.awaits_welcome = is_unwelcomed;
+        self.awaits_view &= !has_frame;
+    }
+
+    /// A client may ignore a transfer. Any other Redirect costs it a new connection.
+    fn check_redirect(&mut self, notice: &Notice, at_us: u64) {
+        let Some(redirect) = &notice.redirect else { return };
+        if redirect.transfer.is_empty() {
+            self.report.tally("redirects without a transfer", 1);
+            let evidence = || self.describe(self.url, &format!("sent {redirect:?}"));
+            self.report.disconnected(self.url, at_us, evidence);
+        } else {
+            self.was_offered_transfer = true;
+            self.report.tally("offers of a transfer", 1);
+        }
+    }
+
+    fn broken(&self, promise: Promise, at_us: u64, what: &str) {
+        self.report.broken(promise, at_us, || self.describe(self.url, what));
+    }
+
+    fn describe(&self, url: &str, what: &str) -> String {
+        let Transcript { session, log, .. } = self.transcript;
+        format!("session {session} (avatar {}): {url} {what}", log.avatar)
+    }
+}
