@@ -20,6 +20,8 @@ pub enum Event {
     Leave,
     /// A leave of something that the viewer brought from another view.
     Drop,
+    /// A rebind that repeats the version held. It is no update, but its state must be right.
+    Repeat,
 }
 
 #[derive(Default)]
@@ -71,13 +73,18 @@ impl Sight {
             let id = self.take_position(head / 4)?;
             self.bind(reader.varint()?, id)?;
             let held = self.set.get_mut(&id).context("a rebind out of the set")?;
+            let held_version = held.version;
             match head % 4 {
                 0 => continue,
                 1 => *held = State { data: held.data.clone(), ..reader.state()? },
                 2 => *held = reader.state_and_data()?,
                 _ => bail!("a carry of 3"),
             }
-            tell(Event::Update, id, held);
+            tell(
+                if held.version == held_version { Event::Repeat } else { Event::Update },
+                id,
+                held,
+            );
         }
         for _ in 0..reader.varint()? {
             let (handle, id, state) =

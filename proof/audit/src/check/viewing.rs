@@ -110,7 +110,7 @@ impl<'a> Viewing<'a> {
         let trace = self.traces.entry(id).or_default();
         let floor = trace.floor;
         trace.floor = floor.max(deletion.unwrap_or(state.version));
-        if event != Event::Update {
+        if !matches!(event, Event::Update | Event::Repeat) {
             trace.crossed_us = at_us;
         }
         if is_leave {

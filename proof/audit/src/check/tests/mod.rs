@@ -32,6 +32,8 @@ enum Told {
     Move,
     Stopped(u32),
     Drop,
+    /// The lamp, at position 1, gets its handle back along with a state.
+    Rebind(At),
 }
 
 /// An avatar stands at 0. A lamp is put down at 10 m, and moved to 20 m, 50 m and 30 m, a second apart.
@@ -151,6 +153,9 @@ fn frame(id: u64, told: Told) -> Entry {
             return received(Notice { stopped_regions: vec![region], ..Notice::default() }, &[]);
         }
         Told::Drop => vec![1, 1, 1, 0, 0, 0, 0],
+        Told::Rebind((version, x)) => {
+            [&[1, 0, 0, 1, 4 + 1, id, version, x.into(), 0, 0, 1000][..], &[0; 8]].concat()
+        }
         Told::Leave => vec![1, 0, 1, id, 0, 0, 0],
         Told::Update((version, x)) => vec![1, 0, 0, 0, 0, 1, 3, id, version, x.into(), 0],
         Told::Enter((version, x)) => {
@@ -358,6 +363,17 @@ fn a_version_that_has_yet_to_be_written_is_no_cause_for_a_leave() {
 #[test]
 fn an_update_must_not_repeat_the_version_held() {
     expect(&[Order], |it| it.told.insert(2, (2600, Told::Update((2, 20_000)))));
+}
+
+#[test]
+fn a_rebind_may_repeat_the_version_held_but_not_alter_it_or_go_back() {
+    for (state, broken) in
+        [((2, 20_000), &[][..]), ((2, 20_001), &[WrongState]), ((1, 10_000), &[Order, Stale])]
+    {
+        expect(broken, |it| {
+            it.told.splice(2..2, [(2600, Told::Move), (2601, Told::Rebind(state))]);
+        });
+    }
 }
 
 #[test]
