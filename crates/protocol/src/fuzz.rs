@@ -49,7 +49,7 @@ fn notices() {
     fuzz_decoder("notices", Grammar::Varints, &messages_for(decode), decode);
 }
 
-/// An input is a connection's frames, each after its length. An empty one changes connection.
+/// An input is a connection's frames, each after its length. An empty one stands for a `renumber`.
 /// The bots' skimmer must agree with the set on whatever the set accepts.
 #[test]
 fn frames() {
@@ -73,7 +73,7 @@ fn frames() {
     };
     let encode = |story: &str| {
         let frames = story.lines().filter_map(|line| match line {
-            "resume" => Some(Vec::new()),
+            "renumber" => Some(Vec::new()),
             _ => line.strip_prefix("frame ").map(unhex),
         });
         let mut input = Vec::new();

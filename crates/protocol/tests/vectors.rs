@@ -50,7 +50,7 @@ fn frames_do_what_the_vectors_say() -> std::fmt::Result {
         writeln!(played, "{line}")?;
         if line.starts_with("story") {
             set = Set::default();
-        } else if line == "resume" {
+        } else if line == "renumber" {
             let (ids, versions) = set.renumber();
             for (id, version) in ids.iter().zip(versions) {
                 writeln!(played, "  held {id} v{version}")?;
@@ -80,16 +80,12 @@ fn requests_are_encoded_as_the_vectors_say() {
         ticket: vec![1, 2],
         avatar: ObjectId::MAX.0,
         near: Some(POSE.place.into()),
-        detours: 2,
-        next_sequence: 300,
+        transfer: Vec::new(),
+        features: 0,
     };
-    let watch = wire::Watch {
-        floor: vec![4],
-        held_ids: vec![1, 1 << 40],
-        held_versions: vec![200, 1],
-        budget_bytes_per_s: 50_000,
-        next_sequence: 301,
-    };
+    let transfer = wire::Hello { transfer: vec![9, 8], ..hello.clone() };
+    let watch =
+        wire::Watch { floor: vec![4], held_ids: vec![1, 1 << 40], held_versions: vec![200, 1] };
     let zeros = Patch { size_mm: Some(0), data: Some([][..].into()), ..Patch::default() };
     let edits = [
         (Edit::Login(POSE, [5][..].into()), None),
@@ -100,20 +96,24 @@ fn requests_are_encoded_as_the_vectors_say() {
     let changes = (1..).zip(edits).map(|(sequence, (edit, expected))| {
         wire::Change::new(sequence, &Change { id: ObjectId(7), edit, expected })
     });
+    let submit = wire::Submit {
+        answers_read: 8,
+        changes: changes.collect(),
+        timestamp: vec![3, 4],
+        resent: true,
+    };
     for (name, kind) in [
         ("hello", Kind::Hello(hello)),
+        ("hello_with_transfer", Kind::Hello(transfer)),
         ("watch", Kind::Watch(watch)),
-        (
-            "submit",
-            Kind::Submit(wire::Submit {
-                answers_read: 8,
-                changes: changes.collect(),
-                ..Default::default()
-            }),
-        ),
+        ("first_watch", Kind::Watch(wire::Watch::default())),
+        ("submit", Kind::Submit(submit)),
+        ("empty_submit", Kind::Submit(wire::Submit { answers_read: 300, ..Default::default() })),
         ("read", Kind::Read(wire::Read { request: 1, id: 7 })),
         ("scan", Kind::Scan(wire::Scan { request: 2, region: 0 })),
         ("set_budget", Kind::SetBudget(wire::SetBudget { bytes_per_s: 0 })),
+        ("pong", Kind::Pong(wire::Pong { ping: u32::MAX })),
+        ("renew", Kind::Renew(wire::Renew { token: "jéton".to_owned() })),
     ] {
         check(name, &wire::Request { kind: Some(kind) }.encode_to_vec());
     }
@@ -127,10 +127,17 @@ fn notices_are_encoded_as_the_vectors_say() {
     let object = wire::Object::from(&object);
     let forbidden = wire::Refusal::Forbidden.into();
     let reason = wire::close::Reason::Busy.into();
+    let urls = vec!["ws://b".to_owned(), "ws://c".to_owned()];
     let mut everything = Notice {
         floor: vec![4],
-        welcome: Some(wire::Welcome { ticket: vec![1, 2], world, window: 4096, copies: 3 }),
-        redirect: Some(wire::Redirect { url: "ws://b".to_owned() }),
+        welcome: Some(wire::Welcome {
+            ticket: vec![1, 2],
+            world,
+            window: 4096,
+            copies: 3,
+            features: 0,
+        }),
+        redirect: Some(wire::Redirect { urls: urls.clone(), transfer: vec![9, 8] }),
         close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),
         readings: vec![
             wire::Reading { request: 1, refusal: 0, object: Some(object.clone()) },
@@ -146,14 +153,22 @@ fn notices_are_encoded_as_the_vectors_say() {
         }],
         throttled: Some(false),
         stopped_regions: vec![0, 5],
-        servers: vec!["ws://b".to_owned(), "ws://c".to_owned()],
+        servers: urls,
         pushed_back: Some(true),
+        timestamp: vec![3, 4],
+        renumber: true,
+        ping: u32::MAX,
+        moved: true,
         ..Notice::default()
     };
     everything.push_answer(300, Ok(Version(1 << 40)));
     everything.push_answer(1, Err(Refusal::BadId));
     everything.push_answer(2, Err(Refusal::Forgotten));
-    for (name, notice) in [("sign_of_life", Notice::default()), ("everything", everything)] {
+    let greeting = Some(wire::Greeting { protocol: PROTOCOL, ticket: vec![1, 2] });
+    let greeting = Notice { greeting, timestamp: vec![3, 4], ..Notice::default() };
+    for (name, notice) in
+        [("sign_of_life", Notice::default()), ("greeting", greeting), ("everything", everything)]
+    {
         let mut message = Vec::new();
         join_notice(&notice, &mut message);
         check(name, &message);

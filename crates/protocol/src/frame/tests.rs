@@ -56,7 +56,7 @@ fn the_documented_example_is_what_is_written() {
 }
 
 #[test]
-fn a_resumed_set_is_sent_only_the_difference() {
+fn a_renumbered_set_is_sent_only_the_difference() {
     let (gone, same, moved) = (cup(1), cup(2), Object { version: Version(9), ..cup(3) });
     let first = Frame { enters: &[(0, &cup(3)), (1, &same), (2, &gone)], ..Frame::default() };
     let (mut set, mut skimmer) = (holding(first.enters), Skimmer::default());
