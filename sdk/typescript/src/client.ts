@@ -1,8 +1,9 @@
 import { isWhole, normalised } from "./changes.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
+import type { Options } from "./options.js";
 import * as requests from "./requests.js";
-import { type Options, Session } from "./session.js";
+import { Session } from "./session.js";
 import type { Change, Condition, NewObject, Patch, Scan, World, WorldObject } from "./world.js";
 import { isOnLand } from "./world.js";
 
@@ -50,10 +51,10 @@ export class Client {
 
   /** The land, the threshold and the grace period, once connected. */
   get world(): World | undefined {
-    return this.#session.welcome?.world;
+    return this.#session.world;
   }
 
-  /** The address of the server in use, unless the client is between servers. */
+  /** The address of the server that the client is connected to, unless it is between servers. */
   get server(): string | undefined {
     return this.#session.url;
   }
@@ -90,9 +91,9 @@ export class Client {
     this.#session.setBudget(bytesPerS);
   }
 
-  /** Replaces the token for later connections. Call it at least 10 s before the old one expires. */
+  /** Replaces the token with a newer one that has the same claims, before the old one expires. */
   setToken(token: string): void {
-    this.#session.token = token;
+    this.#session.setToken(token);
   }
 
   /** Deletes the avatar, if there is one, and disconnects. */

@@ -14,7 +14,6 @@ export interface Socket {
 export const platform = { openSocket: (url: string): Socket => new WebSocket(url) };
 
 export interface ConnectionEvents {
-  opened(connection: Connection): void;
   message(connection: Connection, message: Uint8Array): void;
   broke(connection: Connection, problem: string): void;
 }
@@ -37,7 +36,6 @@ export class Connection {
       return;
     }
     this.#socket.binaryType = "arraybuffer";
-    this.#socket.addEventListener("open", () => this.#isClosed || events.opened(this));
     this.#socket.addEventListener("message", ({ data }: { data: ArrayBuffer }) => {
       if (!this.#isClosed) events.message(this, new Uint8Array(data));
     });

@@ -9,7 +9,7 @@ export interface ClientEvents extends SetEvents {
   connected(url: string): void;
   /** The server is gone or silent. The set is kept, and grows old until the next `connected`. */
   lost(): void;
-  /** A server would not serve the session for now. Others are being tried. */
+  /** A server would not serve the session for now. Another try will follow. */
   turnedAway(reason: CloseReason, retryAfterMs: number): void;
   /** Whether distant objects are being slowed to fit the budget. */
   throttled(isThrottled: boolean): void;

@@ -13,7 +13,7 @@ export {
 } from "./errors.js";
 export type { ClientEvents } from "./events.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
-export type { Options } from "./session.js";
+export type { Options } from "./options.js";
 export type {
   Condition,
   NewObject,

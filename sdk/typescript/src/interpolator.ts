@@ -1,7 +1,7 @@
 import type { Client } from "./client.js";
 import type { Pose, WorldObject } from "./world.js";
 
-/** Updates come once a tick at most, which is this long. */
+/** The usual time between updates. Glides are no shorter, even where frames come faster. */
 const TICK_MS = 100;
 /** Glides last a little longer than the gap between updates, so that a late one causes no halt. */
 const SLACK = 1.25;

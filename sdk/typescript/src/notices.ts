@@ -27,12 +27,20 @@ export interface Notice {
   servers: string[];
   pushedBack?: boolean;
   timestamp?: Uint8Array;
+  renumber?: boolean;
+  ping?: number;
+  greeting?: Greeting;
+  moved?: boolean;
 }
 
 /** What came of the change, read or scan with this number. */
 export interface Answer<T> {
   number: number;
   outcome: T | Refusal;
+}
+
+export interface Greeting {
+  ticket: Uint8Array;
 }
 
 export interface Welcome {
@@ -43,7 +51,8 @@ export interface Welcome {
 }
 
 export interface Redirect {
-  url: string;
+  urls: string[];
+  transfer?: Uint8Array;
 }
 
 export interface Close {
@@ -72,6 +81,10 @@ export function readNotice(message: Reader): Notice {
     11: (field) => notice.servers.push(field.string()),
     12: (field) => (notice.pushedBack = field.varint() !== 0),
     13: (field) => (notice.timestamp = field.bytes()),
+    14: (field) => (notice.renumber = field.varint() !== 0),
+    15: (field) => (notice.ping = field.varint()),
+    16: (field) => (notice.greeting = readGreeting(field)),
+    17: (field) => (notice.moved = field.varint() !== 0),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];
@@ -79,6 +92,12 @@ export function readNotice(message: Reader): Notice {
     return { number, outcome: zigzag % 2 === 0 ? zigzag / 2 : refusalOf((zigzag + 1) / 2) };
   });
   return notice;
+}
+
+function readGreeting(message: Reader): Greeting {
+  const greeting = { ticket: NO_BYTES };
+  message.fields({ 2: (field) => (greeting.ticket = field.bytes()) });
+  return greeting;
 }
 
 function readWelcome(message: Reader): Welcome {
@@ -102,8 +121,11 @@ function readWelcome(message: Reader): Welcome {
 }
 
 function readRedirect(message: Reader): Redirect {
-  const redirect = { url: "" };
-  message.fields({ 1: (field) => (redirect.url = field.string()) });
+  const redirect: Redirect = { urls: [] };
+  message.fields({
+    1: (field) => redirect.urls.push(field.string()),
+    2: (field) => (redirect.transfer = field.bytes()),
+  });
   return redirect;
 }
 

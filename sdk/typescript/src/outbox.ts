@@ -7,14 +7,14 @@ interface Waiting<T> {
   subject: string;
   /** The last one that had been read when it was first sent. */
   timestamp?: Uint8Array;
+  /** Whether it has been on an earlier connection. */
+  isResent: boolean;
   resolve(value: T): void;
   reject(error: Error): void;
 }
 
 /** Numbered requests of one kind, kept until answered, to be sent again on each new connection. */
 export class Outbox<T> {
-  /** The highest number that was ever put on a connection. */
-  highestSent = 0;
   /** The last timestamp that a server sent. */
   timestamp?: Uint8Array;
   #lastNumber = 0;
@@ -29,17 +29,17 @@ export class Outbox<T> {
   push(subject: string, encode: (number: number) => Encoded): Promise<T> {
     const number = ++this.#lastNumber;
     return new Promise((resolve, reject) => {
-      this.#unsent.set(number, { encoded: encode(number), subject, resolve, reject });
+      const encoded = encode(number);
+      this.#unsent.set(number, { encoded, subject, isResent: false, resolve, reject });
     });
   }
 
   /** The requests to send now, in order, so that at most `window` are in flight. */
-  *take(window: number): Generator<Pick<Waiting<T>, "encoded" | "timestamp">> {
+  *take(window: number): Generator<Pick<Waiting<T>, "encoded" | "timestamp" | "isResent">> {
     for (const [number, waiting] of this.#unsent) {
       if (this.#inFlight.size >= window) return;
       this.#unsent.delete(number);
       this.#inFlight.set(number, waiting);
-      this.highestSent = Math.max(this.highestSent, number);
       waiting.timestamp ??= this.timestamp;
       yield waiting;
     }
@@ -47,6 +47,7 @@ export class Outbox<T> {
 
   /** Starts again from the oldest unanswered request, for a new connection. */
   rewind(): void {
+    for (const waiting of this.#inFlight.values()) waiting.isResent = true;
     this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
     this.#inFlight.clear();
   }

@@ -4,31 +4,36 @@ const LONGEST_BENEFIT_MS = 60_000;
 
 /** Tells a server that has failed from one that is still sending. */
 export class Pulse {
-  #welcomed = performance.now();
-  #heard = this.#welcomed;
-  /** For this long after its Welcome, a connection isn't taken for silent. */
+  #greeted = performance.now();
+  #heard = this.#greeted;
+  /** For this long after its Greeting, a connection isn't taken for silent. */
   #benefitMs = SILENCE_MS;
+  #isSilent = false;
   #onSilence: () => void;
   #timer?: ReturnType<typeof setTimeout>;
 
   /**
-   * The pulse of a connection that was just welcomed, in place of one that fell `silent`, if so.
+   * The pulse of a connection that was just greeted, in place of `old` if there is one.
    *
    * A WebSocket shows only whole messages, so a long one on a slow link looks like silence, and
    * the next server would be asked for the same. So each connection that falls silent straight
-   * after its Welcome doubles the time that the next one gets.
+   * after its Greeting doubles the time that the next one gets.
    */
-  constructor(silent: Pulse | undefined, onSilence: () => void) {
-    if (silent && silent.#heard - silent.#welcomed < SILENCE_MS) {
-      this.#benefitMs = Math.min(2 * silent.#benefitMs, LONGEST_BENEFIT_MS);
+  constructor(old: Pulse | undefined, onSilence: () => void) {
+    if (old && old.#isSilent && old.#heard - old.#greeted < SILENCE_MS) {
+      this.#benefitMs = Math.min(2 * old.#benefitMs, LONGEST_BENEFIT_MS);
     }
-    this.#onSilence = onSilence;
+    this.#onSilence = () => {
+      this.#isSilent = true;
+      onSilence();
+    };
+    this.hear();
   }
 
   hear(): void {
     this.stop();
-    this.#heard = performance.now();
-    const benefitLeftMs = this.#welcomed + this.#benefitMs - this.#heard;
+    [this.#heard, this.#isSilent] = [performance.now(), false];
+    const benefitLeftMs = this.#greeted + this.#benefitMs - this.#heard;
     this.#timer = setTimeout(this.#onSilence, Math.max(SILENCE_MS, benefitLeftMs));
   }
 

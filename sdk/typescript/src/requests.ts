@@ -2,7 +2,7 @@
 
 import type { Change, Place } from "./world.js";
 
-const PROTOCOL = 1;
+const PROTOCOL = 2;
 const VERBS = { update: 0, create: 1, login: 2, delete: 3 };
 const utf8 = new TextEncoder();
 
@@ -14,15 +14,19 @@ export interface Hello {
   ticket: Uint8Array;
   avatar: number;
   near: Place | undefined;
-  detours: number;
-  nextSequence: number;
+  transfer: Uint8Array | undefined;
 }
 
 export interface Watch {
   floor: Uint8Array;
   held: readonly { id: number; version: number }[];
-  budgetBytesPerS: number;
-  nextSequence: number;
+}
+
+/** Changes that share a timestamp, and are all new or all resent. */
+export interface Submit {
+  changes: Encoded[];
+  timestamp: Uint8Array | undefined;
+  isResent: boolean;
 }
 
 export function hello(it: Hello): Encoded {
@@ -32,21 +36,14 @@ export function hello(it: Hello): Encoded {
     ...bytes(3, it.ticket),
     ...number(4, it.avatar),
     ...(it.near ? triple(5, it.near.x, it.near.y, it.near.z) : []),
-    ...number(6, it.detours),
-    ...number(7, it.nextSequence),
+    ...bytes(6, it.transfer ?? []),
   ]);
 }
 
 export function watch(it: Watch): Encoded {
   const ids = it.held.flatMap(({ id }) => varint(id));
   const versions = it.held.flatMap(({ version }) => varint(version));
-  return message(2, [
-    ...bytes(1, it.floor),
-    ...bytes(2, ids),
-    ...bytes(3, versions),
-    ...number(4, it.budgetBytesPerS),
-    ...number(5, it.nextSequence),
-  ]);
+  return message(2, [...bytes(1, it.floor), ...bytes(2, ids), ...bytes(3, versions)]);
 }
 
 /** One change, as a field of a Submit. */
@@ -64,8 +61,13 @@ export function change(sequence: number, it: Change): Encoded {
   ]);
 }
 
-export function submit(answersRead: number, changes: Encoded[], timestamp?: Uint8Array): Encoded {
-  return message(3, [...number(1, answersRead), ...changes.flat(), ...bytes(3, timestamp ?? [])]);
+export function submit(answersRead: number, it: Submit): Encoded {
+  return message(3, [
+    ...number(1, answersRead),
+    ...it.changes.flat(),
+    ...bytes(3, it.timestamp ?? []),
+    ...number(4, Number(it.isResent)),
+  ]);
 }
 
 export function read(request: number, id: number): Encoded {
@@ -78,6 +80,14 @@ export function scan(request: number, region: number): Encoded {
 
 export function setBudget(bytesPerS: number): Encoded {
   return message(6, number(1, bytesPerS));
+}
+
+export function pong(ping: number): Encoded {
+  return message(7, number(1, ping));
+}
+
+export function renew(token: string): Encoded {
+  return message(8, bytes(1, utf8.encode(token)));
 }
 
 function varint(value: number): Encoded {

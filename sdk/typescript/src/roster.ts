@@ -2,12 +2,9 @@
 const FIRST_REST_MS = 100;
 /** Short, so that a cluster that comes back has its clients back within a second. */
 const LONGEST_REST_MS = 600;
-/** For this long after a server fails, the others may still be sending clients to it. */
-const SUSPICION_MS = 2000;
 const MAX_FAILURES = 64;
 
 interface Failure {
-  at: number;
   restsUntil: number;
   inARow: number;
 }
@@ -30,24 +27,18 @@ export class Roster {
     this.#learned = drawn.sort((a, b) => a.lot - b.lot).map(({ url }) => url);
   }
 
-  /** Notes a failure. The server is left alone for at least `retryAfterMs`. */
-  blame(url: string, problem: string, retryAfterMs = 0): void {
+  /** Notes a failure. The server is left alone for a while. */
+  blame(url: string, problem: string): void {
     const inARow = (this.#failures.get(url)?.inARow ?? -1) + 1;
-    const restMs = Math.max(Math.min(FIRST_REST_MS * 2 ** inARow, LONGEST_REST_MS), retryAfterMs);
-    const at = performance.now();
+    const restMs = Math.min(FIRST_REST_MS * 2 ** inARow, LONGEST_REST_MS);
     this.lastProblem = `${url}: ${problem}`;
     this.forgive(url);
-    this.#failures.set(url, { at, restsUntil: at + jittered(restMs), inARow });
+    this.#failures.set(url, { restsUntil: performance.now() + jittered(restMs), inARow });
     if (this.#failures.size > MAX_FAILURES) this.forgive(this.#failures.keys().next().value!);
   }
 
   forgive(url: string): void {
     this.#failures.delete(url);
-  }
-
-  isSuspect(url: string): boolean {
-    const failure = this.#failures.get(url);
-    return !!failure && performance.now() < Math.max(failure.restsUntil, failure.at + SUSPICION_MS);
   }
 
   /** The server that has gone longest without failing, of those that are rested and free. */

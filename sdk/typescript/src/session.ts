@@ -1,4 +1,4 @@
-import { Connection, platform, type Socket } from "./connection.js";
+import { Connection, platform } from "./connection.js";
 import { Dialer } from "./dialer.js";
 import {
   ClosedError,
@@ -8,48 +8,25 @@ import {
   StoppedError,
 } from "./errors.js";
 import { Listeners, throwLater } from "./events.js";
-import { type Close, NO_BYTES, type Notice, readNotice, type Welcome } from "./notices.js";
+import { type Close, NO_BYTES, type Notice, readNotice, type Redirect } from "./notices.js";
+import type { Options } from "./options.js";
 import { Outbox } from "./outbox.js";
 import { Pulse } from "./pulse.js";
 import { Reader } from "./reader.js";
 import * as requests from "./requests.js";
 import { Roster } from "./roster.js";
+import { Sender } from "./sender.js";
 import { ObjectSet } from "./set.js";
-import type { NewObject, Place, Scan, WorldObject } from "./world.js";
+import { Transfer } from "./transfer.js";
+import type { Place, Scan, World, WorldObject } from "./world.js";
 
-/** A Submit is cut at about this size, well under any server's limit on a message. */
-const SUBMIT_BYTES = 32 * 1024;
-/** A client with nothing to submit reports its answers read once it has read this many. */
-const REPORT_EVERY_ANSWERS = 256;
-/** The most reads and scans that are on a connection at once. */
-const QUERY_WINDOW = 64;
 const MAX_UNANSWERED = 1 << 16;
-
-/** Where to connect, and as whom. */
-export interface Options {
-  /** Addresses such as `ws://127.0.0.1:7400`, tried in order. One is enough: it names others. */
-  servers: readonly string[];
-  /** The login token, where the cluster asks for one. */
-  token?: string;
-  /** The avatar to log in as, and to view from. Without one, the client only writes and reads. */
-  avatar?: NewObject;
-  /** The most that this viewer wants to be sent. The server has a default. */
-  budgetBytesPerS?: number;
-  /** How long to look for a server before ending with an `UnreachableError`. 30 s by default. */
-  patienceMs?: number;
-  /** Opens WebSockets some other way, for example to trust a private certificate in Node. */
-  openSocket?(url: string): Socket;
-}
 
 /** The one connection that is read. */
 interface Current {
   connection: Connection;
   pulse: Pulse;
-  window: number;
-  answersRead: number;
-  answersReported: number;
-  /** The last timestamp that was named on it. */
-  timestamp?: Uint8Array;
+  sender: Sender;
 }
 
 /** One writer and its set, carried from connection to connection. */
@@ -63,26 +40,28 @@ export class Session {
   readonly changes = new Outbox<number>();
   readonly queries = new Outbox<WorldObject | Scan>();
   readonly avatar: number;
-  /** Where the avatar was last sent, which chooses the server. */
+  /** Where the avatar was last sent, which tells a new server where to look for it. */
   near?: Place;
-  token: string;
-  welcome?: Welcome;
+  world?: World;
   /** Whether the avatar's end was asked for, and is no error. */
   isLoggingOut = false;
   /** Who waits for the first welcome. */
   #caller?: { resolve(): void; reject(error: Error): void };
+  #token: string;
   #budgetBytesPerS: number;
+  #ticket?: Uint8Array;
   #floor = NO_BYTES;
   #flags = { throttled: false, pushedBack: false };
   #roster: Roster;
   #dialer: Dialer;
   #current?: Current;
+  #transfer?: Transfer;
   #isFlushDue = false;
   #end?: MeridianError;
 
   constructor(options: Options) {
     this.avatar = options.avatar?.id ?? 0;
-    this.token = options.token ?? "";
+    this.#token = options.token ?? "";
     this.#budgetBytesPerS = options.budgetBytesPerS ?? 0;
     this.#roster = new Roster(options.servers);
     this.#dialer = new Dialer({
@@ -91,9 +70,8 @@ export class Session {
       giveUp: (error) => this.finish(error),
       open: (url) =>
         new Connection(url, options.openSocket ?? platform.openSocket, {
-          opened: (connection) => this.#greet(connection),
           message: (connection, message) => this.#handleMessage(connection, message),
-          broke: (connection, problem) => this.#drop(connection, problem),
+          broke: (connection, problem) => this.#handleBreak(connection, problem),
         }),
     });
   }
@@ -127,12 +105,17 @@ export class Session {
     this.#current?.connection.send(requests.setBudget(bytesPerS));
   }
 
+  setToken(token: string): void {
+    this.#token = token;
+    this.#current?.connection.send(requests.renew(token));
+  }
+
   /** Ends the session, and makes sure that somebody hears why. */
   finish(error: MeridianError): void {
     if (this.#end) return;
     const isAwaited = !!this.#caller || this.changes.size + this.queries.size > 0;
     this.#end = error;
-    this.#dialer.stop();
+    this.#stopDialling();
     this.#hangUp();
     this.#caller?.reject(error);
     this.changes.rejectAll(error);
@@ -142,28 +125,13 @@ export class Session {
     else if (!isAwaited) throwLater(error);
   }
 
-  #greet(connection: Connection): void {
-    this.#dialer.handleOpened();
-    const { token, avatar, near } = this;
-    const ticket = this.welcome?.ticket ?? NO_BYTES;
-    const nextSequence = this.changes.highestSent + 1;
-    const { detours } = this.#dialer;
-    connection.send(requests.hello({ token, ticket, avatar, near, detours, nextSequence }));
-  }
-
   #handleMessage(connection: Connection, bytes: Uint8Array): void {
+    if (this.#transfer?.isOn(connection)) return this.#transfer.keep(bytes);
     try {
       const message = new Reader(bytes);
       const notice = readNotice(message);
-      if (notice.servers.length > 0) this.#roster.learn(notice.servers);
-      if (notice.welcome) this.#switchTo(connection, notice.welcome);
-      if (this.#current?.connection === connection) this.#takeNews(this.#current, notice, message);
-      // A listener may have closed the client by now.
-      if (this.#end) return;
-      if (notice.close) this.#takeClose(connection, notice.close);
-      if (notice.redirect && !notice.close && this.#current?.connection !== connection) {
-        this.#dialer.handleRedirect(connection, notice.redirect.url);
-      }
+      if (this.#current?.connection === connection) this.#take(this.#current, notice, message);
+      else this.#takeGreeting(connection, notice);
       this.#flush();
     } catch (error) {
       if (!(error instanceof MalformedError)) throw error;
@@ -171,54 +139,67 @@ export class Session {
     }
   }
 
+  /** Takes the first message on a connection that was being dialled. */
+  #takeGreeting(connection: Connection, { greeting, timestamp, close }: Notice): void {
+    if (!greeting) return this.#dialer.fail(connection, close?.message ?? "it sent no Greeting");
+    this.#dialer.handleGreeting(connection);
+    this.changes.timestamp = timestamp;
+    const [token, ticket] = [this.#token, (this.#ticket ??= greeting.ticket)];
+    const { avatar, near } = this;
+    connection.send(requests.hello({ token, ticket, avatar, near, transfer: this.#transfer?.key }));
+    if (this.#transfer) return this.#transfer.connect(connection, token);
+    if (avatar) connection.send(requests.watch({ floor: this.#floor, held: this.set.renumber() }));
+    this.#switchTo(connection);
+  }
+
   /**
-   * The one moment at which reading moves to another connection. The floor and the set that the
+   * The one moment at which reading moves to another connection. The floor and the set that a
    * Watch carries are final only because the old connection is never read again.
    */
-  #switchTo(connection: Connection, welcome: Welcome): void {
-    const silent = this.#dialer.isSearching ? this.#current?.pulse : undefined;
-    const pulse = new Pulse(silent, () => this.#lose(connection.url, "it fell silent"));
-    this.#dialer.handleWelcome(connection);
+  #switchTo(connection: Connection): void {
+    const pulse = new Pulse(this.#current?.pulse, () => this.#lose(connection, "it fell silent"));
+    const sender = new Sender(connection, this.changes, this.queries);
     this.#hangUp();
-    this.#current = {
-      connection,
-      pulse,
-      window: welcome.window,
-      answersRead: 0,
-      answersReported: 0,
-    };
-    this.welcome = welcome;
-    this.changes.rewind();
-    this.queries.rewind();
-    connection.send(
-      requests.watch({
-        floor: this.#floor,
-        held: this.set.resume(),
-        budgetBytesPerS: this.#budgetBytesPerS,
-        nextSequence: this.changes.highestSent + 1,
-      }),
-    );
-    this.#caller?.resolve();
-    this.#caller = undefined;
-    this.listeners.tell("connected", connection.url);
+    this.#current = { connection, pulse, sender };
+    if (this.#budgetBytesPerS > 0) this.setBudget(this.#budgetBytesPerS);
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
 
-  #takeNews(current: Current, notice: Notice, frame: Reader): void {
+  /** Takes a message on the current connection. */
+  #take(current: Current, notice: Notice, frame: Reader): void {
+    const { connection, pulse, sender } = current;
     const wasSilent = this.#dialer.isSearching;
-    current.pulse.hear();
-    if (wasSilent) this.#dialer.handleWelcome(current.connection);
-    if (notice.redirect) this.#dialer.startMove(notice.redirect.url);
+    pulse.hear();
+    if (wasSilent) this.#dialer.stop();
+    if (notice.welcome) {
+      ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
+    }
     for (const answer of notice.answers) this.changes.answer(answer);
     for (const answer of [...notice.readings, ...notice.scans]) this.queries.answer(answer);
-    current.answersRead += notice.answers.length;
+    sender.answersRead += notice.answers.length;
+    if (notice.ping) connection.send(requests.pong(notice.ping));
+    if (notice.servers.length > 0) this.#roster.learn(notice.servers);
+    this.changes.timestamp = notice.timestamp ?? this.changes.timestamp;
     this.#floor = notice.floor ?? this.#floor;
-    this.changes.timestamp = notice.timestamp?.slice() ?? this.changes.timestamp;
+    if (notice.renumber) this.set.renumber();
 
-    if (wasSilent) this.listeners.tell("connected", current.connection.url);
+    if (notice.welcome || (wasSilent && !notice.close)) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
     if (!frame.isDone) this.listeners.tell("frame", this.set.apply(frame));
+
+    // A listener may have closed the client by now.
+    if (this.#end) return;
+    if (notice.close) this.#takeClose(connection, notice.close);
+    else if (notice.moved) this.#completeTransfer(connection);
+    else if (notice.redirect) this.#follow(notice.redirect);
+  }
+
+  #tellConnected(url: string): void {
+    this.#dialer.handleServed(url);
+    this.#caller?.resolve();
+    this.#caller = undefined;
+    this.listeners.tell("connected", url);
   }
 
   #takeFlags(flags: Pick<Notice, "throttled" | "pushedBack">): void {
@@ -233,26 +214,55 @@ export class Session {
     if (reason === "AVATAR_GONE" && this.isLoggingOut)
       return this.finish(new StoppedError(message));
     if (isFinal) return this.finish(new ClosedError(reason, message));
-    if (reason === "BUSY" && !this.welcome)
-      this.#dialer.waitForTurn(connection, message, retryAfterMs);
-    else this.#drop(connection, message, retryAfterMs);
     this.listeners.tell("turnedAway", reason, retryAfterMs);
+    this.#handleBreak(connection, message, retryAfterMs);
   }
 
-  #drop(connection: Connection, problem: string, retryAfterMs = 0): void {
-    if (this.#current?.connection === connection) {
-      this.#hangUp();
-      this.#lose(connection.url, problem, retryAfterMs);
-    } else {
-      this.#dialer.fail(connection, problem, retryAfterMs);
+  #follow({ urls, transfer: key }: Redirect): void {
+    const isUnderWay = this.#transfer || this.#dialer.isDialling;
+    if (isUnderWay && key?.join() === this.#transfer?.key.join()) return;
+    this.#stopDialling();
+    this.#transfer = key && new Transfer(key, () => this.#stopDialling());
+    this.#dialer.follow(urls);
+  }
+
+  #completeTransfer(old: Connection): void {
+    const successor = this.#transfer?.end();
+    this.#transfer = undefined;
+    if (!successor) return this.#handleBreak(old, "the session moved to a connection that broke");
+    const { connection, token, kept } = successor;
+    if (token !== this.#token) connection.send(requests.renew(this.#token));
+    this.#switchTo(connection);
+    for (const message of kept) {
+      if (this.#current?.connection === connection) this.#handleMessage(connection, message);
     }
   }
 
-  #lose(url: string, problem: string, retryAfterMs = 0): void {
-    this.#roster.blame(url, problem, retryAfterMs);
+  #handleBreak(connection: Connection, problem: string, pauseMs = 0): void {
+    if (this.#current?.connection === connection) {
+      this.#hangUp();
+      this.#lose(connection, problem, pauseMs);
+    } else if (this.#transfer?.isOn(connection)) {
+      this.#stopDialling();
+    } else {
+      this.#dialer.fail(connection, problem);
+    }
+  }
+
+  #lose({ url }: Connection, problem: string, pauseMs = 0): void {
+    this.#roster.blame(url, problem);
     if (this.#dialer.isSearching) return;
-    this.#dialer.search();
-    this.listeners.tell("lost");
+    const wasServed = this.#dialer.isServed;
+    this.#stopDialling();
+    this.#dialer.search(pauseMs);
+    if (wasServed) this.listeners.tell("lost");
+  }
+
+  /** Closes every connection but the current one. */
+  #stopDialling(): void {
+    this.#dialer.stop();
+    this.#transfer?.end()?.connection.close();
+    this.#transfer = undefined;
   }
 
   #hangUp(): void {
@@ -263,26 +273,6 @@ export class Session {
 
   #flush(): void {
     this.#isFlushDue = false;
-    const current = this.#current;
-    if (!current) return;
-    let batch: requests.Encoded[] = [];
-    let batchBytes = 0;
-    let named: Uint8Array | undefined;
-    const submit = () => {
-      current.connection.send(requests.submit(current.answersRead, batch, named));
-      current.answersReported = current.answersRead;
-      [batch, batchBytes, named] = [[], 0, undefined];
-    };
-    for (const { encoded, timestamp } of this.changes.take(current.window)) {
-      if (timestamp !== current.timestamp) {
-        if (batch.length > 0) submit();
-        named = current.timestamp = timestamp;
-      }
-      batch.push(encoded);
-      if ((batchBytes += encoded.length) >= SUBMIT_BYTES) submit();
-    }
-    const unreported = current.answersRead - current.answersReported;
-    if (batch.length > 0 || unreported >= REPORT_EVERY_ANSWERS) submit();
-    for (const { encoded } of this.queries.take(QUERY_WINDOW)) current.connection.send(encoded);
+    this.#current?.sender.flush();
   }
 }

@@ -31,7 +31,7 @@ interface Member {
 export class ObjectSet {
   readonly objects = new Map<number, WorldObject>();
   #byHandle = new Map<number, Member>();
-  /** What earlier connections left, by position in the last Watch, until it is rebound. */
+  /** What earlier views left, by position, until it is dropped or rebound. */
   #byPosition = new Map<number, Member>();
   #events: SetEvents;
 
@@ -50,12 +50,12 @@ export class ObjectSet {
     section(() => this.#rebind(frame));
     section(() => this.#enter(frame));
     section(() => this.#update(frame));
-    if (!frame.isDone) throw new MalformedError("a frame goes on after its last update");
+    while (!frame.isDone) skipExtension(frame);
     return avatarVersion;
   }
 
-  /** Ends the old connection's handles, and lists what a Watch claims, in order of id. */
-  resume(): { id: number; version: number }[] {
+  /** Ends the old view's handles, and gives each object its position. Lists them as a Watch does. */
+  renumber(): { id: number; version: number }[] {
     const members = [...this.#byPosition.values(), ...this.#byHandle.values()];
     members.sort((a, b) => a.object.id - b.object.id);
     this.#byPosition = new Map(members.entries());
@@ -140,6 +140,12 @@ function readState(frame: Reader, id: number, keptData?: Uint8Array): WorldObjec
     rotation: { yaw: frame.u16(), pitch: frame.u16(), roll: frame.u16() },
     data: keptData ?? frame.bytes(),
   };
+}
+
+/** An extension is a kind, a length and that many bytes. No kind is defined yet. */
+function skipExtension(frame: Reader): void {
+  frame.varint();
+  frame.nested();
 }
 
 function find(members: Map<number, Member>, name: number): Member {

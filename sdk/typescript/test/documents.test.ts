@@ -50,7 +50,7 @@ test("the page walks from one server to another, and lists what it sees", PATIEN
   await page.goto(`file://${join(SDK, "examples/walk.html")}?server=${servers[0]}`);
 
   await page.getByText("Object 1,").waitFor();
-  const firstServer = (await page.textContent("#where"))!.split("served by ")[1]!;
+  const firstServer = (await page.textContent("#where"))!.split("connected to ")[1]!;
   await page.getByText("At 800 m").waitFor({ timeout: 60_000 });
   await page.getByText("Object 3,").waitFor();
   assert.ok(!(await page.textContent("#where"))!.includes(firstServer));

@@ -42,8 +42,8 @@ test("frames do what the vectors say", () => {
     played.push(line);
     const [word, frame] = line.split(" ");
     if (word === "story") set = empty();
-    if (word === "resume")
-      played.push(...set.resume().map((it) => `  held ${it.id} v${it.version}`));
+    if (word === "renumber")
+      played.push(...set.renumber().map((it) => `  held ${it.id} v${it.version}`));
     try {
       if (word === "frame") played.push(`  from v${set.apply(unhex(frame!))}`);
     } catch (error) {
@@ -61,31 +61,34 @@ test("requests are encoded as the vectors say", () => {
     { verb: "update", id: 7, place: origin, sizeMm: 0, data: bytes(), expectedVersion: 0 },
     { verb: "delete", id: 7, expectedVersion: 9 },
   ];
+  const hello = {
+    token: "jéton",
+    ticket: bytes(1, 2),
+    avatar: Number.MAX_SAFE_INTEGER,
+    near: POSE.place,
+  };
   const encoded = {
-    hello: requests.hello({
-      token: "jéton",
-      ticket: bytes(1, 2),
-      avatar: Number.MAX_SAFE_INTEGER,
-      near: POSE.place,
-      detours: 2,
-      nextSequence: 300,
-    }),
+    hello: requests.hello({ ...hello, transfer: undefined }),
+    hello_with_transfer: requests.hello({ ...hello, transfer: bytes(9, 8) }),
     watch: requests.watch({
       floor: bytes(4),
       held: [
         { id: 1, version: 200 },
         { id: 2 ** 40, version: 1 },
       ],
-      budgetBytesPerS: 50_000,
-      nextSequence: 301,
     }),
-    submit: requests.submit(
-      8,
-      changes.map((change, index) => requests.change(index + 1, change)),
-    ),
+    first_watch: requests.watch({ floor: bytes(), held: [] }),
+    submit: requests.submit(8, {
+      changes: changes.map((change, index) => requests.change(index + 1, change)),
+      timestamp: bytes(3, 4),
+      isResent: true,
+    }),
+    empty_submit: requests.submit(300, { changes: [], timestamp: undefined, isResent: false }),
     read: requests.read(1, 7),
     scan: requests.scan(2, 0),
     set_budget: requests.setBudget(0),
+    pong: requests.pong(2 ** 32 - 1),
+    renew: requests.renew("jéton"),
   };
   for (const [name, request] of Object.entries(encoded)) assert.equal(hex(request), vector(name));
 });
@@ -93,6 +96,8 @@ test("requests are encoded as the vectors say", () => {
 test("notices are decoded as the vectors say", () => {
   const nothing = { answers: [], readings: [], scans: [], servers: [] };
   assert.deepEqual(readNotice(unhex(vector("sign_of_life"))), nothing);
+  const greeting = { ...nothing, greeting: { ticket: bytes(1, 2) }, timestamp: bytes(3, 4) };
+  assert.deepEqual(readNotice(unhex(vector("greeting"))), greeting);
 
   const object = { id: 7, version: 2, ...POSE, data: bytes(5) };
   const land = { columns: 4, rows: 2, regionSideMm: 256_000 };
@@ -105,7 +110,7 @@ test("notices are decoded as the vectors say", () => {
       { number: 2, outcome: "FORGOTTEN" },
     ],
     welcome: { ticket: bytes(1, 2), world, window: 4096, copies: 3 },
-    redirect: { url: "ws://b" },
+    redirect: { urls: ["ws://b", "ws://c"], transfer: bytes(9, 8) },
     close: { reason: "BUSY", isFinal: false, message: "full", retryAfterMs: 900 },
     readings: [
       { number: 1, outcome: object },
@@ -118,10 +123,14 @@ test("notices are decoded as the vectors say", () => {
     stoppedRegions: [0, 5],
     servers: ["ws://b", "ws://c"],
     pushedBack: true,
+    timestamp: bytes(3, 4),
+    renumber: true,
+    ping: 2 ** 32 - 1,
+    moved: true,
   });
 });
 
 test("fields from a later version of the protocol are skipped", () => {
-  const unknown = "6801" + "7202ffff" + "7d01020304" + "81010102030405060708";
-  assert.equal(readNotice(unhex(`17${unknown}4801`)).throttled, true);
+  const unknown = "900101" + "9a0102ffff" + "a50101020304" + "a9010102030405060708";
+  assert.equal(readNotice(unhex(`1a${unknown}4801`)).throttled, true);
 });

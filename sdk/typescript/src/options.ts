@@ -1,0 +1,18 @@
+import type { Socket } from "./connection.js";
+import type { NewObject } from "./world.js";
+
+/** Where to connect, and as whom. */
+export interface Options {
+  /** Addresses such as `ws://127.0.0.1:7400`, three of which are dialled at once. One is enough. */
+  servers: readonly string[];
+  /** The login token, where the cluster asks for one. */
+  token?: string;
+  /** The avatar to log in as, and to view from. Without one, the client only writes and reads. */
+  avatar?: NewObject;
+  /** The most that this viewer wants to be sent. The server has a default. */
+  budgetBytesPerS?: number;
+  /** How long to look for a server before ending with an `UnreachableError`. 30 s by default. */
+  patienceMs?: number;
+  /** Opens WebSockets some other way, for example to trust a private certificate in Node. */
+  openSocket?(url: string): Socket;
+}

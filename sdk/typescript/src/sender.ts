@@ -1,0 +1,56 @@
+import type { Connection } from "./connection.js";
+import type { Outbox } from "./outbox.js";
+import * as requests from "./requests.js";
+
+/** A Submit is cut at about this size, well under any server's limit on a message. */
+const SUBMIT_BYTES = 32 * 1024;
+/** A client with nothing to submit reports its answers read once it has read this many. */
+const REPORT_EVERY_ANSWERS = 256;
+/** No server's window is smaller, so this holds until the Welcome says more. */
+const LEAST_WINDOW = 1024;
+/** The most reads and scans that are on a connection at once. */
+const QUERY_WINDOW = 64;
+
+/** Puts a session's unanswered requests on one connection, from the oldest on. */
+export class Sender {
+  window = LEAST_WINDOW;
+  answersRead = 0;
+  #answersReported = 0;
+  #namedTimestamp?: Uint8Array;
+  #connection: Connection;
+  #changes: Outbox<unknown>;
+  #queries: Outbox<unknown>;
+
+  constructor(connection: Connection, changes: Outbox<unknown>, queries: Outbox<unknown>) {
+    [this.#connection, this.#changes, this.#queries] = [connection, changes, queries];
+    changes.rewind();
+    queries.rewind();
+  }
+
+  /** Sends all that the windows have room for. */
+  flush(): void {
+    let batch: requests.Submit | undefined;
+    let bytes = 0;
+    for (const { encoded, timestamp, isResent } of this.#changes.take(this.window)) {
+      const isAlike = batch?.timestamp === timestamp && batch?.isResent === isResent;
+      if (!batch || !isAlike || bytes >= SUBMIT_BYTES) {
+        if (batch) this.#submit(batch);
+        [batch, bytes] = [{ changes: [], timestamp, isResent }, 0];
+      }
+      batch.changes.push(encoded);
+      bytes += encoded.length;
+    }
+    if (batch) this.#submit(batch);
+    if (this.answersRead - this.#answersReported >= REPORT_EVERY_ANSWERS) {
+      this.#submit({ changes: [], timestamp: this.#namedTimestamp, isResent: false });
+    }
+    for (const { encoded } of this.#queries.take(QUERY_WINDOW)) this.#connection.send(encoded);
+  }
+
+  #submit(batch: requests.Submit): void {
+    const timestamp = batch.timestamp === this.#namedTimestamp ? undefined : batch.timestamp;
+    this.#connection.send(requests.submit(this.answersRead, { ...batch, timestamp }));
+    this.#namedTimestamp = batch.timestamp;
+    this.#answersReported = this.answersRead;
+  }
+}
