@@ -9,8 +9,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import WebSocket from "ws";
 
-import { Client, type NewObject, type Patch, type Socket, UnreachableError } from "../src/node.js";
-import { MERIDIAN, startCluster } from "./cluster.js";
+import {
+  Client,
+  type NewObject,
+  type Options,
+  type Patch,
+  type Socket,
+  UnreachableError,
+} from "../src/node.js";
+import { MERIDIAN, oneConnectionTo, startCluster } from "./cluster.js";
 import { History } from "./history.js";
 
 const PATIENCE = { timeout: 120_000 };
@@ -60,9 +67,62 @@ test("over TLS, a token is honoured and its faults are typed errors", PATIENCE, 
   await client.logOut();
 });
 
+test("a token is renewed on the connection that has it", PATIENCE, async (t) => {
+  const { servers, authority, mint, shorten } = await startCluster(t, 1, "--tls");
+  const player = (id: number) => {
+    const token = mint("player", `player-${id}`, "--avatar", `${id}`);
+    const sockets: WebSocket[] = [];
+    const openSocket = (url: string) =>
+      sockets[sockets.push(new WebSocket(url, { ca: readFileSync(authority) })) - 1] as Socket;
+    const avatar = { id, place, sizeMm: 1800 };
+    const client = new Client({ servers, openSocket, avatar, token: shorten(token, 5) });
+    t.after(() => client.close());
+    return { client, token, open: () => sockets.filter((it) => it.readyState === it.OPEN) };
+  };
+  // Bob's token is made second, so Ada's first one has expired by the time that his has.
+  const [ada, bob] = [player(1), player(2)];
+  const ended = new Promise((_, reject) => bob.client.on("error", reject));
+  await Promise.all([ada.client.connect(), bob.client.connect()]);
+  const [socket] = ada.open();
+  ada.client.setToken(ada.token);
+
+  await assert.rejects(ended, { name: "ClosedError", reason: "TOKEN_EXPIRED" });
+  await sleep(500);
+  assert.equal(await ada.client.update(1, { sizeMm: 1700 }), 2);
+  assert.ok(ada.open()[0] === socket);
+});
+
+test("a teleport needs no new connection", PATIENCE, async (t) => {
+  const { servers, viewOf } = await startCluster(t, 3);
+  const avatar = { id: 100, place, sizeMm: 1800 };
+  const client = new Client({ ...oneConnectionTo(servers[0]!), avatar });
+  t.after(() => client.close());
+  await client.connect();
+  const middle = (index: number) => 128_000 + 256_000 * index;
+  const cups = Array.from({ length: 16 }, (_, region) => ({
+    id: region + 1,
+    place: { x: middle(region % 4), y: middle(region >> 2), z: 0 },
+    sizeMm: 200,
+  }));
+  await Promise.all(cups.map((cup) => client.create(cup)));
+
+  const viewServers = new Set<number>();
+  for (const { id, place } of cups) {
+    await client.update(avatar.id, { place });
+    while (!client.objects.has(id)) await sleep(10, 0, t);
+    assert.deepEqual(new Set(client.objects.keys()), new Set([avatar.id, id]));
+    viewServers.add(await viewOf(avatar.id));
+  }
+  assert.ok(viewServers.has(1) || viewServers.has(2), "every view ran where the connection is");
+  assert.equal(client.server, servers[0]);
+});
+
 const WALKERS = 12;
 const PROPS_EACH = 10;
 const STEPS = 130;
+const TRANSFERS = 6;
+/** The first byte of each of these requests. */
+const [HELLO, WATCH] = [0x0a, 0x12];
 /**
  * The promises with deadlines, which a busy machine can't be asked to keep. A change that is
  * refused, or never answered, still fails the test: every write is awaited.
@@ -78,16 +138,16 @@ function patchAt(id: number, step: number): Patch & Pick<NewObject, "place"> {
   );
   return {
     place: { x: x!, y: y!, z: (id % 3) * step * 10 },
-    rotation: { yaw: step * 500, pitch: id % 2 ? step : 0, roll: 0 },
+    rotation: { yaw: (step * 500) % 65_536, pitch: id % 2 ? step : 0, roll: 0 },
     data: step % 20 === 0 ? new Uint8Array([id, step]) : undefined,
   };
 }
 
 /** A witness, who moves its avatar and its props. */
-function walker(servers: string[], history: History, id: number) {
+function walker(options: Options, history: History, id: number) {
   const avatar = { id, sizeMm: 1800, ...patchAt(id, 0) };
   const props = Array.from({ length: PROPS_EACH }, (_, index) => id + (index + 1) * WALKERS);
-  const client = new Client({ servers, avatar });
+  const client = new Client({ ...options, avatar });
   const record = history.writer(id);
   history.witness(client, id);
   return {
@@ -107,10 +167,32 @@ function walker(servers: string[], history: History, id: number) {
   };
 }
 
+/** Lets the sets settle, reads the world back, and gives the history to `meridian check`. */
+async function check(
+  history: History,
+  run: { client: Client; folder: string; timedFromMs: number; steps: number },
+) {
+  const { client, folder, timedFromMs, steps } = run;
+  await sleep(1500);
+  await history.readBack(client);
+  await sleep(600);
+  history.save(join(folder, "history"), client.world!, timedFromMs);
+
+  const args = ["check", "--json", join(folder, "history")];
+  const check = spawnSync(MERIDIAN, args, { encoding: "utf8" });
+  assert.ok(check.stdout, check.stderr);
+  const report = JSON.parse(check.stdout);
+  const broken = Object.keys(report.violations).filter((key) => report.violations[key] > 0);
+  const unexcused = broken.filter((key) => !TIMING.includes(key));
+  assert.deepEqual(unexcused, [], check.stdout);
+  assert.equal(report.witnesses, WALKERS);
+  assert.equal(report.changes_checked, WALKERS * (1 + PROPS_EACH) * (1 + steps));
+}
+
 test("what the SDK is sent passes the checker, through a failover", PATIENCE, async (t) => {
   const { servers, folder, kill } = await startCluster(t, 3);
   const history = new History();
-  const walkers = Array.from({ length: WALKERS }, (_, n) => walker(servers, history, n + 1));
+  const walkers = Array.from({ length: WALKERS }, (_, n) => walker({ servers }, history, n + 1));
   t.after(() => walkers.forEach(({ client }) => client.close()));
   await Promise.all(walkers.map((it) => it.arrive()));
   const { client } = walkers[0]!;
@@ -129,19 +211,38 @@ test("what the SDK is sent passes the checker, through a failover", PATIENCE, as
     await sleep(90);
   }
   await Promise.all(writes);
-  await sleep(1500);
-  await history.readBack(client);
-  await sleep(600);
-  history.save(join(folder, "history"), client.world!, timedFromMs);
-
-  const args = ["check", "--json", join(folder, "history")];
-  const check = spawnSync(MERIDIAN, args, { encoding: "utf8" });
-  assert.ok(check.stdout, check.stderr);
-  const report = JSON.parse(check.stdout);
-  const broken = Object.keys(report.violations).filter((key) => report.violations[key] > 0);
-  const unexcused = broken.filter((key) => !TIMING.includes(key));
-  assert.deepEqual(unexcused, [], check.stdout);
-  assert.equal(report.witnesses, WALKERS);
-  assert.equal(report.changes_checked, WALKERS * (1 + PROPS_EACH) * (1 + STEPS));
+  await check(history, { client, folder, timedFromMs, steps: STEPS });
   assert.ok(wasLost);
+});
+
+test("connections follow their views, and the checker finds no gap", PATIENCE, async (t) => {
+  const { servers, folder } = await startCluster(t, 3);
+  const history = new History();
+  let transfers = 0;
+  const walkers = Array.from({ length: WALKERS }, (_, n) => {
+    // A connection that is read without a Watch carries on the frames of the one before.
+    let isWatched = false;
+    class Tapped extends WebSocket {
+      override send(request: Uint8Array): void {
+        if (request[0] === HELLO || request[0] === WATCH) isWatched = request[0] === WATCH;
+        super.send(request);
+      }
+    }
+    const it = walker({ servers, openSocket: (url) => new Tapped(url) as Socket }, history, n + 1);
+    it.client.on("connected", () => (transfers += Number(!isWatched)));
+    return it;
+  });
+  t.after(() => walkers.forEach(({ client }) => client.close()));
+  await Promise.all(walkers.map((it) => it.arrive()));
+
+  const timedFromMs = performance.now() + 1000;
+  const writes = [];
+  let steps = 0;
+  for (transfers = 0; transfers < TRANSFERS;) {
+    steps++;
+    writes.push(...walkers.flatMap((it) => it.step(steps)));
+    await sleep(50, 0, t);
+  }
+  await Promise.all(writes);
+  await check(history, { client: walkers[0]!.client, folder, timedFromMs, steps });
 });

@@ -1,11 +1,15 @@
 import { execFileSync, spawn } from "node:child_process";
+import { createHmac } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestContext } from "node:test";
 
+import WebSocket from "ws";
+
+import type { Options, Socket } from "../src/node.js";
 import { REPOSITORY } from "./files.js";
 
 export const MERIDIAN = process.env["MERIDIAN"] ?? join(REPOSITORY, "target/debug/meridian");
@@ -22,6 +26,10 @@ export interface Cluster {
   authority: string;
   /** With `--tls`: runs `meridian token`. */
   mint(...args: string[]): string;
+  /** With `--tls`: the same token, but expiring in about this long. */
+  shorten(token: string, seconds: number): string;
+  /** The index of the server that runs this avatar's view, or -1. */
+  viewOf(avatar: number): Promise<number>;
 }
 
 /** Runs `meridian up` until the test ends. Its world is 4 × 4 regions of 256 m. */
@@ -53,8 +61,35 @@ export async function startCluster(
       const mint = (...args: string[]) =>
         `${execFileSync(MERIDIAN, ["token", "--token-key", key, "--world", "town", ...args])}`.trim();
       const kill = (url: string, signal = "SIGKILL") => process.kill(pids.get(url)!, signal);
-      return { servers: [...pids.keys()], folder, kill, admins, inspector, authority, mint };
+      const shorten = (token: string, seconds: number) => withLife(token, seconds, key);
+      const viewOf = (avatar: number) => findView(avatar, admins, inspector.split("#")[1]!);
+      const servers = [...pids.keys()];
+      return { servers, folder, kill, admins, inspector, authority, mint, shorten, viewOf };
     }
   }
   throw new Error(`${MERIDIAN} up ended before it was ready`);
+}
+
+/** The options of a client that gets one connection, to `url`. Any other that it dials never opens. */
+export function oneConnectionTo(url: string): Pick<Options, "servers" | "openSocket"> {
+  const sockets = [new WebSocket(url) as Socket].values();
+  const dead = { binaryType: "", send() {}, close() {}, addEventListener() {} };
+  return { servers: [url], openSocket: () => sockets.next().value ?? dead };
+}
+
+function withLife(token: string, seconds: number, keyFile: string): string {
+  const [header, claims] = token.split(".");
+  const exp = Math.ceil(Date.now() / 1000) + seconds;
+  const shortened = { ...JSON.parse(`${Buffer.from(claims!, "base64url")}`), exp };
+  const signed = `${header}.${Buffer.from(JSON.stringify(shortened)).toString("base64url")}`;
+  const secret = readFileSync(keyFile, "utf8").trim();
+  return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
+}
+
+async function findView(avatar: number, admins: string[], token: string): Promise<number> {
+  const headers = { authorization: `Bearer ${token}` };
+  const answers = admins.map(async (admin) =>
+    (await fetch(`${admin}/inspector/api/objects/${avatar}`, { headers })).json(),
+  );
+  return (await Promise.all(answers)).findIndex((answer) => answer.is_viewer);
 }

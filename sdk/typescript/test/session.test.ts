@@ -3,127 +3,170 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
-import { Client, ClosedError, type Socket, UnreachableError } from "../src/index.js";
-import { Reader } from "../src/reader.js";
+import { ClosedError, UnreachableError } from "../src/index.js";
+import {
+  answer,
+  close,
+  dropping,
+  entering,
+  floor,
+  leaving,
+  MOVED,
+  ping,
+  redirect,
+  RENUMBER,
+  stage,
+  timestamp,
+  WINDOW,
+} from "./stage.js";
 
-const field = (number: number, content: number[]) => [
-  (number << 3) | 2,
-  content.length,
-  ...content,
-];
-const WINDOW = 3;
-const WELCOME = field(4, [...field(1, [42]), 3 << 3, WINDOW]);
-const redirect = (url: string) => field(5, field(1, [...Buffer.from(url)]));
-const close = (code: number, retryAfterMs = 0) => field(6, [1 << 3, code, 3 << 3, retryAfterMs]);
-const answer = (sequence: number, zigzag: number) => [
-  ...field(2, [sequence]),
-  ...field(3, [zigzag]),
-];
-/** A frame in which this id enters, as a handle of the same number. */
-const entering = (id: number) => [1, 0, 0, 0, 1, id, id, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0];
+const avatar = { id: 9, place: { x: 0, y: 0, z: 0 }, sizeMm: 1800 };
 
-/** The far end of one connection. It notes what matters of all that it is sent. */
-class End extends EventTarget implements Socket {
-  binaryType = "";
-  isOpen = true;
-  sequences: number[] = [];
-  held: number[] = [];
-  floor: number[] = [];
-
-  constructor(readonly url: string) {
-    super();
-  }
-
-  send(message: Uint8Array): void {
-    new Reader(new Uint8Array([message.length, ...message])).fields({
-      2: (watch) =>
-        watch.fields({
-          1: (it) => (this.floor = [...it.bytes()]),
-          2: (it) => (this.held = it.varints()),
-        }),
-      3: (submit) =>
-        submit.fields({
-          2: (change) => change.fields({ 1: (it) => this.sequences.push(it.varint()) }),
-        }),
-    });
-  }
-
-  close(): void {
-    this.isOpen = false;
-  }
-
-  say(notice: number[], frame: number[] = []): void {
-    const data = new Uint8Array([notice.length, ...notice, ...frame]).buffer;
-    this.dispatchEvent(new MessageEvent("message", { data }));
-  }
-
-  welcome(): void {
-    this.dispatchEvent(new Event("open"));
-    this.say(WELCOME);
-  }
-
-  hangUp(): void {
-    this.dispatchEvent(new Event("close"));
-  }
+/** A viewer that has logged in at `a`, and has been sent object 5. */
+function viewer(t: TestContext) {
+  const staged = stage(t, { avatar });
+  staged.end("a").admit();
+  staged.end("a").say([...answer(1, 1), ...RENUMBER, ...floor(7)], entering(5));
+  return staged;
 }
 
-function stage(t: TestContext, servers = ["a", "b"]) {
-  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
-  t.mock.method(performance, "now", () => Date.now());
-  const ends: End[] = [];
-  const client = new Client({ servers, openSocket: (url) => ends[ends.push(new End(url)) - 1]! });
-  return {
-    client,
-    connected: client.connect(),
-    end: (url: string) => ends.filter((end) => end.url === url).at(-1)!,
-    open: () => ends.filter((end) => end.isOpen).map((end) => end.url),
-    wait(ms: number) {
-      for (; ms > 0; ms -= 10) t.mock.timers.tick(10);
-    },
-  };
-}
+test("three servers are dialled at once, and the first to greet is sent the whole login", (t) => {
+  const { end, open } = stage(t, { servers: ["a", "b", "c", "d"], avatar, budgetBytesPerS: 99 });
+  assert.deepEqual([open(), end("b").heard()], [["a", "b", "c"], []]);
+  end("b").greet(6);
+  assert.deepEqual(open(), ["b"]);
+  assert.deepEqual(end("b").heard(), ["hello ticket 6", "watch", "budget 99", "submit 1 at 6"]);
+});
 
-test("a move uses the old server until the new one welcomes", async (t) => {
-  const { client, end, open } = stage(t);
-  end("a").welcome();
+test("while nobody greets, one more is dialled each second, and a slow one may still win", (t) => {
+  const { end, open, wait } = stage(t, { servers: ["a", "b", "c", "d"] });
+  wait(1000);
+  assert.deepEqual(open(), ["a", "b", "c", "d"]);
+  wait(1000);
+  assert.deepEqual(open(), ["a", "b", "c", "d", "a"]);
+  end("b").greet();
+  assert.deepEqual(open(), ["b"]);
+});
+
+test("a resent change keeps its ticket and its timestamp, even if no Welcome came", async (t) => {
+  const { client, end } = stage(t);
+  client.delete(1);
+  end("a").greet(6);
+  end("a").say(timestamp(7));
+  client.delete(2);
+  client.read(4);
+  await Promise.resolve();
+  end("a").hangUp();
+  client.delete(3);
+  end("b").greet(8);
+  const submits = ["submit 1 at 6 resent", "submit 2 at 7 resent", "submit 3 at 8"];
+  assert.deepEqual(end("b").heard(), ["hello ticket 6", ...submits, "read 4"]);
+});
+
+test("a new view names the set by position, on the same connection", (t) => {
+  const { client, end } = viewer(t);
+  end("a").say([], entering(3));
+  end("a").say(RENUMBER, dropping(1));
+  assert.deepEqual([[...client.objects.keys()], end("a").heard()], [[3], []]);
+});
+
+test("a ping and a new token are both sent on at once", (t) => {
+  const { client, end } = viewer(t);
+  end("a").say(ping(300));
+  client.setToken("new");
+  assert.deepEqual(end("a").heard(), ["pong 300", "renew new"]);
+});
+
+test("a move uses the old server until a new one greets", async (t) => {
+  const { client, end, open } = viewer(t);
   const writes = [client.delete(1), client.delete(2), client.delete(3)];
   await Promise.resolve();
-  end("a").say(redirect("c"));
-  end("a").say([...field(1, [8]), ...answer(2, 10)], entering(5));
-  end("c").welcome();
-  end("a").say(field(1, [9]), entering(6));
+  end("a").say(redirect(["c", "d"]));
+  end("a").say([...redirect(["e"]), ...floor(8), ...answer(3, 5)], entering(4));
+  assert.deepEqual(open(), ["a", "c", "d"]);
+  end("c").greet();
+  end("a").say(floor(9), entering(6));
 
-  const { floor, held, sequences } = end("c");
-  assert.deepEqual({ floor, held, sequences }, { floor: [8], held: [5], sequences: [1, 3] });
-  assert.deepEqual([open(), [...client.objects.keys()], await writes[1]], [["c"], [5], 5]);
+  const heard = ["hello ticket 42", "watch floor 8 holding 4,5", "submit 2 4 at 1 resent"];
+  assert.deepEqual(end("c").heard(), heard);
+  assert.deepEqual([open(), [...client.objects.keys()], await writes[1]], [["c"], [5, 4], 5]);
 });
 
-test("a move that fails leaves the client where it was", (t) => {
-  const { end, open, wait } = stage(t);
-  end("a").welcome();
-  end("a").say(redirect("c"));
-  end("c").hangUp();
-  wait(1000);
+test("a transfer reads the old connection to its end, and then the new one", async (t) => {
+  const { client, end, open, news } = viewer(t);
+  end("a").say(redirect(["c"], 70));
+  end("c").greet(8);
+  end("a").say(redirect(["c"], 70));
+  end("c").welcome();
+  end("c").say([], leaving(6));
+  client.delete(1);
+  client.setToken("new");
+  await Promise.resolve();
+  assert.deepEqual(end("a").heard(), ["renew new", "submit 2 at 8"]);
+  assert.deepEqual(end("c").heard(), ["hello ticket 42 transfer 70"]);
+
+  end("a").say(MOVED, entering(6));
+  assert.deepEqual(end("c").heard(), ["renew new", "submit 2 at 8 resent"]);
+  assert.deepEqual([open(), [...client.objects.keys()]], [["c"], [5]]);
+  assert.deepEqual(news, ["connected a", "connected c"]);
+});
+
+for (const transfer of [undefined, 70]) {
+  test(`a ${transfer ? "transfer" : "move"} that fails leaves the client where it was`, (t) => {
+    const { end, open, wait, news } = viewer(t);
+    end("a").say(redirect(["c"], transfer));
+    if (transfer) end("c").greet();
+    end("c").hangUp();
+    wait(1000);
+    assert.deepEqual([open(), news], [["a"], ["connected a"]]);
+  });
+}
+
+test("a transfer is given up after 4 s, or for a newer one", (t) => {
+  const { end, open, wait } = viewer(t);
+  end("a").say(redirect(["c"], 70));
+  end("c").greet();
+  end("a").say(redirect(["d"], 71));
+  end("d").greet();
+  for (let second = 0; second < 4; second++) {
+    assert.deepEqual(open(), ["a", "d"]);
+    wait(1000);
+    end("a").say([]);
+  }
   assert.deepEqual(open(), ["a"]);
 });
+
+for (const broken of ["a", "c"]) {
+  test(`a transfer from a to c that breaks at ${broken} ends in a Watch of what was read`, (t) => {
+    const { end, open, news } = viewer(t);
+    end("a").say(redirect(["c"], 70));
+    end("c").admit();
+    end("c").say(floor(9), entering(6));
+    end(broken).hangUp();
+    end("a").say(MOVED);
+    assert.deepEqual([open(), news], [["b"], ["connected a", "lost"]]);
+    end("b").greet();
+    assert.deepEqual(end("b").heard(), ["hello ticket 42", "watch floor 7 holding 5"]);
+  });
+}
 
 test("the window holds changes back until answers are read", async (t) => {
   const { client, end } = stage(t);
-  end("a").welcome();
+  end("a").admit();
   for (let id = 1; id <= WINDOW + 2; id++) client.delete(id);
   await Promise.resolve();
-  assert.deepEqual(end("a").sequences, [1, 2, 3]);
-  end("a").say(answer(2, 2));
-  assert.deepEqual(end("a").sequences, [1, 2, 3, 4]);
+  assert.deepEqual(end("a").heard(), ["submit 1 2 3 at 1"]);
+  end("a").say(answer(2, 1));
+  assert.deepEqual(end("a").heard(), ["submit 4"]);
 });
 
 test("a silent server is kept if it speaks before another does", (t) => {
-  const { end, open, wait } = stage(t);
-  end("a").welcome();
+  const { end, open, wait, news } = stage(t);
+  end("a").admit();
   wait(1500);
   assert.deepEqual(open(), ["a", "b"]);
   end("a").say([]);
-  assert.deepEqual(open(), ["a"]);
+  assert.deepEqual([open(), news], [["a"], ["connected a", "lost", "connected a"]]);
 });
 
 test("each connection that stalls at once gives the next twice as long", (t) => {
@@ -133,7 +176,7 @@ test("each connection that stalls at once gives the next twice as long", (t) => 
     ["b", 3000],
     ["a", 6000],
   ] as const) {
-    end(url).welcome();
+    end(url).admit();
     wait(waitedMs - 10);
     assert.deepEqual(open(), [url]);
     wait(10);
@@ -141,39 +184,24 @@ test("each connection that stalls at once gives the next twice as long", (t) => 
   }
 });
 
-test("a slow attempt gets a rival, and may still win", (t) => {
-  const { end, open, wait } = stage(t);
-  wait(500);
-  assert.deepEqual(open(), ["a", "b"]);
-  end("a").welcome();
-  assert.deepEqual(open(), ["a"]);
-});
-
-test("a redirect to the server that just failed is not followed", (t) => {
-  const { end, open, wait } = stage(t);
-  end("a").welcome();
+test("a server that has just failed is left alone for a while", (t) => {
+  const { end, open, wait } = stage(t, { servers: ["a"] });
+  end("a").admit();
   end("a").hangUp();
-  end("b").say(redirect("a"));
-  wait(100);
-  assert.deepEqual(open(), ["b"]);
-});
-
-test("a busy server is tried again, but not at once", (t) => {
-  const { end, open, wait } = stage(t, ["a"]);
-  end("a").say(close(21, 127));
-  wait(120);
+  wait(90);
   assert.deepEqual(open(), []);
-  wait(200);
+  wait(110);
   assert.deepEqual(open(), ["a"]);
 });
 
-test("a refused login waits its turn, and troubles no other server", (t) => {
-  const { end, open, wait } = stage(t, ["a", "b"]);
-  end("a").say(close(21, 127));
-  wait(120);
+test("a refused login waits its turn, and troubles no server meanwhile", (t) => {
+  const { end, open, wait, news } = stage(t);
+  end("a").greet();
+  end("a").say(close(21, 500));
+  wait(490);
   assert.deepEqual(open(), []);
-  wait(200);
-  assert.deepEqual(open(), ["a"]);
+  wait(270);
+  assert.deepEqual([open().sort(), news], [["a", "b"], []]);
 });
 
 test("numbers that the wire can't carry are refused, and not bent into legal ones", async (t) => {
@@ -191,10 +219,11 @@ test("numbers that the wire can't carry are refused, and not bent into legal one
 
 test("an expired token reaches every caller", async (t) => {
   const { client, end } = stage(t);
-  end("a").welcome();
+  end("a").admit();
   const heard = new Promise((_, reject) => client.on("error", reject));
   const unanswered = client.delete(1);
   end("a").hangUp();
+  end("b").greet();
   end("b").say(close(4));
   for (const call of [heard, unanswered, client.read(1)]) {
     await assert.rejects(call, (it) => it instanceof ClosedError && it.reason === "TOKEN_EXPIRED");
@@ -203,7 +232,7 @@ test("an expired token reaches every caller", async (t) => {
 
 test("an end that nobody listens for is thrown", (t) => {
   const { end } = stage(t);
-  end("a").welcome();
+  end("a").admit();
   const later = t.mock.method(globalThis, "queueMicrotask", () => {});
   end("a").say(close(7));
   later.mock.restore();

@@ -1,0 +1,145 @@
+// Servers and a clock that a test plays by hand.
+
+import type { TestContext } from "node:test";
+
+import { Client, type Options, type Socket } from "../src/index.js";
+import { Reader } from "../src/reader.js";
+
+const varint = (n: number): number[] => (n < 0x80 ? [n] : [(n & 0x7f) | 0x80, ...varint(n >>> 7)]);
+const number = (at: number, value: number) => [...varint(at << 3), ...varint(value)];
+const field = (at: number, bytes: number[]) => [...varint((at << 3) | 2), bytes.length, ...bytes];
+
+// Parts of a notice. Tickets, floors, timestamps and transfers are one byte long.
+export const WINDOW = 3;
+export const RENUMBER = number(14, 1);
+export const MOVED = number(17, 1);
+export const floor = (byte: number) => field(1, [byte]);
+export const timestamp = (byte: number) => field(13, [byte]);
+export const ping = (value: number) => number(15, value);
+export const answer = (sequence: number, version: number) => [
+  ...field(2, [sequence]),
+  ...field(3, [2 * version]),
+];
+export const redirect = (urls: string[], transfer?: number) =>
+  field(5, [
+    ...urls.flatMap((url) => field(1, [...Buffer.from(url)])),
+    ...(transfer ? field(2, [transfer]) : []),
+  ]);
+export const close = (code: number, retryAfterMs = 0) =>
+  field(6, [...number(1, code), ...number(3, retryAfterMs)]);
+
+/** A frame in which this id enters, as a handle of the same number. */
+export const entering = (id: number) => [1, 0, 0, 0, 1, id, id, 1, 0, 0, 0, 1, ...Array(8).fill(0)];
+/** A frame in which the object with this handle leaves. */
+export const leaving = (handle: number) => [1, 0, 1, handle, 0, 0, 0];
+/** A frame in which the object at this position leaves. */
+export const dropping = (position: number) => [1, 1, position, 0, 0, 0, 0];
+
+/** What matters of a request, in words, such as `submit 1 2 at 7 resent`. */
+function describe(request: Uint8Array): string {
+  const words: unknown[] = [];
+  const kind = (name: string, fields: Record<number, (it: Reader) => unknown>) => (it: Reader) => {
+    words.push(name);
+    const noting = Object.entries(fields).map(([at, read]) => [
+      at,
+      (it: Reader) => words.push(read(it)),
+    ]);
+    it.fields(Object.fromEntries(noting));
+  };
+  const sequenceOf = (change: Reader) => {
+    let sequence = 0;
+    change.fields({ 1: (it) => (sequence = it.varint()) });
+    return sequence;
+  };
+  new Reader(new Uint8Array([...varint(request.length), ...request])).fields({
+    1: kind("hello", {
+      2: (it) => `token ${it.string()}`,
+      3: (it) => `ticket ${it.bytes()}`,
+      6: (it) => `transfer ${it.bytes()}`,
+    }),
+    2: kind("watch", { 1: (it) => `floor ${it.bytes()}`, 2: (it) => `holding ${it.varints()}` }),
+    3: kind("submit", {
+      2: sequenceOf,
+      3: (it) => `at ${it.bytes()}`,
+      4: (it) => it.varint() && "resent",
+    }),
+    4: kind("read", { 2: (it) => it.varint() }),
+    6: kind("budget", { 1: (it) => it.varint() }),
+    7: kind("pong", { 1: (it) => it.varint() }),
+    8: kind("renew", { 1: (it) => it.string() }),
+  });
+  return words.join(" ");
+}
+
+/** The far end of one connection. */
+class End extends EventTarget implements Socket {
+  binaryType = "";
+  isOpen = true;
+  #requests: string[] = [];
+
+  constructor(readonly url: string) {
+    super();
+  }
+
+  send(message: Uint8Array): void {
+    this.#requests.push(describe(message));
+  }
+
+  close(): void {
+    this.isOpen = false;
+  }
+
+  /** What it has been sent since this was last called. */
+  heard(): string[] {
+    return this.#requests.splice(0);
+  }
+
+  say(notice: number[], frame: number[] = []): void {
+    const data = new Uint8Array([notice.length, ...notice, ...frame]).buffer;
+    this.dispatchEvent(new MessageEvent("message", { data }));
+  }
+
+  /** Sends a Greeting whose ticket and timestamp are both this byte. */
+  greet(byte = 1): void {
+    this.say([...field(16, field(2, [byte])), ...timestamp(byte)]);
+  }
+
+  /** Sends a Welcome, with the ticket 42. */
+  welcome(): void {
+    this.say(field(4, [...field(1, [42]), ...number(3, WINDOW)]));
+  }
+
+  /** Greets and welcomes the client, and ignores what it says meanwhile. */
+  admit(): void {
+    this.greet();
+    this.welcome();
+    this.heard();
+  }
+
+  hangUp(): void {
+    this.dispatchEvent(new Event("close"));
+  }
+}
+
+/** A client that has begun to dial the servers `a` and `b`, unless the options name others. */
+export function stage(t: TestContext, options: Partial<Options> = {}) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const ends: End[] = [];
+  const openSocket = (url: string) => ends[ends.push(new End(url)) - 1]!;
+  const client = new Client({ servers: ["a", "b"], openSocket, ...options });
+  const news: string[] = [];
+  client.on("connected", (url) => news.push(`connected ${url}`));
+  client.on("lost", () => news.push("lost"));
+  return {
+    client,
+    news,
+    connected: client.connect(),
+    /** The newest connection to this address. */
+    end: (url: string) => ends.filter((end) => end.url === url).at(-1)!,
+    open: () => ends.filter((end) => end.isOpen).map((end) => end.url),
+    wait(ms: number) {
+      for (; ms > 0; ms -= 10) t.mock.timers.tick(10);
+    },
+  };
+}
