@@ -58,7 +58,7 @@ export function events({ events }) {
 }
 
 /** @param {Pick} pick @param {Cluster} cluster */
-export function object({ objectId, object, servedBy, isAnswered }, { regions, servers }) {
+export function object({ objectId, object, viewServer, isAnswered }, { regions, servers }) {
   if (!objectId) return [hint("Click any dot to see its owner, its boundary and its edges.")];
   if (!object)
     return [hint(isAnswered ? `No server that answers has object ${objectId}.` : "Asking…")];
@@ -66,7 +66,7 @@ export function object({ objectId, object, servedBy, isAnswered }, { regions, se
   const level = edges[0]?.level ? ` at level ${edges[0].level}` : "";
   return [
     fact("Owner", named(regions[object.region]?.owner), `, region ${object.region}`),
-    ...(servedBy === undefined ? [] : [fact("Viewer on", named(servers.get(servedBy)))]),
+    ...(viewServer === undefined ? [] : [fact("View on", named(servers.get(viewServer)))]),
     fact("Version", count(object.version)),
     fact(
       "Place",
@@ -84,10 +84,13 @@ export function why({ viewerId, viewer, object, isVisible, isAnswered }, { world
   if (!viewerId)
     return [hint("Shift-click a viewer to see why it does or doesn't see the object.")];
   if (!viewer)
-    return [hint(isAnswered ? `No server that answers has a viewer ${viewerId}.` : "Asking…")];
+    return [
+      hint(isAnswered ? `No server that answers runs a view for avatar ${viewerId}.` : "Asking…"),
+    ];
   const server = servers.get(viewer.server)?.name;
   const sees = plural(viewer.set_size, "object");
-  if (!object) return [hint(`It is on ${server}, and sees ${sees}. Click an object to ask why.`)];
+  if (!object)
+    return [hint(`Its view is on ${server}, and it sees ${sees}. Click an object to ask why.`)];
 
   const awayMm = distance(viewer.place, object.place);
   const ratio = awayMm ? Number((object.size_mm / awayMm).toPrecision(3)) : "∞";
@@ -143,7 +146,7 @@ export function walker(walker, { servers }) {
       ),
     );
   return [
-    fact("Served by", server ? named(server) : "connecting…"),
+    fact("Connected to", server ? named(server) : "connecting…"),
     fact("In its set", plural(sizesMm.length, "object")),
     ...bands,
     element("ol.moves", ...latest),

@@ -15,8 +15,8 @@ export class Pick {
   object;
   /** @type {(Prospect & { id: number, server: number }) | undefined} */
   viewer;
-  /** The server of the picked object's client, if it is an avatar. @type {number | undefined} */
-  servedBy;
+  /** The server that runs its view, if the object is a viewer. @type {number | undefined} */
+  viewServer;
   /** Whether the servers have answered since the pick was made. */
   isAnswered = false;
 
@@ -36,7 +36,7 @@ export class Pick {
     });
   }
 
-  /** The rule's word, from the viewer's server if that has both. */
+  /** The rule's word, from the view's server if that has both. */
   get isVisible() {
     const { object, viewer } = this;
     if (!object || !viewer) return false;
@@ -50,7 +50,8 @@ export class Pick {
     if (this.viewer?.id !== this.viewerId) this.viewer = undefined;
   }
 
-  /** The viewer's own server is asked why. Failing that, the newest copy is shown.
+  /** Only the server that runs the view can say why, wherever the client is connected.
+   * Failing that, the newest copy is shown.
    * @param {Description[]} answers */
   #take(answers) {
     answers.sort(
@@ -64,7 +65,7 @@ export class Pick {
     this.viewer = serving?.viewer
       ? { ...serving.viewer, id: this.viewerId, server: serving.server }
       : undefined;
-    this.servedBy = answers.find((answer) => answer.is_viewer)?.server;
+    this.viewServer = answers.find((answer) => answer.is_viewer)?.server;
     this.isAnswered = true;
   }
 }

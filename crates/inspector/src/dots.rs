@@ -48,7 +48,8 @@ pub struct Sample {
     longest_call: Duration,
 }
 
-/// Mirrors overlap, so a server speaks only for the regions seated with it, and its own viewers.
+/// Mirrors overlap, so a server speaks only for the regions whose views go to it, and for the
+/// viewers whose views it runs.
 pub fn gather(Subject { id, world, probe }: &Subject, ask: Ask) -> Option<Sample> {
     let window = Area { min: [ask.west, ask.south], max: [ask.east, ask.north] };
     let ((view_servers, avatars), longest_call) = probe.with_front(|front| {

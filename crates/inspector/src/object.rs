@@ -1,4 +1,4 @@
-//! One object as one server has it, and how it stands with one of that server's viewers.
+//! One object as one server has it, and how it stands with a viewer whose view runs there.
 
 use meridian_view::{Edge, Prospect};
 use meridian_world::{Object, ObjectId};

@@ -8,7 +8,7 @@ import type { Page } from "playwright-core";
 
 import { Client } from "../src/node.js";
 import { openPage } from "./browser.js";
-import { startCluster } from "./cluster.js";
+import { oneConnectionTo, startCluster } from "./cluster.js";
 
 const PATIENCE = { timeout: 180_000 };
 const WHOLE_LAND = "west=0&south=0&east=1024000&north=1024000";
@@ -149,6 +149,34 @@ test("it draws an object, and says why a viewer does or doesn't see it", PATIENC
   assert.deepEqual(edges[7], { level: 0, line: { min: [middle, high], max: [high, high] } });
   assert.deepEqual(errors, []);
 });
+
+test(
+  "it asks the server that runs a view, wherever the viewer is connected",
+  PATIENCE,
+  async (t) => {
+    const { cluster, page, errors } = await openTown(t);
+    const viewServer = await cluster.viewOf(ADA);
+    const elsewhere = cluster.servers[(viewServer + 1) % 3]!;
+    const avatar = { id: 4, place: at(512, 492), sizeMm: 1800 };
+    const bob = new Client({ ...oneConnectionTo(elsewhere), avatar });
+    t.after(() => bob.close());
+    await bob.connect();
+
+    for (const field of ["#viewer-id", "#object-id"]) {
+      await page.fill(field, `${avatar.id}`);
+      await page.keyboard.press("Enter");
+    }
+    await says(page, "object", `View onserver-${viewServer}`);
+    await says(
+      page,
+      "why",
+      new RegExp(`^Visible.*server-${viewServer} mirrors it.*set of 3 objects`),
+    );
+    await says(page, "totals", /servers2viewers/);
+    assert.equal(bob.server, elsewhere);
+    assert.deepEqual(errors, []);
+  },
+);
 
 test("an avatar walks away from a cup, and still sees the tower", PATIENCE, async (t) => {
   const { page, errors } = await openTown(t);
