@@ -5,6 +5,7 @@ import { execFile, execSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { Client } from "../src/node.js";
@@ -38,25 +39,34 @@ test("the Node example runs", PATIENCE, async (t) => {
 });
 
 test("the page walks from one server to another, and lists what it sees", PATIENCE, async (t) => {
-  const { servers } = await startCluster(t, 3);
-  const builder = new Client({ servers });
+  const { servers, viewOf } = await startCluster(t, 3);
+  // The builder stands where the walk ends, so that the page can start on another server.
+  const avatar = { id: 4, place: { x: 800_000, y: 800_000, z: 0 }, sizeMm: 1800 };
+  const builder = new Client({ servers, avatar });
+  t.after(() => builder.close());
   await builder.connect();
   await builder.create({ id: 1, place: { x: 200_000, y: 210_000, z: 0 }, sizeMm: 2000 });
   await builder.create({ id: 2, place: { x: 500_000, y: 510_000, z: 0 }, sizeMm: 50_000 });
   await builder.create({ id: 3, place: { x: 800_000, y: 810_000, z: 0 }, sizeMm: 3000 });
-  builder.close();
+  while (!builder.objects.has(3)) await sleep(10, 0, t);
+  const last = await viewOf(avatar.id);
+  const [firstServer, lastServer] = [servers[(last + 1) % 3]!, servers[last]!];
 
   const { page, errors } = await openPage(t);
-  await page.goto(`file://${join(SDK, "examples/walk.html")}?server=${servers[0]}`);
+  await page.goto(`file://${join(SDK, "examples/walk.html")}?server=${firstServer}`);
 
   await page.getByText("Object 1,").waitFor();
-  const firstServer = (await page.textContent("#where"))!.split("connected to ")[1]!;
   await page.getByText("At 800 m").waitFor({ timeout: 60_000 });
   await page.getByText("Object 3,").waitFor();
-  assert.ok(!(await page.textContent("#where"))!.includes(firstServer));
+  // The page is only redrawn by a frame.
+  while (!(await page.textContent("#where"))!.endsWith(`connected to ${lastServer}`)) {
+    await builder.update(3, {});
+    await sleep(100, 0, t);
+  }
   assert.deepEqual((await page.locator("li").allTextContents()).sort(), [
     "Object 2, 50 m in size",
     "Object 3, 3 m in size",
+    "Object 4, 1.8 m in size",
     "Object 9000003, 1.8 m in size",
   ]);
   assert.deepEqual(errors, []);
