@@ -200,3 +200,23 @@ fn a_quiet_log_that_is_mostly_garbage_is_rewritten_between_writes_and_loses_noth
     drop(server);
     assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
 }
+
+#[test]
+fn every_record_of_a_write_is_kept() {
+    let (folder, _) = used_folder();
+    let mut server = Server::start(folder.path(), OnDamage::Refuse).unwrap();
+    for entry in ["first", "second", "third"] {
+        server.replicas.propose(REGIONS[0], Bytes::from(entry)).unwrap();
+    }
+    server.settle();
+    let states = server.states;
+    drop(server);
+    assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
+}
+
+#[test]
+fn a_damaged_tally_does_not_condemn_a_sound_log() {
+    let (folder, states) = used_folder();
+    fs::write(folder.path().join("log/tally"), [0x7f; 16]).unwrap();
+    assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
+}
