@@ -10,6 +10,8 @@
 mod command;
 mod record;
 mod region;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use self::{
     record::{Body, Gait, Receipts, Record},
