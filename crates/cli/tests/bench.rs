@@ -271,6 +271,7 @@ fn every_attack_is_played_and_breaks_nothing() {
     let attacks = figures["attacks"].as_object().unwrap();
     assert_eq!(attacks.len(), 10);
     assert!(attacks.values().all(|tally| tally["welcomed"] != 0), "{attacks:?}");
+    assert!(attacks["heavy_objects"]["accepted"].as_u64() > Some(1), "{attacks:?}");
     for attack in ["refused_teleports", "unknown_ids", "invisible_avatar", "giants"] {
         assert_ne!(attacks[attack]["refused"], 0, "{attacks:?}");
     }

@@ -38,6 +38,8 @@ pub struct Connection {
     is_welcome: bool,
     changes_sent: u64,
     answers_read: u64,
+    /// The last that the server sent.
+    timestamp: Vec<u8>,
 }
 
 impl Connection {
@@ -48,8 +50,14 @@ impl Connection {
     ) -> io::Result<Self> {
         let (mut socket, held) = (Socket::connect(url, tls)?, greeting.held);
         socket.register(registry, key)?;
-        let mut connection =
-            Self { socket, held, is_welcome: false, changes_sent: 0, answers_read: 0 };
+        let mut connection = Self {
+            socket,
+            held,
+            is_welcome: false,
+            changes_sent: 0,
+            answers_read: 0,
+            timestamp: Vec::new(),
+        };
         connection.say(Kind::Hello(wire::Hello {
             protocol: PROTOCOL,
             token: greeting.token.to_owned(),
@@ -72,8 +80,8 @@ impl Connection {
         self.changes_sent += changes.len() as u64;
         let changes =
             changes.iter().map(|(sequence, it)| wire::Change::new(*sequence, it)).collect();
-        let answers_read = self.answers_read;
-        self.say(Kind::Submit(wire::Submit { answers_read, changes, ..Default::default() }));
+        let (answers_read, timestamp) = (self.answers_read, self.timestamp.clone());
+        self.say(Kind::Submit(wire::Submit { answers_read, changes, timestamp }));
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -88,6 +96,9 @@ impl Connection {
                 for (sequence, outcome) in notice.answers().flatten() {
                     self.answers_read += 1;
                     tell(News::Answer { sequence, outcome });
+                }
+                if !notice.timestamp.is_empty() {
+                    self.timestamp = notice.timestamp;
                 }
                 if let Some(wire::Welcome { ticket, .. }) = notice.welcome {
                     self.watch();
