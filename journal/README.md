@@ -47,6 +47,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Collapse](collapse.md) | A lost delivery is sent again, heirs take a slow server's clients, and nothing looks at all the withheld. | argued; the choice is measured |
 | [The whole world](whole-world.md) | Distant regions look only at their landmarks, and a slow cluster mirrors no more than it must. | measured; three rivals argued |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
+| [Hostile players](hostile-players.md) | Caps are on by default, one server adds up each player's rate, and no player enlarges a mirror. | argued; the choice is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |
 | **Knowing that it works** | | |

@@ -1,0 +1,76 @@
+# Hostile players: what is capped, and where it is counted
+
+## Problem
+
+An outside review showed that one ordinary player could make everyone else late, even with every cap on.
+Refused teleports, or Hellos that named false places, made servers mirror more of the world, and other
+players' lag rose from 120 ms to over 10 s. A player could shrink to 1 mm and watch others unseen. Idle
+connections to the admin port could use up a server's files. And the caps were off unless an operator set them.
+
+## Options
+
+**Who may enlarge a mirror.** A server used to mirror the place of any viewer that was slow to leave it.
+
+| | |
+| --- | --- |
+| Only for a place that a region has accepted | It stops both reported attacks. But a player can connect to every server, ignore their redirects, and make each of them mirror its true place. Not built. |
+| **Never for a player** | The mirror then depends only on the map, failures, crowds and services. The price: a player that can't reach its own server gets no frames from the others. |
+
+**Where a player's rate is counted.** Only the first and the last were built.
+
+| | |
+| --- | --- |
+| On each server alone | A player that connects to 16 servers gets 16 times the rate. |
+| Give each server a sixteenth | An honest player uses one server, and would get 6 messages a second. |
+| Every server tells every other | The traffic grows with players times servers. |
+| **One counting server for each player** | Each server sends one entry a second for each active player. Nothing waits for it, and a lost message only loses a count. A player gets one burst from each server before its debt is known. |
+
+`cargo test -p meridian-access sixteen` has a player send 100 messages a second to each of 16 servers for a
+minute. Counted on each server alone, 96,000 would be read. Under 10,000 are, and the cap is 6,000.
+
+**Giants.** A count of a player's live giants would need one tally across all regions. So the quota works as the cap on
+objects does: only the first ids of a player's range can be giants, and any server can judge that from the token.
+
+**The defaults** are the tightest round figures that the workloads allow. `churn` carries avatars at up to 120 m/s,
+so the speed is 125. Its players can teleport, log out, and log in somewhere else a fraction of a second later. No fixed
+gap between teleports allows that, so an avatar can now save up four.
+
+## Measurements
+
+`meridian bench city --servers 16 --tls --seconds 15 --seed N`, with and without `--attackers 20`, on one
+virtual machine of 32 cores. "Waited" is how long its cores waited for the host's, without and with attackers.
+
+| code | seed | cores | memory, MB | waited, s | promises, with attackers |
+| --- | --- | --- | --- | --- | --- |
+| first version | 1 | 10.66 to 11.63 (1.09 times) | 2,231 to 2,615 (1.17 times) | 22 and 2 | all kept |
+| first version | 2 | 9.20 to 11.66 (1.27 times) | 2,268 to 2,512 (1.11 times) | 0.5 and 21 | all kept |
+| first version | 3 | 10.03 to 10.70 (1.07 times) | 2,218 to 2,593 (1.17 times) | 5 and 2 | **100 `stale`**, the oldest state 283 ms |
+| final version | 1 | 14.19 to 14.41 | 3,483 to 3,190 | 388 and 195 | **thousands `late`**, and more without attackers: the host was short of CPU |
+| final version | 2 | 9.99 to 11.43 (1.14 times) | 2,164 to 2,423 (1.12 times) | 40 and 21 | all kept |
+| final version | 3 | 9.78 to 11.39 (1.16 times) | 2,239 to 2,528 (1.13 times) | 27 and 14 | all kept |
+
+The goal was 1.25 times both. Between the two versions we looked for the cause of the `stale` run. A Watch that
+listed 250,000 objects held up the front for about 30 ms, and two attackers sent theirs to the same servers at the same
+time. A player's Watch may now list 60,000, and a longer one is refused before it is decoded. **We have not shown that this
+was the cause.** Attackers also raise the bytes of an average update from 7.7 to 9.9.
+
+To see that the attacks bite, we ran `city --side 8 --scale 0.1 --servers 8 --tls --seconds 15 --seed 1` once for each
+row. The machine was busy, so only sizes are worth reading.
+
+| | mean objects in a mirror | memory, MB |
+| --- | --- | --- |
+| no attackers | 4,523 | 396 |
+| 20 attackers | 4,534 | 492 |
+| the same, with players allowed to enlarge mirrors again | 19,362 | 584 |
+| the same, with `--serve-arg=--no-caps` instead | 4,542 | 2,852 |
+
+On the default caps, with `--tls`, nothing was refused as `OVER_LIMIT` in `city` or `churn` at full scale, or in `border`,
+`storm` and `concert` at a tenth to a fifth of it. That `churn` run had 12 missed deadlines, on the host that was short of CPU.
+
+## What is left
+
+- In one `churn` run on an overloaded machine, which stalled for 7 s, three honest changes were refused as `OVER_LIMIT`. The likely
+  cause is that speed is judged by when a move arrives, and an avatar can save up only 5 s of walking.
+- The caps don't count how many viewers see a change. Twenty attackers that all threw heavy objects around a crowd would cost more than this mix.
+- The first burst is large. Over 15 s, an attacker that flooded all 16 servers had seven times its cap read.
+- Connections are limited on each server, and not for the cluster.
