@@ -101,6 +101,16 @@ of a grazing miss from the script's time. So while a client 200 ms away was conn
 (simulator seeds 1000170, 1000462 and 1008149 with `--links internet`). Now those 500 ms start at the login's own deadline. Nothing changes for a client with no round trip, and a miss past
 that deadline is still reported at once. The commit is "The checker starts a grazing miss no sooner than a distant login's deadline". **A second reader has yet to check it.**
 
+## A slow answer to a distant client is not always a pause
+
+The longest pause took any answer slower than 250 ms, in the 5 s after a fault, as the fault's doing. No promise gives an answer 250 ms, but on loopback
+only a fault makes one that slow. A client 120 ms away gets its answers in 205 ms, and when it moves its connection it asks again for the two or three that it lacks, and has those in up to
+345 ms. So `churn --scale 0.05 --witnesses all --servers 6 --links internet --faults kill` reported a pause of 4,890 ms, for one answer that was 40 ms over, 4.85 s after the kill.
+The same answers come in runs with no fault.
+
+Now an answer is slow one round trip later. Nothing changes for a client with no round trip, which includes every service, nor for sets and versions, nor for any violation.
+The commit is "The checker counts a distant client's answer as a pause one round trip later". **A second reader has yet to check it.**
+
 ## Wrong guesses
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the

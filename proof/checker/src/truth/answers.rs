@@ -81,9 +81,11 @@ impl Judge<'_> {
     fn measure(&self, change: &Submission, version: u64, findings: &mut Findings) {
         let Submission { scheduled, answered, allowance, .. } = *change;
         let counted = allowance.counted_from(scheduled);
-        let owed = allowance.answer_owed_from(scheduled);
-        if answered > owed + DEADLINE {
-            findings.paused(self.terms.normal.pause(&(owed + DEADLINE..answered), &[self.track]));
+        // A healthy client that moves its connection asks again for the answers that it lacks.
+        let asking_again = Time::from(change.round_trip.microseconds);
+        let overdue = allowance.answer_owed_from(scheduled) + DEADLINE + asking_again;
+        if answered > overdue {
+            findings.paused(self.terms.normal.pause(&(overdue..answered), &[self.track]));
         }
         if scheduled < time(self.terms.run.timed_from) {
             return;
