@@ -34,6 +34,8 @@ pub(crate) struct Avatar {
     pending_move: Option<(u64, Place)>,
     /// The highest sequence number answered.
     answered: u64,
+    /// How many of the client's changes to it have no answer yet.
+    unanswered: u64,
     distrusted_until: Moment,
     /// When its region was last sent word that the client is there.
     touched_at: Option<Moment>,
@@ -58,7 +60,7 @@ enum Login {
 #[derive(Clone, Copy)]
 pub(crate) struct Destination {
     pub place: Place,
-    /// The least version of the avatar that can be there.
+    /// The version that the avatar is expected to have there.
     pub version: Version,
     /// The change that is to put it there, or 0 if it is there already.
     pub sequence: u64,
@@ -72,6 +74,7 @@ impl Avatar {
             version: Version(0),
             pending_move: None,
             answered: 0,
+            unanswered: 0,
             distrusted_until: now,
             touched_at: None,
             login: Login::Awaited { until: now + LOGIN_TIME, is_absent: false },
@@ -95,7 +98,7 @@ impl Avatar {
         let version = self.version;
         let pending = self.pending_move.map(|(sequence, place)| Destination {
             place,
-            version: version.next(),
+            version: Version(version.0 + self.unanswered),
             sequence,
         });
         pending.or(self.place.map(|place| Destination { place, version, sequence: 0 }))
@@ -113,6 +116,7 @@ impl Avatar {
     /// The client has submitted a legal change to it.
     pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
         self.touched_at = Some(now);
+        self.unanswered += 1;
         if let Some(place) = change.edit.place().filter(|_| now >= self.distrusted_until) {
             self.pending_move = Some((sequence, place));
         }
@@ -127,6 +131,7 @@ impl Avatar {
         region: Option<(RegionId, &Land)>,
     ) {
         self.answered = self.answered.max(sequence);
+        self.unanswered = self.unanswered.saturating_sub(1);
         self.pending_move.take_if(|(pending, _)| *pending <= sequence);
         let is_logout = change.edit == Edit::Delete && outcome.is_ok();
         self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });
