@@ -285,8 +285,11 @@ impl<K: Copy> Merge<K> {
         let (Grave::At(stamp) | Grave::By(stamp)) = grave;
         self.horizon = self.horizon.max(stamp);
         self.forget(id).into_iter().for_each(|key| scene.remove(key, last, stamp));
-        self.graves.insert(id, grave);
-        self.grave_order.push_back((now, id, grave));
+        // A lagging feed may tell of an earlier end than the one that a read has found.
+        if !matches!(self.graves.get(&id), Some(&Grave::By(read)) if read > stamp) {
+            self.graves.insert(id, grave);
+            self.grave_order.push_back((now, id, grave));
+        }
     }
 
     /// What the region's newest snapshot didn't have.
