@@ -68,4 +68,6 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A viewer with a hundredth of the usual budget got a change 0.6 s past its stretched limit of 25 s. The change had waited out a blackout, and then waited its turn. | simulator, `stale` in seed 13285147, one of the next 100,000 | 2.4 s after an outage, a low budget is sent all that it is owed |
 | A viewer that was shed and needed over 100 ms to move never left. Each redirect cancelled the last. | the concert on 16 machines: 3,000 redirects a second, and 80 moves | It gets 2 s ([slow-machines.md](slow-machines.md)) |
 | **Each change of interest cost a pass over every object in the world**, and a slow cluster made many. | the whole world on 128 machines | [whole-world.md](whole-world.md) |
-| **Not mended.** A viewer that changed server twice in 52 ms kept an object 11 ms too long. Each server began the wait before drops afresh. | simulator, `stale` in seed 13701079, one of 200,000 | To put off the second move until the next step would pass this seed, and leave the worst case as it is. The wait must instead travel with each held object. The tests run the seed as a known failure |
+| A viewer that changed server twice in 52 ms kept an object 11 ms too long. Each server began the wait before drops afresh. | simulator, `stale` in seed 13701079, one of 200,000 | There is no wait now. A view drops an object on evidence, and hands its evidence on to the next |
+| **A mirror could take an object back to an older version.** A read by id had found an orphan gone. A lagging feed then told of an earlier end, which replaced the mirror's memory of the read, and a second lagging feed's older state was let in. | `feed/tests/order.rs`, once it played reads by id | The later of the two memories is kept |
+| After all servers had been paused or restarted together, each held its Greeting back for a second, in favour of a healthier one that didn't exist. | the node's test of a server that wakes | A server holds back only if it is cut off, or a peer says that it is fitter |

@@ -171,6 +171,14 @@ impl Balancer {
         self.availability.health()
     }
 
+    /// Whether a client might be better off elsewhere. After a blackout, no server is fitter than
+    /// the others.
+    pub fn may_have_a_fitter_peer(&self) -> bool {
+        let health = self.health();
+        health < Health::Healthy
+            && (self.is_cut_off() || self.peers.values().any(|said| said.health > health))
+    }
+
     /// Whether most of the cluster is out of reach, so that clients here would go stale.
     pub fn is_cut_off(&self) -> bool {
         self.availability.is_cut_off()

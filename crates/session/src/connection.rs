@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use meridian_gateway::ConnectionId;
-use meridian_mesh::Health;
 use meridian_protocol::{
     Malformed,
     wire::{self, close::Reason, request::Kind},
@@ -18,8 +17,8 @@ use crate::{
     session::Session, view_link::Address,
 };
 
-/// A server that isn't healthy keeps its Greeting back this long. A client dials several servers
-/// at once, so it gets a healthy one if there is any, and this one if there is not.
+/// A server that may have a fitter peer keeps its Greeting back this long. A client dials several
+/// servers at once, so it gets a fitter one if it can reach any, and this one if it can't.
 const RELUCTANCE: Duration = Duration::from_secs(1);
 
 /// One client's connection.
@@ -114,7 +113,7 @@ impl<O: Outlet> Connection<O> {
     ) -> Result<(), Farewell> {
         match self.stage {
             Stage::Ungreeted { since }
-                if cx.balancer.health() == Health::Healthy || cx.now - since >= RELUCTANCE =>
+                if !cx.balancer.may_have_a_fitter_peer() || cx.now - since >= RELUCTANCE =>
             {
                 greeter::greet(&mut self.line.notice, cx, shared);
                 self.line.speak(cx.now);

@@ -311,7 +311,8 @@ impl Session {
             FromView::Status { frames } => viewing.link().expect(frames),
             FromView::Ended(ending) => Ok(viewing.handle_ending(cx.now, *ending)?),
             FromView::Adopted { frames, avatar } => {
-                Ok(viewing.handle_adoption(cx.now, frames, avatar))
+                viewing.handle_adoption(cx.now, frames, avatar);
+                Ok(())
             }
             FromView::Moved { frames } => viewing.link().expect(frames).map(|()| {
                 viewing.handle_move(cx.now);
@@ -319,7 +320,8 @@ impl Session {
                 line.speak_last(cx.now);
             }),
             FromView::Seen(id, from) => {
-                Ok(self.finish_sight_check(id, from, &mut line.notice, cx, shared))
+                self.finish_sight_check(id, from, &mut line.notice, cx, shared);
+                Ok(())
             }
             FromView::Unknown => Err(Gap),
         };
