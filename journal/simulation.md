@@ -62,7 +62,7 @@ longest after one machine's failure.
 | before 7c42a2e, ed9ca59 and a1ac1f0 | 13,100,000 to 13,300,000 | 260,000 | 13136645 and 13285147, `stale`, and 13322418, the checker's mistake. Those commits fix them | |
 | a1ac1f0 | 13,400,000 | 200,000 | **none** | |
 | f37a077 | 13,600,000 | 100,000 | **none** | 0.77 s, 1.7 s, 4.2 s |
-| 03eb800 | 13,700,000 | 100,000 | 13701079, `stale` by 11 ms, [**not fixed**](bugs-found.md) | 0.77 s, 1.7 s, 3.1 s |
+| 03eb800 | 13,700,000 | 100,000 | 13701079, `stale` by 11 ms, [since fixed](bugs-found.md) | 0.77 s, 1.7 s, 3.1 s |
 
 The pauses of 6.1 and 5.5 s are misleading: a change that was under way as a second fault fell is counted from the first.
 The sweeps that were stopped are sized by their CPU time. A clean sweep shows that failures are rare, and not

@@ -62,6 +62,7 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | "The audit speaks version 2, and checks connections, transfers and false Watches" | The client follows version 2, and a quarter of the viewers ignore transfers. `Protocol`, `FalseWatch` and `Disconnected` are new results. One more viewer sends false Watches, and `BAD_TICKET` is deserved by it alone. Silence is counted straight through a transfer | Version 1 is gone | Awaits a second reader. No limit, fault or seed changed. Every story is kept, with `renumber` in place of a Watch |
 | "The audit lets a rebind repeat the version held" | A rebind whose state has the version held no longer breaks `Order`. Its state must still be exact and visible. An update to the version held, and a rebind to an older one, still fail | [frames.md](../docs/frames.md#layout) says that such a rebind is no event, and the promise `stream` lets a restated set repeat held versions. Version 2 sends them when a view's server has died (seed 2834894191) | Awaits a second reader. It allows something that the audit failed before |
 | "The TypeScript SDK's tests follow version 2" | The stories with played servers follow the new handshake. That of a redirect to a server that has just failed is now about any dialling of it, and the two of a busy server are one. In the failover on a real cluster, the lines that run the checker became a function, and the yaw wraps at a whole turn | A server now greets first, and never answers a Hello with a Redirect. A longer test shares the walkers and the checker | Awaits a second reader. The failover's walkers, steps, timing and assertions are the same, and its 130 steps never reach a whole turn |
+| "Port the logic crates' tests to sessions and views" | See [the list below](#the-tests-that-changed-with-protocol-version-2) | The mechanisms that they tested were replaced | Awaits a second reader |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.
@@ -100,6 +101,26 @@ The promise says that a distant login counts as scheduled three round trips late
 of a grazing miss from the script's time. So while a client 200 ms away was connecting, and the old session's last moves were rightly shown, it reported `late` or `leaked`
 (simulator seeds 1000170, 1000462 and 1008149 with `--links internet`). Now those 500 ms start at the login's own deadline. Nothing changes for a client with no round trip, and a miss past
 that deadline is still reported at once. The commit is "The checker starts a grazing miss no sooner than a distant login's deadline". **A second reader has yet to check it.**
+
+## The tests that changed with protocol version 2
+
+Every test of `view`, `feed`, `balancer`, `node` and the simulator that is not listed here asks what it did before.
+
+| test | what changed | why |
+| --- | --- | --- |
+| `view`: `any_history_leaves_every_served_viewer_exact` | It has a second mirror that lags, and views move between the two. A viewer whose view asked for a read by id gets the answer and one more step before its set must be exact. A sleeper's view is replaced when it is overdue. A history has 750 acts, not 600, so that it has about as many changes as before | A drop now needs evidence, and `settle`, which declared a mirror complete, is gone. Every frame is now also checked for order, for the cause of each leave, and for its digest |
+| `view`: `what_a_client_brings_stays_until_the_mirror_can_be_believed`, `there_is_no_frame_until_the_avatar_is_here_and_current` | A read's answer, or the feed passing the floor, takes the place of `settle` | The same. An object that is out of sight in a lagging feed must now stay, where it used to be dropped |
+| `view`: `a_sleeper_is_not_fooled_by_a_handle_that_has_changed_hands` | The sleeper's set is exported when it is overdue, and opened again after the sleep | That is what a server now does. A new test shows that a view is overdue in time |
+| `view`: `a_false_claim_is_answered_alike_whether_or_not_the_unseen_object_exists` | Only the claimed version varies now | A client can no longer claim an id that it wasn't sent, since its floor signs a digest of the set. The audit tests that with false Watches |
+| `feed`: `it_goes_if_they_do_not` | The object must now stay while reads find it in reach, and go once one finds it deleted | The old test demanded a drop on a guess, which is now `flicker` |
+| `feed`: the rest of `tests/order.rs`, and `a_departed_object_stays_until_its_own_target_has_admitted_it` | Orphans are read by id. In `order.rs` every removal must have a cause | The seeds, faults and other assertions are the same |
+| `feed`: `silence_is_noticed_for_the_regions_of_the_silent_server_alone` | Deleted | No viewer carries a list of unheard regions any more |
+| `node`: `a_server_whose_changes_are_slow_spares_no_ground_though_it_is_not_strained` | Deleted | No server mirrors more for a viewer's sake, whether it is slow or not |
+| `node`: `a_server_that_wakes_leaves_old_backlogs_unread_…` | It expects the close `UNAVAILABLE`, where it expected a Redirect | That is version 2's word for it. The time allowed is the same, and the server was fixed to meet it |
+| `node`: `what_only_the_last_server_could_hear_of_is_kept_…` | The cut takes the fronts' link too, and the end asks that the viewer has arrived | The list of arrivals is gone |
+| `node`: `no_teleport_enlarges_…`, `no_hello_enlarges_…`, `hellos_count_against_the_rate_…` | The mirror is judged by the objects in it. There are no detours to claim, and the client closes each connection, since no Hello is redirected | The limits are the same |
+| `node`: the fuzzers | Their story has 60 turns, not 35 | The player's connection follows its view after half a second |
+| simulator: `a_known_failure_breaks_no_other_promise` | Deleted. Seed 13701079 is among those that must pass | It is fixed |
 
 ## Wrong guesses
 

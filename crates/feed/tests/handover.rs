@@ -1,6 +1,6 @@
 //! A region is handed from one server to another, whose feed carries on where the first left off.
 
-use meridian_feed::{Interest, Mirror, Publisher, Scene, Source, ToPublisher};
+use meridian_feed::{Interest, Mirror, Observation, Publisher, Scene, Source, ToPublisher};
 use meridian_region::{Entry, Region, Unheard};
 use meridian_world::*;
 
@@ -15,7 +15,7 @@ impl Scene for Nothing {
 
     fn insert(&mut self, _: Object, _: Source) {}
     fn update(&mut self, (): (), _: Version, _: Pose, _: Option<Data>, _: Source) {}
-    fn remove(&mut self, (): ()) {}
+    fn remove(&mut self, (): (), _: Observation, _: Stamp) {}
     fn set_passed(&mut self, _: RegionId, _: Stamp) {}
 }
 
@@ -32,7 +32,7 @@ impl Stage {
         let mut stage = Self {
             region: Region::new(RegionId(0), world.land),
             publishers: [1, 2].map(|seed| Publisher::new(&world, seed)),
-            mirror: Mirror::new(&world.land, 0),
+            mirror: Mirror::new(&world, 0),
         };
         stage.mirror.set_publishers(Moment(0), &[OLD, NEW]);
         stage.subscribe(&[OLD, NEW]);

@@ -1,13 +1,15 @@
 //! Three regions on three servers feed one mirror over links that stall and lose things, while
 //! objects wander, grow, vanish and return, and the interest moves. The mirror must never go
-//! backward or invent anything, and must end up exact.
+//! backward, invent anything or drop anything without a cause, and must end up exact.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use meridian_feed::{Delivery, Edition, Interest, Mirror, Publisher, Scene, Source, ToPublisher};
+use meridian_feed::{
+    Delivery, Edition, Interest, Mirror, Observation, Orphan, Publisher, Scene, Source, ToPublisher,
+};
 use meridian_region::{
     Admission, Answer, Batch, Command, Effects, Entry, Errand, Region, Request, Transition,
     WriterId,
@@ -23,6 +25,9 @@ struct Shown {
     objects: BTreeMap<ObjectId, Object>,
     newest: BTreeMap<ObjectId, Version>,
     truth: BTreeMap<(ObjectId, Version), Object>,
+    deletions: BTreeSet<(ObjectId, Version)>,
+    /// The poses for which objects were removed since the last look.
+    out_of_reach: Vec<Pose>,
 }
 
 impl Shown {
@@ -49,8 +54,15 @@ impl Scene for Shown {
         self.show(Object { id, version, pose, data });
     }
 
-    fn remove(&mut self, id: ObjectId) {
-        self.objects.remove(&id).unwrap();
+    fn remove(&mut self, id: ObjectId, last: Observation, _: Stamp) {
+        let held = self.objects.remove(&id).unwrap().version;
+        if let Some(pose) = last.pose {
+            assert!(last.version >= held && self.truth[&(id, last.version)].pose == pose);
+            self.out_of_reach.push(pose);
+        } else {
+            let mut later = self.deletions.range((id, held)..=(id, Version(u64::MAX)));
+            assert!(later.next().is_some(), "{id} was not deleted after version {held}");
+        }
     }
 
     fn set_passed(&mut self, _: RegionId, _: Stamp) {}
@@ -63,6 +75,8 @@ impl Effects for Published<'_> {
         let Transition { id, version, after, .. } = transition;
         if let Some((pose, data)) = after {
             self.1.truth.insert((id, version), Object { id, version, pose, data: data.clone() });
+        } else {
+            self.1.deletions.insert((id, version));
         }
         self.0.add(&transition);
     }
@@ -89,6 +103,8 @@ struct Run {
     mirror: Mirror<ObjectId>,
     interest: Area,
     shown: Shown,
+    /// Reads of orphans that have been served, and whose answers are on their way.
+    readings: Vec<(Orphan, Observation)>,
     /// With none, publishers can send any delivery again. With many, each loss costs a snapshot.
     ticks_an_exchange: u32,
 }
@@ -106,7 +122,7 @@ impl Run {
             deliveries: VecDeque::new(),
             stalled_until: Moment(0),
         });
-        let mut mirror = Mirror::new(&world.land, seed);
+        let mut mirror = Mirror::new(&world, seed);
         mirror.set_publishers(Moment(0), &[0, 1, 2].map(ServerId));
         let interest = world.land.area();
         mirror.set_interest(Interest::new([interest]));
@@ -120,6 +136,7 @@ impl Run {
             mirror,
             interest,
             shown: Shown::default(),
+            readings: Vec::new(),
             ticks_an_exchange: 0,
         }
     }
@@ -227,6 +244,30 @@ impl Run {
             }
             if must_commit {
                 self.commit(at, &[]);
+            }
+        }
+        self.read_orphans();
+        for pose in std::mem::take(&mut self.shown.out_of_reach) {
+            let gap_squared = self.interest.gap_squared(Area::under(pose.place));
+            assert!(gap_squared > self.world.threshold.sight(pose.size_mm).0, "{pose:?}");
+        }
+    }
+
+    /// A read takes one exchange, and waits while its object is in a handoff or on a stalled server.
+    fn read_orphans(&mut self) {
+        for (orphan, found) in std::mem::take(&mut self.readings) {
+            self.mirror.resolve(self.now, orphan, (found, self.clock), &mut self.shown);
+        }
+        for orphan in self.mirror.orphans() {
+            let of_id = (orphan.id, Version(0))..=(orphan.id, Version(u64::MAX));
+            let deleted = self.shown.deletions.range(of_id.clone()).next_back().map(|it| it.1);
+            let newest = self.shown.truth.range(of_id).map(|(_, object)| object).next_back();
+            let found = newest.filter(|object| Some(object.version) > deleted);
+            let is_served = |owner: &Owner| {
+                self.now >= owner.stalled_until && owner.region.owned().any(|it| it.id == orphan.id)
+            };
+            if found.is_none() || self.owners.iter().any(is_served) {
+                self.readings.push((orphan, Observation::of(found)));
             }
         }
     }
@@ -352,9 +393,12 @@ fn an_object_that_changed_region_during_a_split_stays_while_the_feeds_come_back(
 }
 
 #[test]
-fn it_goes_if_they_do_not() {
+fn if_they_do_not_it_stays_for_as_long_as_reads_find_it_in_reach() {
     let (mut run, id) = half_healed();
-    reach(&mut run, &[0], 600);
+    reach(&mut run, &[0], 10_000);
+    assert!(run.shown.objects.contains_key(&id));
+    run.submit(2, Change { id, edit: Edit::Delete, expected: None });
+    reach(&mut run, &[0], 100);
     assert!(!run.shown.objects.contains_key(&id));
 }
 

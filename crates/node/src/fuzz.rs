@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, mem};
 
-use meridian_client::Action;
 use meridian_fuzz::{Fuzzer, Grammar, fuzz, fuzz_decoder};
 use meridian_protocol::frame::Skimmer;
 use meridian_region::Region;
@@ -15,7 +14,8 @@ use crate::{
 };
 
 const TRAVEL_TURN: u64 = 15;
-const TURNS: u64 = 35;
+/// Long enough for the player's connection to follow its view.
+const TURNS: u64 = 60;
 
 /// Plays the town's story, with `meddle` before each step. Returns when the player set out.
 fn play(town: &mut Town, mut meddle: impl FnMut(&mut Town)) -> Moment {
@@ -62,7 +62,7 @@ fn client_requests() {
                 open.push_front((line.server, id));
                 if open.len() > 10 {
                     let (server, id) = open.remove(*fuzzer.pick(&[0, 0, 0, 10])).unwrap();
-                    town.fronts[server].handle_disconnect(id);
+                    town.fronts[server].handle_disconnect(now, id);
                 }
             }
             fuzzer.watch(|| town.step());
@@ -86,15 +86,11 @@ fn server_messages() {
                 if *now > set_out && !mem::replace(&mut has_set_out, true) {
                     Town::travel(&mut session);
                 }
-                while let Some(action) = session.poll_action() {
-                    if let Action::Open(id, _) = action {
-                        session.handle_opened(id);
-                    }
-                }
+                while session.poll_action().is_some() {}
                 let message = if number == at { mutant } else { message };
                 session.handle_message(*now, *id, message, |set, frame| {
                     _ = skimmer.apply(frame);
-                    set.apply(frame, |_| {})
+                    set.apply(frame, |_| {}).map(drop)
                 });
             }
             session.end().is_none()
@@ -144,6 +140,47 @@ fn peer_packets() {
                     });
                 }
                 host.handle_packet(town.now, from, copy().map_or(packet.to_vec(), post).into());
+            }
+            fuzzer.watch(|| town.step());
+        });
+    });
+}
+
+/// Mutants of each packet between the fronts arrive just ahead of it: views that open, move and
+/// end, and their frames.
+#[test]
+fn relayed_packets() {
+    fuzz("relayed packets", |fuzzer| {
+        let mut numbers = 1 << 20..;
+        let most_mutants = *fuzzer.pick(&[2, 20, 200]);
+        let spared_turns = fuzzer.below(TURNS as usize);
+        let mut turns = 0..;
+        play(&mut Town::new(), |town| {
+            let most_mutants = if turns.next() < Some(spared_turns) { 0 } else { most_mutants };
+            for (from, packet) in mem::take(&mut town.relayed) {
+                let (front, from) = (&mut town.fronts[1 - from], ServerId(from as u32));
+                // The last of the header is a number, without a new one of which each is a copy.
+                let ((sender, to, incarnation, _), messages) =
+                    postcard::take_from_bytes::<(u32, u32, u64, u64)>(&packet).unwrap();
+                let mut header = || {
+                    postcard::to_stdvec(&(sender, to, incarnation, numbers.next().unwrap()))
+                        .unwrap()
+                };
+                for _ in 0..fuzzer.below(most_mutants) {
+                    let (header, is_whole) = (header(), fuzzer.below(20) == 0);
+                    let mutant = match is_whole {
+                        true => fuzzer.mutate(Grammar::Varints, &[&header, messages].concat()),
+                        false => {
+                            [header.clone(), fuzzer.mutate(Grammar::Varints, messages)].concat()
+                        }
+                    };
+                    fuzzer.feed(&mutant, |mutant| {
+                        front.handle_packet(town.now, from, mutant.to_vec().into());
+                        let rest = mutant.get(header.len()..).unwrap_or_default();
+                        postcard::take_from_bytes::<meridian_relay::Message>(rest).is_ok()
+                    });
+                }
+                front.handle_packet(town.now, from, [&header(), messages].concat().into());
             }
             fuzzer.watch(|| town.step());
         });

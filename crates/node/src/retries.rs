@@ -65,18 +65,12 @@ fn reconnect(town: &mut Town, guest: usize) -> Vec<Outcome> {
 fn a_refusal_by_a_stopped_region_stands_if_it_was_not_read_and_a_later_change_was_made() {
     let mut town = started();
     town.guests[SERVICE].is_deaf = true;
-    let cut_off = |town: &mut Town, steps| {
-        for _ in 0..steps {
-            town.packets.clear();
-            town.step();
-        }
-    };
-    cut_off(&mut town, 150);
+    town.step_apart(150);
     for id in 1..=5 {
         let change = Change { id: ObjectId(id), edit: resize(1), expected: None };
         town.guests[SERVICE].session.submit(change).unwrap();
     }
-    cut_off(&mut town, 600);
+    town.step_apart(600);
     run(&mut town, 5000);
     (1..=5).for_each(|id| submit(&mut town, SERVICE, id, resize(2)));
 

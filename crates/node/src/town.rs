@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{self as client, Action, Session};
 use meridian_placement::{Map, Member, Standing};
-use meridian_protocol::{split_message, wire::Notice};
+use meridian_protocol::{frame::Set, split_message, wire::Notice};
 use meridian_replication::{MemoryDisk, Stored};
 use meridian_world::{
     Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
@@ -24,8 +24,8 @@ const CARTS: u64 = 5;
 pub struct Pipe(Vec<Vec<u8>>);
 
 impl Outlet for Pipe {
-    fn send(&mut self, message: &[u8]) {
-        self.0.push(message.to_vec());
+    fn send(&mut self, message: [&[u8]; 2]) {
+        self.0.push(message.concat());
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -34,6 +34,10 @@ impl Outlet for Pipe {
 }
 
 impl Pipe {
+    pub fn notices(&self) -> impl Iterator<Item = Notice> {
+        self.0.iter().map(|message| split_message(message).unwrap().0)
+    }
+
     pub fn last_notice(&self) -> Option<Notice> {
         Some(split_message(self.0.last()?).ok()?.0)
     }
@@ -69,6 +73,8 @@ pub struct Town {
     pub farewells: Vec<Pipe>,
     /// Packets on their way, by sender. [`Town::step`] delivers those that are left here.
     pub packets: Vec<(usize, Bytes)>,
+    /// The same for the packets between the fronts.
+    pub relayed: Vec<(usize, Bytes)>,
 }
 
 fn key() -> TokenKey {
@@ -108,7 +114,6 @@ pub fn player(now: Moment) -> Session {
 }
 
 /// A player who only stands there.
-#[cfg(test)]
 pub fn fan(id: ObjectId, now: Moment) -> Session {
     let mut session = session(Grant { avatar: Some(id), ..Grant::new("fan", Role::Service) }, now);
     let edit = Edit::Login(pose(90, 90, 1800), b"fan"[..].into());
@@ -152,6 +157,7 @@ impl Town {
             guests: Vec::new(),
             farewells: Vec::new(),
             packets: Vec::new(),
+            relayed: Vec::new(),
         };
         while !town.fronts.iter().all(Front::is_ready) {
             town.step();
@@ -194,11 +200,23 @@ impl Town {
     /// Breaks a guest's connections, as if the network had.
     pub fn hang_up(&mut self, guest: usize) {
         for line in self.guests[guest].lines.values() {
-            self.fronts[line.server].handle_disconnect(line.end);
+            self.fronts[line.server].handle_disconnect(self.now, line.end);
+        }
+    }
+
+    /// Takes steps in which nothing gets from one server to the other.
+    pub fn step_apart(&mut self, steps: usize) {
+        for _ in 0..steps {
+            self.packets.clear();
+            self.relayed.clear();
+            self.step();
         }
     }
 
     pub fn step(&mut self) {
+        for (from, packet) in mem::take(&mut self.relayed) {
+            self.fronts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
+        }
         for (from, packet) in mem::take(&mut self.packets) {
             self.hosts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
         }
@@ -211,7 +229,9 @@ impl Town {
             front.handle_wall_clock(Stamp(now.0));
             front.step(now, &Inline);
             self.farewells.extend(std::iter::from_fn(|| front.poll_closed()));
-            std::iter::from_fn(|| front.poll_host()).for_each(|it| host.handle_front(now, it));
+            std::iter::from_fn(|| front.poll_host(now)).for_each(|it| host.handle_front(now, it));
+            let relayed = std::iter::from_fn(|| front.poll_packet());
+            self.relayed.extend(relayed.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));
             host.handle_timeout(now, Stamp(now.0));
             while let Some(write) = host.poll_write() {
                 host.handle_saved(now, self.disks[at].write(&[write]));
@@ -231,7 +251,8 @@ impl Guest {
                 continue;
             };
             for message in pipe.0.drain(..) {
-                self.session.handle_message(now, id, &message, |set, it| set.apply(it, |_| {}));
+                let apply = |set: &mut Set, frame: &[u8]| set.apply(frame, |_| {}).map(drop);
+                self.session.handle_message(now, id, &message, apply);
                 self.heard.push((now, id, message));
             }
         }
@@ -242,7 +263,6 @@ impl Guest {
                     let front: &mut Front<_> = &mut fronts[server];
                     let end = front.handle_connect(now, Pipe::default());
                     self.lines.insert(id.0, Line { server, end, requests: Vec::new() });
-                    self.session.handle_opened(id);
                 }
                 Action::Send(id, request) => {
                     let line = self.lines.get_mut(&id.0).unwrap();
@@ -251,7 +271,7 @@ impl Guest {
                 }
                 Action::Close(id) => {
                     let Line { server, end, .. } = self.lines[&id.0];
-                    fronts[server].handle_disconnect(end);
+                    fronts[server].handle_disconnect(now, end);
                 }
             }
         }

@@ -1,7 +1,5 @@
 //! The seeds that every change must pass, and proof that the simulator can catch a bug.
 
-use std::io::{Write, stderr};
-
 use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FORCED_RECOVERY, Scenario, Weather,
@@ -36,29 +34,6 @@ fn the_first_seeds_with_forced_recovery_lose_nothing_afterwards() {
 fn every_seed_that_was_fixed_passes() {
     let lines = include_str!("failed-once.txt").lines().filter(|line| !line.starts_with('#'));
     check(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());
-}
-
-/// Seeds that show a bug which must still be fixed, and the one promise that each breaks.
-const KNOWN_FAILURES: [(u64, &str); 1] = [
-    // A viewer changes server twice in 52 ms. Each server starts the wait before dropping held
-    // objects afresh, so one object stays 11 ms past its deadline.
-    (13701079, "stale"),
-];
-
-#[test]
-fn a_known_failure_breaks_no_other_promise() {
-    for (seed, promise) in KNOWN_FAILURES {
-        let verdict = Scenario::new(seed).run();
-        assert!(verdict.failures().iter().all(|it| *it == promise), "seed {seed}: {verdict}");
-        let news = if verdict.is_clean() {
-            "now passes. If its bug is fixed, move it to failed-once.txt and correct \
-             docs/guarantees.md. If only its timing has shifted, the bug is still there"
-        } else {
-            "still fails, and must be fixed"
-        };
-        // The test harness hides what a passing test prints, but not what it writes.
-        writeln!(stderr(), "KNOWN FAILURE: seed {seed} (`{promise}`) {news}.").unwrap();
-    }
 }
 
 #[test]

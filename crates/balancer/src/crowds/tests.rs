@@ -35,7 +35,7 @@ impl Cluster {
     }
 
     fn run(&mut self, reviews: usize) {
-        let seats: Vec<_> = (0..self.servers.len() as u32).map(ServerId).collect();
+        let usual: Vec<_> = (0..self.servers.len() as u32).map(ServerId).map(Some).collect();
         for _ in 0..reviews {
             self.now = self.now + Duration::from_millis(100);
             for (n, (region, server)) in self.viewers.iter_mut().enumerate() {
@@ -51,11 +51,11 @@ impl Cluster {
                 *server = to.unwrap_or(*server);
             }
             for crowds in &mut self.servers {
-                let peers = seats.iter().copied().zip(&self.said);
+                let peers = usual.iter().flatten().copied().zip(&self.said);
                 let peers: Vec<_> = peers.filter(|(id, _)| *id != crowds.me).collect();
-                crowds.review(self.now, &peers, &seats, |_| true);
+                crowds.review(self.now, &peers, &usual, |_| true);
             }
-            self.said = self.servers.iter().map(|crowds| crowds.presence(true)).collect();
+            self.said = self.servers.iter().map(|crowds| crowds.presence()).collect();
         }
     }
 
@@ -119,8 +119,8 @@ fn a_server_that_is_behind_is_neither_invited_nor_sent_anyone() {
     crowds.count(Some(RegionId(0)), 9 * COMFORT);
     crowds.count(None, 9 * COMFORT);
     let peers = [(ServerId(1), &helper), (ServerId(2), &outsider)];
-    crowds.review(Moment(0), &peers, &[ServerId(0)], |_| true);
-    assert_eq!(crowds.presence(true).invitations, []);
+    crowds.review(Moment(0), &peers, &[Some(ServerId(0))], |_| true);
+    assert_eq!(crowds.presence().invitations, []);
     assert_eq!(crowds.shed_viewer(RegionId(0), 1, 5), None);
     assert_eq!(crowds.shed_writer(Moment(0), COMFORT, 5), None);
 }
@@ -134,10 +134,10 @@ fn help_that_is_on_its_way_counts() {
     crowds.review(
         Moment(0),
         &[(ServerId(1), &coming), (ServerId(2), &idle)],
-        &[ServerId(0)],
+        &[Some(ServerId(0))],
         |_| true,
     );
-    assert_eq!(crowds.presence(true).invitations, []);
+    assert_eq!(crowds.presence().invitations, []);
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn a_guest_for_whom_a_team_has_no_room_stays_away() {
         let said = Presence { invitations, preparing, ..Presence::default() };
         let peers: Vec<_> = (1..=others as u32).map(|id| (ServerId(id), &said)).collect();
         let mut crowds = Crowds::new(me, COMFORT);
-        crowds.review(Moment(0), &peers, &[ServerId(0)], |_| false);
+        crowds.review(Moment(0), &peers, &[Some(ServerId(0))], |_| false);
         assert_eq!(crowds.helped_regions().count() == 1, comes);
     }
 }
@@ -161,7 +161,7 @@ fn a_server_that_is_heavy_for_one_team_sheds_nobody_within_another() {
     crowds.count(Some(crowded), 2990);
     crowds.count(Some(quiet), 10);
     let peers = [(ServerId(1), &equal), (ServerId(2), &light)];
-    crowds.review(Moment(0), &peers, &[ServerId(0); 2], |_| true);
+    crowds.review(Moment(0), &peers, &[Some(ServerId(0)); 2], |_| true);
     assert_eq!(crowds.shed_viewer(crowded, 1, 5), None);
     assert_eq!(crowds.shed_viewer(quiet, 1, 5), Some(ServerId(2)));
 }

@@ -5,7 +5,7 @@ use meridian_world::*;
 
 use super::{SILENCE, Versions, at, world};
 use crate::{
-    Delivery, Mirror, ToPublisher,
+    Delivery, Interest, Mirror, Observation, ToPublisher,
     message::{
         Event, Page,
         PageKind::{self, Changes, Resigned, Snapshot},
@@ -14,6 +14,7 @@ use crate::{
 
 const POSE: Pose = Pose { place: Place::new(0, 0, 0), size_mm: 1, rotation: NO_TURN };
 const NO_TURN: Rotation = Rotation { yaw: 0, pitch: 0, roll: 0 };
+const NOTHING: Observation = Observation { version: Version(0), pose: None };
 
 /// A mirror of three servers. Each has sent an empty snapshot of the region with its own number.
 struct Stage {
@@ -25,7 +26,7 @@ struct Stage {
 
 impl Stage {
     fn new() -> Self {
-        let (mut mirror, now) = (Mirror::new(&world().land, 0), Moment(0));
+        let (mut mirror, now) = (Mirror::new(&world(), 0), Moment(0));
         mirror.set_publishers(now, &[0, 1, 2].map(ServerId));
         let first = |(_, request)| match request {
             ToPublisher::Subscribe { subscription, .. } => Delivery::first(subscription, 0, 0),
@@ -42,6 +43,13 @@ impl Stage {
         let delivery = Delivery { pages: vec![page], ..*next };
         next.number += 1;
         self.mirror.handle_delivery(self.now, ServerId(server), &delivery, &mut self.shown);
+    }
+
+    /// Answers a read of each orphan, served at the stamp `clock`.
+    fn read_orphans(&mut self, found: Observation, clock: u64) {
+        for orphan in Vec::from_iter(self.mirror.orphans()) {
+            self.mirror.resolve(self.now, orphan, (found, Stamp(clock)), &mut self.shown);
+        }
     }
 
     /// The regions that the mirror questions at this time, with the stamp that each must pass.
@@ -69,6 +77,10 @@ fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
 fn present(id: u64, version: u64) -> Event<'static> {
     let (id, version) = (ObjectId(id), Version(version));
     Event::Present { id, version, pose: POSE, data: Some(&[]), departure: None }
+}
+
+fn deleted(id: u64, version: u64) -> Event<'static> {
+    Event::Gone(ObjectId(id), Observation { version: Version(version), pose: None })
 }
 
 fn departure_to(target: u32) -> Option<Departure> {
@@ -105,6 +117,7 @@ fn a_departed_object_stays_until_its_own_target_has_admitted_it() {
         stage.tell(0, page(0, 5, Changes, &[event(POSE, &[], departure_to(1))]));
         let admitted = vec![(RegionId(source), admitted)];
         stage.tell(region, Page { admitted, ..page(region, 9, Changes, &[]) });
+        stage.read_orphans(NOTHING, 9);
         assert_eq!(!stage.shown.list().is_empty(), stays, "region {region}, source {source}");
     }
 }
@@ -113,7 +126,7 @@ fn a_departed_object_stays_until_its_own_target_has_admitted_it() {
 fn after_a_deletion(ms: u64) -> Stage {
     let mut stage = Stage::new();
     stage.tell(0, page(0, 10, Changes, &[present(7, 2)]));
-    stage.tell(0, page(0, 20, Changes, &[Event::Gone(ObjectId(7))]));
+    stage.tell(0, page(0, 20, Changes, &[deleted(7, 3)]));
     stage.questions_at(ms);
     stage.tell(1, page(1, 5, Snapshot, &[present(7, 1), present(8, 1)]));
     stage
@@ -133,7 +146,7 @@ fn once_it_is_forgotten_all_that_is_older_waits_for_its_feed_to_catch_up() {
     assert!(!stage.mirror.is_complete());
     assert_eq!(stage.questions_at(6020), [(1, 20)]);
 
-    stage.tell(1, page(1, 20, Changes, &[Event::Gone(ObjectId(7))]));
+    stage.tell(1, page(1, 20, Changes, &[deleted(7, 3)]));
     assert_eq!(stage.shown.list(), [(8, 1)]);
     assert!(stage.mirror.is_complete());
 }
@@ -150,14 +163,77 @@ fn a_region_is_asked_to_pass_a_viewers_floor_until_it_has() {
     assert_eq!(questions, [vec![(0, 8)], vec![], vec![(0, 8)]]);
 }
 
-#[test]
-fn silence_is_noticed_for_the_regions_of_the_silent_server_alone() {
+/// Object 7 at version 2, so far along the land.
+fn at_x(x: u32) -> Observation {
+    Observation { version: Version(2), pose: Some(Pose { place: Place::new(x, 0, 0), ..POSE }) }
+}
+
+/// A mirror of the first region, which has told of object 7.
+fn with_an_object() -> Stage {
     let mut stage = Stage::new();
-    assert!(!stage.mirror.has_a_silent_stream(at(200), SILENCE));
-    stage.now = at(400);
-    (0..2).for_each(|server| stage.tell(server, page(server, 5, Changes, &[])));
-    assert!(stage.mirror.has_a_silent_stream(at(500), SILENCE));
-    assert!(stage.mirror.unheard_regions(at(500), SILENCE).eq([RegionId(2)]));
+    stage.mirror.set_interest(Interest::new([world().land.area_of(RegionId(0))]));
+    stage.tell(0, page(0, 5, Changes, &[present(7, 1)]));
+    stage
+}
+
+/// The same, after a snapshot that lacks the object.
+fn with_an_orphan() -> Stage {
+    let mut stage = with_an_object();
+    stage.tell(0, page(0, 10, Snapshot, &[]));
+    stage
+}
+
+#[test]
+fn an_orphan_goes_only_if_a_read_finds_it_deleted_or_out_of_reach() {
+    for (found, stays) in [(NOTHING, false), (at_x(2500), false), (at_x(1000), true)] {
+        let mut stage = with_an_orphan();
+        stage.questions_at(60_000);
+        assert_eq!(stage.shown.list(), [(7, 1)]);
+        stage.read_orphans(found, 20);
+        assert_eq!(stage.shown.list().len(), usize::from(stays), "{found:?}");
+        assert_eq!(stage.mirror.orphans().count(), usize::from(stays), "{found:?}");
+    }
+}
+
+#[test]
+fn a_read_says_nothing_of_an_orphan_that_has_been_heard_of_since() {
+    for is_lost_again in [false, true] {
+        let mut stage = with_an_orphan();
+        let orphan = stage.mirror.orphans().next().unwrap();
+        stage.tell(1, page(1, 30, Changes, &[present(7, 3)]));
+        is_lost_again.then(|| stage.tell(1, page(1, 40, Snapshot, &[])));
+        stage.mirror.resolve(stage.now, orphan, (NOTHING, Stamp(20)), &mut stage.shown);
+        assert_eq!(stage.shown.list(), [(7, 3)]);
+    }
+}
+
+#[test]
+fn news_from_before_the_read_that_removed_an_orphan_waits_for_its_feed_to_catch_up() {
+    let mut stage = with_an_orphan();
+    stage.read_orphans(NOTHING, 20);
+    stage.tell(1, page(1, 15, Changes, &[present(7, 2)]));
+    assert_eq!((stage.shown.list(), stage.mirror.horizon()), (vec![], Stamp(20)));
+    // The feed has passed the read and told of no deletion, so that was the object's return.
+    stage.tell(1, page(1, 20, Changes, &[]));
+    assert_eq!(stage.shown.list(), [(7, 2)]);
+}
+
+#[test]
+fn a_lagging_feeds_word_that_it_is_gone_does_not_let_in_what_the_read_keeps_out() {
+    let mut stage = with_an_orphan();
+    stage.read_orphans(NOTHING, 20);
+    stage.tell(1, page(1, 12, Changes, &[present(7, 2), deleted(7, 3)]));
+    stage.tell(2, page(2, 15, Changes, &[present(7, 4)]));
+    assert_eq!(stage.shown.list(), []);
+}
+
+#[test]
+fn an_object_that_has_left_an_older_interest_stays_if_it_reaches_the_newest() {
+    for (x, stays) in [(2500, false), (1000, true)] {
+        let mut stage = with_an_object();
+        stage.tell(0, page(0, 10, Changes, &[Event::Gone(ObjectId(7), at_x(x))]));
+        assert_eq!(stage.shown.list().len(), usize::from(stays), "at {x} mm");
+    }
 }
 
 #[test]
@@ -165,6 +241,7 @@ fn an_impossible_event_is_not_shown_and_starts_the_feed_again() {
     let off_the_land = Pose { place: Place::new(3000, 0, 0), ..POSE };
     for impossible in [
         event(off_the_land, &[], None),
+        Event::Gone(ObjectId(7), Observation { version: Version(1), pose: Some(off_the_land) }),
         event(POSE, &[0; MAX_DATA_BYTES + 1], None),
         event(POSE, &[], departure_to(3)),
     ] {

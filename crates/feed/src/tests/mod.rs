@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_world::{Data, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version, World};
 
-use crate::{Scene, Source};
+use crate::{Observation, Scene, Source};
 
 const SILENCE: Duration = Duration::from_millis(300);
 
@@ -43,7 +43,7 @@ impl Scene for Versions {
         self.0.insert(id.0, version.0);
     }
 
-    fn remove(&mut self, id: ObjectId) {
+    fn remove(&mut self, id: ObjectId, _: Observation, _: Stamp) {
         self.0.remove(&id.0);
     }
 

@@ -1,83 +1,110 @@
 //! Players who try to make a server work for them.
 
 use meridian_access::{Grant, Role};
+use meridian_client::Event;
+use meridian_gateway::ConnectionId;
 use meridian_protocol::{
     PROTOCOL,
     wire::{self, close::Reason, request::Kind},
 };
-use meridian_world::{Change, Edit, ObjectId, Patch, Place};
+use meridian_world::{Change, Edit, ObjectId, Patch, Place, Pose, Refusal};
 use prost::Message;
 
-use super::ConnectionId;
 use crate::town::{Pipe, Town, pose, token};
 
 const EVE: ObjectId = ObjectId(500);
+const PEBBLES: [ObjectId; 4] = [ObjectId(11), ObjectId(12), ObjectId(13), ObjectId(14)];
 
 fn say(town: &mut Town, (server, id): (usize, ConnectionId), kind: Kind) {
     let request = wire::Request { kind: Some(kind) }.encode_to_vec();
     town.fronts[server].handle_message(town.now, id, &request);
 }
 
-fn greet(town: &mut Town, server: usize, near: Place, detours: u32) -> (usize, ConnectionId) {
+fn greet(town: &mut Town, server: usize, near: Place) -> (usize, ConnectionId) {
     let token = token(Grant { avatar: Some(EVE), ..Grant::new("eve", Role::Player) });
-    let (avatar, near) = (EVE.0, Some(near.into()));
-    let hello = wire::Hello { protocol: PROTOCOL, token, avatar, near, detours, ..<_>::default() };
     let line = (server, town.fronts[server].handle_connect(town.now, Pipe::default()));
+    let ticket = notices(town, line)[0].greeting.take().unwrap().ticket;
+    let (avatar, near) = (EVE.0, Some(near.into()));
+    let hello = wire::Hello { protocol: PROTOCOL, token, ticket, avatar, near, ..<_>::default() };
     say(town, line, Kind::Hello(hello));
     line
 }
 
-fn submit(town: &mut Town, line: (usize, ConnectionId), sequence: u64, edit: Edit) {
-    let changes = vec![wire::Change::new(sequence, &Change { id: EVE, edit, expected: None })];
-    say(town, line, Kind::Submit(wire::Submit { changes, ..Default::default() }));
+/// All that has been said on a connection that is still open.
+fn notices(town: &mut Town, (server, id): (usize, ConnectionId)) -> Vec<wire::Notice> {
+    town.fronts[server].outlet_mut(id).expect("it was closed").notices().collect()
 }
 
-/// An empty town, a place that its first server serves, and one that this server doesn't mirror.
+fn submit(town: &mut Town, line: (usize, ConnectionId), sequence: u64, edit: Edit) {
+    let changes = vec![wire::Change::new(sequence, &Change { id: EVE, edit, expected: None })];
+    let timestamp = notices(town, line).remove(0).timestamp;
+    say(town, line, Kind::Submit(wire::Submit { changes, timestamp, ..Default::default() }));
+}
+
+fn move_to(place: Place) -> Edit {
+    Edit::Update(Patch { place: Some(place), ..Patch::default() })
+}
+
+/// A town with a pebble in each corner and no clients, a corner that its first server serves, and
+/// one that this server doesn't mirror.
 fn empty_town() -> (Town, Place, Place) {
-    let mut town = Town::new();
+    let mut town = Town::with(|settings| settings.caps.speed_mm_per_s = None);
+    let corners = [(1, 1), (199, 1), (1, 199), (199, 199)].map(|(x, y)| pose(x, y, 1));
+    for (pebble, id) in corners.into_iter().zip(PEBBLES) {
+        let edit = Edit::Create(pebble, <_>::default());
+        town.guests[0].session.submit(Change { id, edit, expected: None }).unwrap();
+    }
+    (0..20).for_each(|_| town.step());
+    (0..2).for_each(|guest| town.hang_up(guest));
     town.guests.clear();
     (0..150).for_each(|_| town.step());
-    let corners = [(1, 1), (199, 1), (1, 199), (199, 199)].map(|(x, y)| pose(x, y, 1).place);
-    let find = |is_mirrored| corners.into_iter().find(|&it| mirrors(&town, it) == is_mirrored);
+    let places = corners.map(|pebble| pebble.place);
+    let find = |is_mirrored| places.into_iter().find(|&it| mirrors(&town, it) == is_mirrored);
     let (here, there) = (find(true).unwrap(), find(false).unwrap());
     (town, here, there)
 }
 
+/// Whether the first server has the pebble at `place`.
 fn mirrors(town: &Town, place: Place) -> bool {
-    town.fronts[0].seating.revision_covering(place).is_some()
+    let mut pebbles = PEBBLES.into_iter().filter_map(|id| town.fronts[0].views().view().get(id));
+    pebbles.any(|pebble| pebble.pose.place == place)
 }
 
 #[test]
 fn no_teleport_enlarges_the_mirror_of_a_server_that_the_player_will_not_leave() {
     let (mut town, here, there) = empty_town();
-    let line = greet(&mut town, 0, here, 0);
+    let line = greet(&mut town, 0, here);
     say(&mut town, line, Kind::Watch(wire::Watch::default()));
-    let body = meridian_world::Pose { place: here, ..pose(0, 0, 1800) };
+    let body = Pose { place: here, ..pose(0, 0, 1800) };
     submit(&mut town, line, 1, Edit::Login(body, <_>::default()));
     for sequence in 2..50 {
-        let place = Some(there);
-        submit(&mut town, line, sequence, Edit::Update(Patch { place, ..Patch::default() }));
+        submit(&mut town, line, sequence, move_to(there));
         town.step();
         assert!(!mirrors(&town, there));
     }
+    assert!(town.fronts[1].counters().views.relayed_frame_bytes > 0);
 }
 
 #[test]
-fn no_hello_enlarges_a_mirror_whatever_detours_it_claims() {
-    for detours in [2, 3, 30] {
-        let (mut town, _, there) = empty_town();
-        let line = greet(&mut town, 0, there, detours);
-        say(&mut town, line, Kind::Watch(wire::Watch::default()));
-        (0..10).for_each(|_| town.step());
-        assert!(!mirrors(&town, there), "after {detours} detours");
+fn no_hello_enlarges_a_mirror() {
+    let (mut town, _, there) = empty_town();
+    let line = greet(&mut town, 0, there);
+    say(&mut town, line, Kind::Watch(wire::Watch::default()));
+    for _ in 0..50 {
+        town.step();
+        assert!(!mirrors(&town, there));
     }
+    assert_eq!(town.fronts[1].counters().views.views, 1);
 }
 
 #[test]
-fn hellos_count_against_the_rate_even_if_they_are_only_redirected() {
+fn hellos_count_against_the_rate_even_if_each_connection_is_closed_at_once() {
     let (mut town, _, there) = empty_town();
     town.farewells.clear();
-    (0..100).for_each(|_| _ = greet(&mut town, 0, there, 0));
+    for _ in 0..100 {
+        let (_, id) = greet(&mut town, 0, there);
+        town.fronts[0].handle_disconnect(town.now, id);
+    }
     town.step();
     let closes = town.farewells.iter().filter_map(|pipe| pipe.last_notice()?.close);
     let refused = closes.filter(|close| close.reason() == Reason::Busy).count();
@@ -85,10 +112,31 @@ fn hellos_count_against_the_rate_even_if_they_are_only_redirected() {
 }
 
 #[test]
+fn a_player_cannot_read_an_object_that_has_left_its_sight_though_its_view_has_yet_to_hear() {
+    let (cart, far) = (ObjectId(2), pose(1, 1, 1).place);
+    let found = [0, 1, 2, 3, 4].map(|steps_since_the_move| {
+        let mut town = Town::new();
+        (0..50).for_each(|_| town.step());
+        let change = Change { id: cart, edit: move_to(far), expected: None };
+        town.guests[0].session.submit(change).unwrap();
+        (0..steps_since_the_move).for_each(|_| town.step());
+        town.guests[1].session.read(cart).unwrap();
+        (0..50).for_each(|_| town.step());
+        let events = std::iter::from_fn(|| town.guests[1].session.poll_event());
+        let readings = events.filter_map(|event| match event {
+            Event::Read { result, .. } => Some(result.map(|object| object.pose.place)),
+            _ => None,
+        });
+        readings.last().unwrap()
+    });
+    assert!(!found.contains(&Ok(far)) && found[4] == Err(Refusal::Forbidden), "{found:?}");
+}
+
+#[test]
 fn what_a_player_spends_on_one_server_is_held_against_it_on_another() {
     let (mut town, here, there) = empty_town();
-    let quiet = greet(&mut town, 1, there, 0);
-    (0..300).for_each(|_| _ = greet(&mut town, 0, here, 0));
+    let quiet = greet(&mut town, 1, there);
+    (0..300).for_each(|_| _ = greet(&mut town, 0, here));
     say(&mut town, quiet, Kind::Watch(wire::Watch::default()));
     for _ in 0..150 {
         say(&mut town, quiet, Kind::SetBudget(wire::SetBudget::default()));

@@ -91,7 +91,7 @@ fn a_server_that_falls_behind_throttles_then_refuses_logins_and_then_recovers() 
 }
 
 #[test]
-fn a_server_whose_steps_are_very_slow_keeps_its_clients_and_its_seats() {
+fn a_server_whose_steps_are_very_slow_keeps_its_clients_and_its_regions() {
     let mut town = Town::new();
     run(&mut town, 1000);
     town.farewells.clear();
@@ -111,7 +111,9 @@ fn a_server_that_wakes_leaves_old_backlogs_unread_and_a_client_that_stayed_sends
     town.now = town.now + Duration::from_secs(7);
     run(&mut town, 1000);
     let mut last_words = town.farewells.iter().filter_map(|pipe| pipe.last_notice());
-    assert!(last_words.any(|notice| notice.redirect.is_some()));
+    assert!(
+        last_words.any(|notice| notice.close.is_some_and(|it| it.reason() == Reason::Unavailable))
+    );
     assert!(town.guests[SERVICE].session.unanswered() < 10);
 }
 
@@ -125,28 +127,23 @@ fn what_only_the_last_server_could_hear_of_is_kept_until_the_next_one_hears_too(
     let step_over = Change { id: ADA, edit: Edit::Update(patch), expected: None };
     town.guests[PLAYER].session.submit(step_over).unwrap();
     run(&mut town, 1000);
-    let cut_off = |town: &mut Town, steps| {
-        for _ in 0..steps {
-            town.packets.clear();
-            town.step();
-        }
-    };
 
-    cut_off(&mut town, 50);
+    town.step_apart(50);
     let land = town.guests[PLAYER].session.world().unwrap().land;
     let id = (102..110).map(ObjectId).find(|&id| land.home_of(id) == RegionId(0)).unwrap();
     let edit = Edit::Create(pose(90, 90, 1500), Data::default());
     town.guests[PLAYER].session.submit(Change { id, edit, expected: None }).unwrap();
-    cut_off(&mut town, 20);
+    town.step_apart(20);
     let last_server = town.guests[PLAYER].session.url().unwrap().to_owned();
     town.hang_up(PLAYER);
-    cut_off(&mut town, 50);
+    town.step_apart(50);
     assert_ne!(town.guests[PLAYER].session.url().unwrap(), last_server);
     for _ in 0..100 {
         assert!(town.guests[PLAYER].session.set().get(id).is_some());
         town.step();
     }
-    assert!(town.fronts.iter().all(|front| front.arrivals.is_empty()));
+    let mut viewers = town.fronts.iter().flat_map(|front| front.views().viewers());
+    assert!(viewers.next().is_some_and(|viewer| viewer.has_arrived()));
 }
 
 #[test]
@@ -162,19 +159,4 @@ fn a_viewer_that_is_shed_and_slow_to_go_is_told_only_once() {
     town.step();
     let redirects = |guest| notices(guest).filter(|it| it.redirect.is_some()).count();
     assert_eq!(town.guests[2..].iter().map(redirects).max(), Some(1));
-}
-
-#[test]
-fn a_server_whose_changes_are_slow_spares_no_ground_though_it_is_not_strained() {
-    let mut town = Town::new();
-    let spares = |town: &Town| town.fronts.iter().all(|front| front.can_spare_ground(town.now));
-    run(&mut town, 1000);
-    assert!(spares(&town));
-    for _ in 0..100 {
-        run(&mut town, 20);
-        town.now = town.now + Duration::from_millis(75);
-    }
-    assert!(!spares(&town) && town.fronts.iter().all(|front| !front.strain.is_strained()));
-    run(&mut town, 3000);
-    assert!(spares(&town));
 }

@@ -2,7 +2,7 @@
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
-use meridian_view::Source;
+use meridian_view::{HeldSet, Source};
 use meridian_world::{ObjectId, RegionId, Stamp, Version};
 
 use crate::stage::{AVATAR, Stage, east};
@@ -22,9 +22,9 @@ fn set_of(ids: &[u64]) -> Set {
 
 /// A mirror with a current avatar, whose further objects come from `source`.
 fn mirror(source: Source) -> Stage {
-    let mut stage = Stage { source: CURRENT, ..Stage::new() };
+    let mut stage = Stage::new().fed_by(CURRENT);
     stage.put(AVATAR, east(0));
-    Stage { source, ..stage }
+    stage.fed_by(source)
 }
 
 #[test]
@@ -38,15 +38,18 @@ fn a_login_gets_its_whole_set_at_once_nearest_first() {
 
 #[test]
 fn there_is_no_frame_until_the_avatar_is_here_and_current() {
-    let mut stage = Stage { source: LAGGING, ..Stage::new() };
+    let mut stage = Stage::new().fed_by(LAGGING);
     let mut client = stage.connect(AVATAR, FLOOR, set_of(&[2]));
-    client.viewer.settle();
     stage.step([&mut client]);
     stage.put(AVATAR, east(0));
     stage.step([&mut client]);
     assert_eq!(client.ids(), [1, 2]);
     assert!(stage.view.is_due(&client.viewer));
+    stage.put(2, east(0));
+    stage.remove(2);
     stage.view.set_passed(RegionId(5), Stamp(FLOOR));
+    stage.step([&mut client]);
+    stage.answer_reads();
     stage.step([&mut client]);
     stage.assert_exact(&client);
 }
@@ -82,7 +85,6 @@ fn a_client_that_moves_here_is_sent_only_the_difference() {
     stage.edit(4, |object| object.data = b"new"[..].into());
     stage.put(5, east(200));
     let mut client = stage.connect(AVATAR, FLOOR, set_of(&[2, 3, 4, 5]));
-    client.viewer.settle();
     stage.step([&mut client]);
     stage.assert_exact(&client);
     assert_eq!((client.left, client.entered), (vec![5], vec![6]));
@@ -91,15 +93,23 @@ fn a_client_that_moves_here_is_sent_only_the_difference() {
 #[test]
 fn what_a_client_brings_stays_until_the_mirror_can_be_believed() {
     let mut stage = mirror(LAGGING);
-    stage.put(2, east(1));
+    (0..2).for_each(|_| stage.put(2, east(1)));
     stage.put(3, east(200));
     let mut client = stage.connect(AVATAR, FLOOR, set_of(&[2, 3, 4]));
     stage.step([&mut client]);
     assert_eq!(client.ids(), [1, 2, 3, 4]);
-    client.viewer.settle();
+    assert_eq!(stage.missing(), [ObjectId(4)]);
+
+    stage.put(4, east(0));
+    stage.remove(4);
+    stage.view.handle_reading(ObjectId(4), stage.reading(ObjectId(4), stage.view.steps()));
     stage.step([&mut client]);
-    assert_eq!(client.ids(), [1, 2]);
+    assert_eq!(client.ids(), [1, 2, 3]);
     assert_eq!(client.set.get(ObjectId(2)).unwrap().pose.place, east(0));
+
+    stage.view.set_passed(RegionId(5), Stamp(FLOOR));
+    stage.step([&mut client]);
+    stage.assert_exact(&client);
 }
 
 #[test]
@@ -113,28 +123,25 @@ fn after_a_forced_recovery_old_and_new_connections_follow_an_object_back() {
     stage.versions.insert(2, Version(90));
     stage.put(2, east(2));
     let mut mover = stage.connect(AVATAR, FLOOR, leaver.set);
-    mover.viewer.settle();
+    stayer.reached.clear();
     stage.step([&mut stayer, &mut mover]);
     stage.assert_exact(&stayer);
     stage.assert_exact(&mover);
 }
 
 #[test]
-fn a_false_claim_is_answered_alike_whether_or_not_the_unseen_object_exists() {
-    let answer = |exists: bool, claimed: u64| {
+fn a_claimed_version_does_not_change_when_an_unseen_object_is_dropped() {
+    let answer = |claimed: u64| {
         let mut stage = mirror(CURRENT);
-        exists.then(|| (0..5).for_each(|_| stage.put(2, east(200))));
-        let held = vec![(ObjectId(2), Version(claimed)); 2];
-        let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), Stamp(FLOOR), held, 0);
+        (0..5).for_each(|_| stage.put(2, east(200)));
+        let held = HeldSet::claimed(Stamp(FLOOR), (vec![2], vec![claimed]));
+        let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), &held);
         [(); 2].map(|()| {
             stage.view.step(&mut [&mut viewer]);
             let mut frame = Vec::new();
             stage.view.write_frame(&mut viewer, &mut stage.scratch, &mut frame);
-            viewer.settle();
             frame
         })
     };
-    for claimed in [0, 5, u64::MAX] {
-        assert_eq!(answer(true, claimed), answer(false, 1));
-    }
+    [0, 5, u64::MAX].into_iter().for_each(|claimed| assert_eq!(answer(claimed), answer(1)));
 }

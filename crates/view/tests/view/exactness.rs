@@ -1,6 +1,10 @@
-//! Whatever happens, a viewer that is within its budget holds exactly what it sees.
+//! Whatever happens, a viewer that is within its budget holds exactly what it sees. On the way,
+//! [`Stage`] holds every frame to the promises of order and flicker.
+
+use std::collections::VecDeque;
 
 use meridian_protocol::frame::Set;
+use meridian_view::HeldSet;
 use meridian_world::{Object, Place};
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -16,7 +20,10 @@ enum Act {
     Rewrite { id: u64, byte: u8, length: usize },
     Remove { id: u64 },
     Reinsert { id: u64 },
-    Reconnect { viewer: usize },
+    // With the set that the last view hands on, or with what the client itself can say of it.
+    Reopen { viewer: usize, on: usize, is_exported: bool },
+    SetTick { viewer: usize, steps: u32 },
+    CatchUp { changes: usize },
     Steps { count: u32, awake: u8 },
 }
 
@@ -31,12 +38,15 @@ fn act() -> impl Strategy<Value = Act> {
         2 => (id(), 0..2u8, select(vec![0, 3, 1024])).prop_map(|(id, byte, length)| Act::Rewrite { id, byte, length }),
         2 => id().prop_map(|id| Act::Remove { id }),
         1 => id().prop_map(|id| Act::Reinsert { id }),
-        1 => (0..VIEWERS as usize).prop_map(|viewer| Act::Reconnect { viewer }),
+        3 => (0..VIEWERS as usize, 0..2usize, any::<bool>()).prop_map(|(viewer, on, is_exported)| Act::Reopen { viewer, on, is_exported }),
+        1 => (0..VIEWERS as usize, 1..=5u32).prop_map(|(viewer, steps)| Act::SetTick { viewer, steps }),
+        3 => select(vec![1, 3, 10, usize::MAX]).prop_map(|changes| Act::CatchUp { changes }),
         6 => (select(vec![1, 1, 1, 1, 2, 4, 5, 40, 130]), any::<u8>()).prop_map(|(count, awake)| Act::Steps { count, awake }),
     ]
 }
 
-fn play(stage: &mut Stage, clients: &mut [Client], act: Act) {
+fn change(stage: &mut Stage, act: Act) {
+    stage.tick_clock();
     match act {
         Act::Move { id, by } => stage.edit(id, |Object { pose, .. }| {
             let along =
@@ -51,34 +61,101 @@ fn play(stage: &mut Stage, clients: &mut [Client], act: Act) {
         Act::Rewrite { id, byte, length } => {
             stage.edit(id, |object| object.data = vec![byte; length][..].into())
         }
-        Act::Remove { id } => drop(stage.remove(id)),
-        Act::Reinsert { id } => {
-            stage.remove(id).into_iter().for_each(|object| stage.insert(object))
-        }
-        Act::Reconnect { viewer } => {
-            let set = std::mem::take(&mut clients[viewer].set);
-            let new = stage.connect(viewer as u64 + 1, 0, set);
-            stage.view.remove_viewer(std::mem::replace(&mut clients[viewer], new).viewer);
-            clients[viewer].viewer.settle();
-        }
-        Act::Steps { count, awake } => {
-            let is_awake = |client: &Client| awake >> client.viewer.avatar().0 & 1 == 1;
-            for _ in 0..count {
-                stage.step(clients.iter_mut().filter(|client| is_awake(client)));
+        Act::Remove { id } => stage.remove(id),
+        Act::Reinsert { id } => stage.reinsert(id),
+        _ => unreachable!("{act:?} is no change"),
+    }
+}
+
+/// Two mirrors of one world. The first has every change at once, and the second lags.
+struct Cluster {
+    stages: [Stage; 2],
+    backlog: VecDeque<Act>,
+    /// Each with the mirror that its view is on.
+    clients: Vec<(usize, Client)>,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let mut first = Stage::new();
+        let clients = (1..=VIEWERS).map(|id| (0, first.connect(id, 0, Set::default()))).collect();
+        let second = first.twin();
+        Self { stages: [first, second], backlog: VecDeque::new(), clients }
+    }
+
+    fn play(&mut self, act: Act) {
+        match act {
+            Act::Reopen { viewer, on, is_exported } => self.reopen(viewer, on, is_exported),
+            Act::SetTick { viewer, steps } => {
+                self.clients[viewer].1.viewer.set_steps_per_tick(steps)
             }
-            let is_present = |client: &Client| stage.live.contains_key(&client.viewer.avatar().0);
-            let served = clients.iter().filter(|client| is_awake(client) && is_present(client));
-            served.for_each(|client| stage.assert_exact(client));
+            Act::CatchUp { changes } => {
+                let due = self.backlog.drain(..changes.min(self.backlog.len()));
+                due.for_each(|act| change(&mut self.stages[1], act));
+            }
+            Act::Steps { count, awake } => {
+                let is_awake = |client: &Client| awake >> client.viewer.avatar().0 & 1 == 1;
+                (0..count).for_each(|_| self.step(is_awake));
+                if self.answer_reads() {
+                    self.step(is_awake);
+                }
+                for (on, client) in self.clients.iter().filter(|(_, client)| is_awake(client)) {
+                    let stage = &self.stages[*on];
+                    let is_current = *on == 0 || self.backlog.is_empty();
+                    if is_current && stage.live.contains_key(&client.viewer.avatar().0) {
+                        stage.assert_exact(client);
+                    }
+                }
+            }
+            act => {
+                change(&mut self.stages[0], act.clone());
+                self.backlog.push_back(act);
+            }
         }
+    }
+
+    fn reopen(&mut self, viewer: usize, to: usize, is_exported: bool) {
+        let (on, client) = &mut self.clients[viewer];
+        let held = match is_exported {
+            true => self.stages[*on].export(client),
+            false => HeldSet::claimed(client.floor, client.set.renumber()),
+        };
+        let old = self.stages[to].open(client, &held);
+        self.stages[std::mem::replace(on, to)].view.remove_viewer(old);
+    }
+
+    /// A sleeper's view is replaced when it is overdue, as a server would replace it.
+    fn step(&mut self, is_awake: impl Fn(&Client) -> bool) {
+        for viewer in 0..self.clients.len() {
+            let (on, client) = &self.clients[viewer];
+            if self.stages[*on].view.is_overdue(&client.viewer) {
+                self.reopen(viewer, *on, true);
+            }
+        }
+        for (at, stage) in self.stages.iter_mut().enumerate() {
+            let due = self.clients.iter_mut().filter(|(on, client)| *on == at && is_awake(client));
+            stage.step(due.map(|(_, client)| client));
+        }
+    }
+
+    /// Returns whether there were any.
+    fn answer_reads(&mut self) -> bool {
+        let missing = self.stages.each_mut().map(Stage::missing);
+        for (at, ids) in missing.iter().enumerate() {
+            for &id in ids {
+                let reading = self.stages[0].reading(id, self.stages[at].view.steps());
+                self.stages[at].view.handle_reading(id, reading);
+            }
+        }
+        missing.iter().any(|ids| !ids.is_empty())
     }
 }
 
 proptest! {
     #[test]
-    fn any_history_leaves_every_served_viewer_exact(acts in vec(act(), 600)) {
-        let mut stage = Stage::new();
-        let mut clients: Vec<_> = (1..=VIEWERS).map(|id| stage.connect(id, 0, Set::default())).collect();
-        acts.into_iter().for_each(|act| play(&mut stage, &mut clients, act));
+    fn any_history_leaves_every_served_viewer_exact(acts in vec(act(), 750)) {
+        let mut cluster = Cluster::new();
+        acts.into_iter().for_each(|act| cluster.play(act));
     }
 }
 
@@ -108,13 +185,67 @@ fn an_object_that_is_removed_and_put_back_between_frames_does_not_flicker() {
 }
 
 #[test]
+fn an_object_that_comes_back_unchanged_is_not_sent_again() {
+    let (mut stage, mut client) = pair();
+    stage.put(2, east(6));
+    stage.step([&mut client]);
+    stage.reinsert(2);
+    stage.step([&mut client]);
+    assert_eq!(client.written.bytes, 0);
+
+    stage.put(2, east(7));
+    stage.reinsert(2);
+    stage.step([&mut client]);
+    stage.assert_exact(&client);
+}
+
+#[test]
+fn a_sleeper_is_overdue_long_before_its_handles_change_hands_and_is_not_exported_after() {
+    let (mut stage, client) = pair();
+    stage.remove(2);
+    while !stage.view.is_overdue(&client.viewer) {
+        assert!(stage.view.steps() < 1_000);
+        stage.step([]);
+    }
+    // A server counts up to so many missed steps before it looks.
+    (0..100).for_each(|_| stage.step([]));
+    stage.put(3, east(5));
+    assert!(stage.view.export(&client.viewer, client.floor).is_some());
+    (0..1_000).for_each(|_| stage.step([]));
+    stage.put(4, east(5));
+    assert_eq!(stage.view.export(&client.viewer, client.floor), None);
+}
+
+#[test]
+fn a_viewer_with_a_shorter_tick_is_due_that_often() {
+    let (mut stage, mut client) = pair();
+    for steps in [3, 1, 4, 2, 5] {
+        client.viewer.set_steps_per_tick(steps);
+        client.viewer.hurry();
+        let mut served = Vec::new();
+        for step in 0..30 {
+            let is_due = stage.view.is_due(&client.viewer);
+            stage.step(is_due.then_some(&mut client));
+            served.extend(is_due.then_some(step));
+        }
+        let gaps: Vec<u32> = served.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        assert!(gaps[0] <= steps && gaps[1..].iter().all(|&gap| gap == steps), "{served:?}");
+    }
+}
+
+#[test]
 fn a_sleeper_is_not_fooled_by_a_handle_that_has_changed_hands() {
     let (mut stage, mut client) = pair();
     let old_key = stage.live[&2].0;
     stage.remove(2);
+    while !stage.view.is_overdue(&client.viewer) {
+        stage.step([]);
+    }
+    let held = stage.export(&client);
     (0..1_000).for_each(|_| stage.step([]));
     stage.put(3, east(5));
     assert_eq!(stage.live[&3].0, old_key);
+    stage.open(&mut client, &held);
     stage.step([&mut client]);
     assert_eq!((client.left, client.entered), (vec![2], vec![3]));
 }

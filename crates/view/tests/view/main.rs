@@ -2,5 +2,6 @@
 
 mod arrivals;
 mod exactness;
+mod moves;
 mod rationing;
 mod stage;

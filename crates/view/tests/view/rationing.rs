@@ -117,7 +117,7 @@ fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
 fn when_a_huge_crowd_thins_the_rest_are_at_once_no_older_than_two_seconds() {
     let mut crowd = Crowd::new(40_000, 0, field);
     assert!(crowd.play(2, crowd.size).age > 20);
-    (4_001..=40_000).for_each(|id| drop(crowd.stage.remove(id)));
+    (4_001..=40_000).for_each(|id| crowd.stage.remove(id));
     crowd.play_ticks(2, 4_000);
     assert!(crowd.play(2, 4_000).age <= 17);
 }

@@ -1,13 +1,23 @@
 //! A view, the truth that it is told, and clients that check all that they are sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::{Event, Set};
-use meridian_view::{Config, Key, Scratch, Source, View, Viewer, Written};
+use meridian_view::{
+    Config, DigestKey, HeldSet, Key, Observation, Reading, Scratch, Source, View, Viewer, Written,
+};
 use meridian_world::{HashMap, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World};
 
 pub const AVATAR: u64 = 1;
+pub const DIGEST_KEY: DigestKey = DigestKey([0x243F_6A88_85A3_08D3, 0x1319_8A2E_0370_7344]);
+
+/// Every accepted version of every object: its pose, or `None` for a deletion.
+type Accepted = BTreeMap<(u64, Version), Option<Pose>>;
 
 pub struct Stage {
     pub view: View,
@@ -17,11 +27,17 @@ pub struct Stage {
     pub live: BTreeMap<u64, (Key, Object)>,
     pub world: World,
     pub versions: HashMap<u64, Version>,
+    /// Shared by the mirrors of one world.
+    accepted: Rc<RefCell<Accepted>>,
 }
 
 pub struct Client {
     pub viewer: Viewer,
     pub set: Set,
+    /// What came with the last frame.
+    pub floor: Stamp,
+    /// For each object, the oldest version that may still be sent.
+    pub reached: HashMap<u64, Version>,
     /// What the last step brought.
     pub written: Written,
     pub entered: Vec<u64>,
@@ -38,20 +54,41 @@ impl Stage {
         let config = "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
         let world = World::from_toml(config).unwrap();
         Self {
-            view: View::new(&world, Config::default()),
+            view: View::new(&world, Config::default(), DIGEST_KEY),
             scratch: Scratch::default(),
             source: Source { region: Some(RegionId(0)), stamp: Stamp(1) },
             live: BTreeMap::new(),
             world,
             versions: HashMap::default(),
+            accepted: Rc::default(),
         }
+    }
+
+    /// An empty mirror of the same world, which must be told the same changes in the same order.
+    pub fn twin(&self) -> Self {
+        Self { accepted: self.accepted.clone(), ..Self::new() }
+    }
+
+    /// Further changes come from `source`.
+    pub fn fed_by(self, source: Source) -> Self {
+        Self { source, ..self }
+    }
+
+    /// The next change is the only one with its stamp, and the feed is complete up to it.
+    pub fn tick_clock(&mut self) {
+        self.source.stamp = self.source.stamp.next();
+        self.view.set_passed(RegionId(0), self.source.stamp);
+    }
+
+    fn next_version(&mut self, id: u64) -> Version {
+        let version = self.versions.entry(id).or_default();
+        *version = version.next();
+        *version
     }
 
     /// Makes the next version of an object, creating it if need be.
     pub fn edit(&mut self, id: u64, edit: impl FnOnce(&mut Object)) {
-        let version = self.versions.entry(id).or_default();
-        *version = version.next();
-        let version = *version;
+        let version = self.next_version(id);
         if let Some((key, object)) = self.live.get_mut(&id) {
             let old_data = object.data.clone();
             edit(object);
@@ -64,28 +101,70 @@ impl Stage {
             edit(&mut object);
             self.insert(object);
         }
+        self.accepted.borrow_mut().insert((id, version), Some(self.live[&id].1.pose));
     }
 
     pub fn put(&mut self, id: u64, place: Place) {
         self.edit(id, |object| object.pose.place = place);
     }
 
-    pub fn insert(&mut self, object: Object) {
+    fn insert(&mut self, object: Object) {
         self.live.insert(object.id.0, (self.view.insert(object.clone(), self.source), object));
     }
 
-    pub fn remove(&mut self, id: u64) -> Option<Object> {
-        let (key, object) = self.live.remove(&id)?;
-        self.view.remove(key);
-        Some(object)
+    /// Deletes an object, if there is one.
+    pub fn remove(&mut self, id: u64) {
+        let Some((key, _)) = self.live.remove(&id) else { return };
+        let version = self.next_version(id);
+        self.accepted.borrow_mut().insert((id, version), None);
+        self.view.remove(key, Observation { version, pose: None }, self.source.stamp);
+    }
+
+    /// Takes an object out of the mirror and puts it back as it was, as a change of interest may.
+    pub fn reinsert(&mut self, id: u64) {
+        let Some((key, object)) = self.live.remove(&id) else { return };
+        self.view.remove(key, Observation::of(Some(&object)), self.source.stamp);
+        self.insert(object);
+    }
+
+    /// What a read of `id` would find now, for a view that has taken so many steps.
+    pub fn reading(&self, id: ObjectId, asked: u64) -> Reading {
+        let found = Observation::of(self.live.get(&id.0).map(|(_, object)| object));
+        Reading { found, asked, clock: self.source.stamp }
+    }
+
+    /// The held objects that the view has asked to have read.
+    pub fn missing(&mut self) -> Vec<ObjectId> {
+        self.scratch.drain_missing().collect()
+    }
+
+    /// Answers those reads from what this mirror has been told.
+    pub fn answer_reads(&mut self) {
+        for id in self.missing() {
+            self.view.handle_reading(id, self.reading(id, self.view.steps()));
+        }
     }
 
     /// Connects a client that holds `set`.
     pub fn connect(&mut self, avatar: u64, floor: u64, mut set: Set) -> Client {
-        let (ids, versions) = set.renumber();
-        let held = ids.into_iter().map(ObjectId).zip(versions.into_iter().map(Version)).collect();
-        let viewer = self.view.add_viewer(ObjectId(avatar), Stamp(floor), held, 0);
-        Client { viewer, set, written: Written::default(), entered: Vec::new(), left: Vec::new() }
+        let floor = Stamp(floor);
+        let viewer =
+            self.view.add_viewer(ObjectId(avatar), &HeldSet::claimed(floor, set.renumber()));
+        let (reached, written) = Default::default();
+        Client { viewer, set, floor, reached, written, entered: Vec::new(), left: Vec::new() }
+    }
+
+    /// What this view hands on when it ends.
+    pub fn export(&self, client: &Client) -> HeldSet {
+        self.view.export(&client.viewer, client.floor).expect("it is not overdue")
+    }
+
+    /// Opens the client's next view here, and returns its last one.
+    pub fn open(&mut self, client: &mut Client, held: &HeldSet) -> Viewer {
+        let (ids, _) = client.set.renumber();
+        assert!(held.objects.iter().map(|(id, _)| id.0).eq(ids), "{held:?}");
+        let viewer = self.view.add_viewer(client.viewer.avatar(), held);
+        std::mem::replace(&mut client.viewer, viewer)
     }
 
     /// Takes one step, in which each of `clients` gets a frame, due or not.
@@ -102,9 +181,10 @@ impl Stage {
         }
     }
 
-    /// Checks what holds for every frame: all that it sends is current and in view.
+    /// Checks what holds for every frame: all that it sends is current, in view and in order, each
+    /// leave has a cause, and the digest is that of the set.
     fn read(&self, client: &mut Client, frame: &[u8]) {
-        let Client { viewer, set, entered, left, .. } = client;
+        let Client { viewer, set, floor, reached, entered, left, .. } = client;
         entered.clear();
         left.clear();
         if frame.is_empty() {
@@ -112,15 +192,41 @@ impl Stage {
         }
         let avatar = &self.live[&viewer.avatar().0].1;
         let applied = set.apply(frame, |event| match event {
-            Event::Leave(id) => left.push(id.0),
+            Event::Leave(id) => {
+                let reached = reached.entry(id.0).or_default();
+                *reached = self.least_after_leave(id.0, *reached, avatar.pose.place);
+                left.push(id.0);
+            }
             Event::Enter(object) | Event::Update(object) => {
                 assert_eq!(object, &self.live[&object.id.0].1);
                 assert!(self.world.threshold.is_visible(&object.pose, avatar.pose.place));
-                entered.extend(matches!(event, Event::Enter(_)).then_some(object.id.0));
+                let is_enter = matches!(event, Event::Enter(_));
+                let before = reached.insert(object.id.0, object.version);
+                let is_in_order =
+                    before < Some(object.version) || is_enter && before == Some(object.version);
+                assert!(is_in_order, "{object:?} follows version {before:?}");
+                entered.extend(is_enter.then_some(object.id.0));
             }
         });
         assert_eq!(applied, Ok(avatar.version));
         assert_eq!(set.get(avatar.id), Some(avatar));
+        *floor = self.source.stamp.max(viewer.floor()).max(*floor);
+        if !(entered.is_empty() && left.is_empty()) {
+            let ids = set.iter().map(|object| (object.id.0, 0)).unzip();
+            assert_eq!(viewer.digest(), DIGEST_KEY.digest(&HeldSet::claimed(*floor, ids)));
+        }
+    }
+
+    /// Finds the cause of a leave, and returns the oldest version that may follow it.
+    fn least_after_leave(&self, id: u64, held: Version, from: Place) -> Version {
+        let accepted = self.accepted.borrow();
+        let is_seen = |pose: &Pose| self.world.threshold.is_visible(pose, from);
+        let mut later = accepted.range((id, held)..=(id, Version(u64::MAX)));
+        if later.clone().any(|(_, pose)| pose.is_some_and(|pose| !is_seen(&pose))) {
+            return held;
+        }
+        let deletion = later.find(|(_, pose)| pose.is_none());
+        deletion.unwrap_or_else(|| panic!("{id} left at version {held} for no cause")).0.1
     }
 
     /// What the client should hold, by brute force.
