@@ -44,7 +44,7 @@ mod tests {
     use crate::{Grant, Rejection, Role};
 
     #[test]
-    fn a_login_is_renewed_once_and_then_ends_with_its_token() {
+    fn a_login_ends_with_its_token() {
         let key = TokenKey::parse(&[b'k'; 32]).unwrap();
         let grant = Grant { avatar: Some(ObjectId(7)), ..Grant::new("ada", Role::Player) };
         let token = key.mint("town", &Claims { grant, expires_s: 1060, starts_s: 0 }).unwrap();
@@ -53,8 +53,7 @@ mod tests {
         let log_in = |avatar| authenticator.authenticate(clocks, &token, Some(ObjectId(avatar)));
         assert_eq!(log_in(8).err(), Some(Denial::OtherAvatar));
 
-        let (mut ada, second) = (log_in(7).unwrap(), |s: u64| Moment(s * 1_000_000));
-        assert_eq!([54, 55, 56].map(|s| ada.take_renewal(second(s))), [false, true, false]);
+        let (ada, second) = (log_in(7).unwrap(), |s: u64| Moment(s * 1_000_000));
         assert_eq!(ada.check_expiry(second(59)), Ok(()));
         assert_eq!(ada.check_expiry(second(60)), Err(Rejection::Expired.into()));
     }

@@ -11,9 +11,6 @@ use crate::{Denial, Grant, Rejection, Role, totals::AccountId};
 /// unread answer, so a longer backlog is better left with the client.
 const SERVICE_WINDOW: u32 = 1 << 15;
 const PLAYER_WINDOW: u32 = 1 << 10;
-/// This long before its token expires, a client is asked to connect again with whatever token it
-/// has by then. That is a change of server like any other, so it misses nothing.
-const RENEWAL: Duration = Duration::from_secs(5);
 /// Keeps a token's `exp` from overflowing a moment.
 const LONGEST_LOGIN: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
@@ -25,20 +22,18 @@ pub struct Identity {
     account: Option<AccountId>,
     /// On the steady clock, so that a wall clock that jumps throws nobody out.
     expires_at: Moment,
-    renew_at: Option<Moment>,
 }
 
 impl Identity {
     pub(crate) fn new(grant: Grant, now: Moment, life: Duration) -> Self {
         let life = life.min(LONGEST_LOGIN);
-        let renew_at = (life > 2 * RENEWAL).then(|| now + (life - RENEWAL));
         let account = (grant.role == Role::Player).then(|| AccountId::of(&grant.subject));
-        Self { grant, account, expires_at: now + life, renew_at }
+        Self { grant, account, expires_at: now + life }
     }
 
     pub(crate) fn anonymous_service() -> Self {
         let grant = Grant::new("", Role::Service);
-        Self { grant, account: None, expires_at: Moment(u64::MAX), renew_at: None }
+        Self { grant, account: None, expires_at: Moment(u64::MAX) }
     }
 
     pub(crate) fn account(&self) -> Option<AccountId> {
@@ -66,11 +61,6 @@ impl Identity {
         let grant = postcard::to_stdvec(&(subject, role, avatar, objects)).expect("plain data");
         let digest = digest::digest(&digest::SHA256, &grant);
         *digest.as_ref().first_chunk().expect("SHA-256 is longer")
-    }
-
-    /// True once, shortly before the token expires.
-    pub fn take_renewal(&mut self, now: Moment) -> bool {
-        self.renew_at.take_if(|at| now >= *at).is_some()
     }
 
     /// Fails once the token has expired.

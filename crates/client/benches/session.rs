@@ -7,7 +7,7 @@ use meridian_client::{
 };
 use meridian_protocol::{
     join_notice,
-    wire::{Notice, Welcome},
+    wire::{Greeting, Notice, Welcome},
 };
 use meridian_world::Moment;
 
@@ -54,6 +54,8 @@ fn welcomed(seed: u64) -> Session {
     let world = Some((&World::from_toml(config).unwrap()).into());
     let welcome = Some(Welcome { world, window: u32::MAX, ..Welcome::default() });
     let mut session = Session::new(Config::new(["ws://server"]), seed, Moment(0));
+    let (greeting, timestamp) = (Some(Greeting::default()), vec![0; 18]);
+    hear(&mut session, &message(&Notice { greeting, timestamp, ..Notice::default() }));
     hear(&mut session, &message(&Notice { welcome, ..Notice::default() }));
     session
 }

@@ -7,6 +7,12 @@ use meridian_protocol::{join_notice, wire};
 use meridian_socket::Authority;
 use tokio_tungstenite::tungstenite;
 
+fn message(notice: wire::Notice) -> tungstenite::Message {
+    let mut message = Vec::new();
+    join_notice(&notice, &mut message);
+    message.into()
+}
+
 /// Starts a server that answers every Hello with an expired token, and returns its address.
 fn doorman(authority: &Authority) -> String {
     let tls = authority.server("localhost").unwrap();
@@ -14,11 +20,11 @@ fn doorman(authority: &Authority) -> String {
     let url = format!("wss://localhost:{}", listener.local_addr().unwrap().port());
     let serve = move |tcp| -> Result<(), Box<dyn AnyError>> {
         let mut socket = tungstenite::accept(rustls::StreamOwned::new(tls.accept()?, tcp))?;
+        let greeting = Some(wire::Greeting::default());
+        socket.send(message(wire::Notice { greeting, ..Default::default() }))?;
         socket.read()?;
         let close = wire::Close { reason: CloseReason::TokenExpired.into(), ..Default::default() };
-        let mut message = Vec::new();
-        join_notice(&wire::Notice { close: Some(close), ..Default::default() }, &mut message);
-        Ok(socket.send(message.into())?)
+        Ok(socket.send(message(wire::Notice { close: Some(close), ..Default::default() }))?)
     };
     thread::spawn(move || listener.incoming().flatten().for_each(|tcp| _ = serve(tcp)));
     url

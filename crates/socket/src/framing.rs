@@ -198,6 +198,26 @@ mod tests {
     }
 
     #[test]
+    fn the_later_limit_starts_after_the_first_whole_message_even_within_one_read() {
+        let data =
+            |kind, is_final, length| fragment(OpCode::Data(kind), is_final, &vec![0; length]);
+        let (short, long) = (data(Data::Binary, true, 1), data(Data::Binary, true, 2000));
+        let ping = fragment(OpCode::Control(Control::Ping), true, b"");
+        let halves = [data(Data::Binary, false, 600), data(Data::Continue, true, 600)].concat();
+        for (mut read, is_taken) in [
+            ([&short[..], &long].concat(), true),
+            ([short, data(Data::Binary, true, 2001)].concat(), false),
+            ([&ping[..], &long].concat(), false),
+            (long, false),
+            (halves, false),
+        ] {
+            let mut decoder = Decoder::new(true, LIMIT_BYTES);
+            decoder.later_limit_bytes = Some(2000);
+            assert_eq!(decoder.decode(&mut read, &mut Vec::new()).is_ok(), is_taken);
+        }
+    }
+
+    #[test]
     fn a_broken_rule_is_named() {
         let data =
             |kind, is_final, length| fragment(OpCode::Data(kind), is_final, &vec![0; length]);

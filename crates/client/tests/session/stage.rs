@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_client::{Action, CloseReason, Config, ConnectionId, Event, Holder, Session};
 use meridian_protocol::{
-    join_notice,
+    PROTOCOL, join_notice,
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{Change, Edit, Moment, ObjectId, Patch, Place, Version, World};
@@ -13,12 +13,13 @@ use prost::Message;
 pub const AVATAR: ObjectId = ObjectId(7);
 pub const WINDOW: u32 = 300;
 
-/// Stands in for a set: each byte of a frame is an id that enters.
+/// Stands in for a set: each byte of a frame is an id that enters. Renumbering sorts them.
 #[derive(Default)]
 pub struct Ids(pub Vec<u64>);
 
 impl Holder for Ids {
-    fn resume(&mut self) -> (Vec<u64>, Vec<u64>) {
+    fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
+        self.0.sort_unstable();
         (self.0.clone(), vec![1; self.0.len()])
     }
 }
@@ -39,8 +40,12 @@ pub struct End {
 
 impl Stage {
     pub fn new(servers: &[&str]) -> Self {
+        Self::with(Config::new(servers.to_vec()))
+    }
+
+    pub fn with(config: Config) -> Self {
         let avatar = Some((AVATAR, Place::default()));
-        let config = Config { avatar, max_unanswered: 1000, ..Config::new(servers.to_vec()) };
+        let config = Config { avatar, max_unanswered: 2000, ..config };
         Self { session: Session::new(config, 1, Moment(0)), now: Moment(0), ends: Vec::new() }
     }
 
@@ -92,15 +97,35 @@ impl Stage {
         changes.map(|change| change.sequence).collect()
     }
 
-    pub fn accept(&mut self, url: &str) -> wire::Hello {
-        let id = self.end(url).id;
-        self.session.handle_opened(id);
-        let [Kind::Hello(hello)] = &self.inbox(url)[..] else { panic!("no lone Hello") };
-        hello.clone()
+    /// The Submits that a server was sent since it last looked, as in `[1, 2] at "a" resent`.
+    pub fn submits(&mut self, url: &str) -> Vec<String> {
+        let describe = |kind| {
+            let Kind::Submit(wire::Submit { changes, timestamp, resent, .. }) = kind else {
+                return None;
+            };
+            let sequences = Vec::from_iter(changes.iter().map(|change| change.sequence));
+            let timestamp = String::from_utf8(timestamp).unwrap();
+            Some(format!("{sequences:?} at {timestamp:?}{}", if resent { " resent" } else { "" }))
+        };
+        self.inbox(url).into_iter().filter_map(describe).collect()
+    }
+
+    /// Greets the client with a ticket and a timestamp that are both `url`, and takes its Hello.
+    pub fn greet(&mut self, url: &str) -> wire::Hello {
+        let greeting = Some(wire::Greeting { protocol: PROTOCOL, ticket: url.into() });
+        self.say(url, Notice { greeting, ..timestamp(url) });
+        let Kind::Hello(hello) = self.end(url).inbox.remove(0) else { panic!("no Hello") };
+        hello
+    }
+
+    /// Takes the Watch that must come next.
+    pub fn watch(&mut self, url: &str) -> wire::Watch {
+        let Kind::Watch(watch) = self.end(url).inbox.remove(0) else { panic!("no Watch") };
+        watch
     }
 
     pub fn welcome(&mut self, url: &str) -> wire::Hello {
-        let hello = self.accept(url);
+        let hello = self.greet(url);
         self.say(url, welcome());
         hello
     }
@@ -135,6 +160,15 @@ impl Stage {
         self.now = until;
     }
 
+    /// The same, while the server at `url` gives signs of life.
+    pub fn wait_hearing(&mut self, url: &str, ms: u64) {
+        for _ in 0..ms / 250 {
+            self.wait(250);
+            self.say(url, Notice::default());
+        }
+        self.wait(ms % 250);
+    }
+
     pub fn walk(&mut self, steps: u32) {
         for x in 1..=steps {
             self.session.submit(step_to(x)).unwrap();
@@ -155,13 +189,27 @@ pub fn step_to(x: u32) -> Change {
 pub fn welcome() -> Notice {
     let config = "name = 'town'\nregions = [2, 2]\nregion_side_m = 256\nthreshold = 0.02";
     let world = Some((&World::from_toml(config).unwrap()).into());
-    let welcome = wire::Welcome { ticket: b"ticket".into(), world, window: WINDOW, copies: 3 };
+    let welcome =
+        wire::Welcome { ticket: b"ticket".into(), world, window: WINDOW, copies: 3, features: 0 };
     Notice { welcome: Some(welcome), ..Notice::default() }
 }
 
-pub fn redirect(url: &str) -> Notice {
-    let redirect = wire::Redirect { url: url.to_owned() };
+pub fn redirect(urls: &[&str]) -> Notice {
+    let urls = urls.iter().map(|&url| url.to_owned()).collect();
+    Notice { redirect: Some(wire::Redirect { urls, transfer: Vec::new() }), ..Notice::default() }
+}
+
+pub fn transfer(url: &str, key: &str) -> Notice {
+    let redirect = wire::Redirect { urls: vec![url.to_owned()], transfer: key.into() };
     Notice { redirect: Some(redirect), ..Notice::default() }
+}
+
+pub fn moved() -> Notice {
+    Notice { moved: true, ..Notice::default() }
+}
+
+pub fn timestamp(timestamp: &str) -> Notice {
+    Notice { timestamp: timestamp.into(), ..Notice::default() }
 }
 
 pub fn close(reason: CloseReason, retry_after_ms: u32) -> Notice {

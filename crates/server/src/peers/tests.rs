@@ -53,6 +53,13 @@ impl End {
         Self { poll, peers: peers.unwrap(), clock: Clock::start(), other, received: Vec::new() }
     }
 
+    /// The same server's front, which gets the links that others dial only while `self` runs.
+    fn front(&mut self, map: &Map) -> Self {
+        let poll = Poll::new().unwrap();
+        let peers = self.peers.open_front_lane(map, poll.registry()).unwrap();
+        Self { poll, peers, clock: Clock::start(), other: self.other, received: Vec::new() }
+    }
+
     fn send(&mut self, packet: &[u8]) {
         self.peers.send(self.clock.now(), self.other, packet);
     }
@@ -101,6 +108,47 @@ fn servers_that_dial_each_other_at_once_by_name_pass_packets_of_any_size() {
 }
 
 #[test]
+fn fronts_get_a_link_of_their_own_which_works_while_the_hosts_are_stuck() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    let (mut a_front, mut b_front) = (a.front(&map), b.front(&map));
+    exchange(&mut a, &mut b, b"heartbeat");
+    run(&mut a_front, &mut b_front, |a_front, b_front| {
+        a_front.send(b"open");
+        b.turn();
+        !b_front.received.is_empty()
+    });
+
+    a.send(&vec![0; 20 << 20]);
+    a.turn();
+    b_front.send(b"frame");
+    run(&mut a_front, &mut b_front, |a_front, _| !a_front.received.is_empty());
+    assert_eq!(a_front.received, ["frame"]);
+    assert!(b_front.received.iter().all(|packet| packet == "open"));
+    assert!(a.received.iter().chain(&b.received).all(|packet| packet == "heartbeat"));
+}
+
+#[test]
+fn no_packet_is_lost_as_a_link_is_handed_to_the_front() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    let (mut a_front, mut b_front) = (a.front(&map), b.front(&map));
+    // Written behind the greeting, so that the host's first read ends in the middle of a packet.
+    let packets: Vec<Bytes> = (0..100).map(|number| vec![number; 10_000].into()).collect();
+    let mut batch = Vec::new();
+    packets.iter().for_each(|packet| append_packet(&mut batch, packet));
+    run(&mut a_front, &mut b_front, |a_front, _| {
+        a_front.peers.dial(a_front.clock.now(), a_front.other).is_ok()
+    });
+    a_front.peers.links[0].stream.send(&[IoSlice::new(&batch)]);
+    run(&mut a_front, &mut b_front, |_, b_front| {
+        b.turn();
+        b_front.received.len() >= packets.len()
+    });
+    assert!(b_front.received == packets && b.received.is_empty());
+}
+
+#[test]
 fn a_restarted_server_is_linked_again() {
     let (listeners, map) = cluster("127.0.0.1");
     let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
@@ -145,11 +193,16 @@ fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything(
 
 #[test]
 fn a_greeting_that_differs_is_refused_with_the_difference() {
-    let ours = Greeting { cluster: 7, world: world(), from: ServerId(0) };
+    let ours = Greeting { cluster: 7, world: world(), from: ServerId(0), lane: Lane::Hosts };
     let theirs = Greeting { from: ServerId(1), ..ours.clone() };
     let other_world = World { avatar_grace_ms: 1234, ..world() };
     for (packet, dialled, outcome) in [
-        (theirs.encode(), None, Ok(ServerId(1))),
+        (theirs.encode(), None, Ok((ServerId(1), Lane::Hosts))),
+        (
+            Greeting { lane: Lane::Fronts, ..theirs.clone() }.encode(),
+            None,
+            Ok((ServerId(1), Lane::Fronts)),
+        ),
         (theirs.encode(), Some(ServerId(2)), Err(Mismatch::Server(ServerId(1)))),
         (ours.encode(), None, Err(Mismatch::Server(ServerId(0)))),
         (Greeting { cluster: 8, ..theirs.clone() }.encode(), None, Err(Mismatch::Cluster(8))),

@@ -1,0 +1,136 @@
+//! Finding a server, at the start and after a failure.
+
+use meridian_client::{CloseReason, Error, Event, Status};
+use meridian_protocol::wire::Notice;
+
+use crate::stage::*;
+
+#[test]
+fn three_servers_are_dialled_at_once_and_the_first_to_greet_wins() {
+    let mut stage = Stage::new(&["a", "b", "c", "d"]);
+    assert_eq!(stage.open(), ["a", "b", "c"]);
+    stage.greet("c");
+    assert_eq!(stage.open(), ["c"]);
+    stage.say("a", welcome());
+    assert_eq!((stage.inbox("a"), stage.events()), (vec![], vec![]));
+}
+
+#[test]
+fn a_first_address_that_is_dead_costs_no_time() {
+    let mut stage = Stage::new(&["silent", "refusing", "slow", "spare"]);
+    stage.hang_up("refusing");
+    assert_eq!(stage.open(), ["silent", "slow", "spare"]);
+    stage.welcome("spare");
+    assert_eq!(stage.events(), [Event::Status(Status::Connected { url: "spare".to_owned() })]);
+}
+
+#[test]
+fn slow_attempts_get_another_rival_each_second_and_may_still_win() {
+    let mut stage = Stage::new(&["a", "b", "c", "d", "e"]);
+    stage.wait(999);
+    assert_eq!(stage.open(), ["a", "b", "c"]);
+    stage.wait(1);
+    assert_eq!(stage.open(), ["a", "b", "c", "d"]);
+    stage.wait(2999);
+    stage.welcome("a");
+    assert_eq!(stage.open(), ["a"]);
+}
+
+#[test]
+fn a_lone_address_is_dialled_again_each_second_since_it_may_be_a_load_balancer() {
+    let mut stage = Stage::new(&["balancer"]);
+    stage.wait(500);
+    for attempts in [1, 2, 3, 4, 4, 4] {
+        assert_eq!(stage.open().len(), attempts);
+        stage.wait(1000);
+    }
+    stage.welcome("balancer");
+    assert_eq!(stage.open(), ["balancer"]);
+}
+
+#[test]
+fn behind_a_load_balancer_a_lost_server_is_replaced_at_the_same_address() {
+    let mut stage = Stage::new(&["balancer"]);
+    stage.greet("balancer");
+    stage.say("balancer", Notice { servers: vec!["balancer".to_owned()], ..welcome() });
+    stage.show("balancer", floor(b"floor"), &[2, 1]);
+    stage.hang_up("balancer");
+    assert!(stage.open().is_empty(), "an address that has failed gets a rest");
+    stage.wait(150);
+    assert_eq!(stage.open(), ["balancer"]);
+    stage.greet("balancer");
+    let watch = stage.watch("balancer");
+    assert_eq!((&watch.floor[..], watch.held_ids), (&b"floor"[..], vec![1, 2]));
+}
+
+#[test]
+fn a_first_message_that_is_no_greeting_fails_only_that_attempt() {
+    let mut stage = Stage::new(&["a", "b"]);
+    stage.say("a", close(CloseReason::Unavailable, 0));
+    assert_eq!(stage.open(), ["b"]);
+    assert_eq!(stage.session.end(), None);
+}
+
+#[test]
+fn a_refused_login_troubles_no_server_for_as_long_as_it_is_asked_to_wait() {
+    for servers in [&["a"][..], &["a", "b", "c"]] {
+        let mut stage = Stage::new(servers);
+        stage.greet("a");
+        stage.say("a", close(CloseReason::Busy, 2000));
+        stage.wait(1999);
+        assert!(stage.open().is_empty());
+        stage.wait(1001);
+        assert!(servers.iter().all(|url| stage.open().contains(url)));
+    }
+}
+
+#[test]
+fn a_silent_server_is_kept_if_it_speaks_before_another_does() {
+    let mut stage = Stage::connected();
+    stage.wait(1499);
+    assert_eq!(stage.open(), ["a"]);
+    stage.wait(1);
+    assert_eq!(stage.open(), ["a", "b", "c"]);
+    stage.say("a", Notice::default());
+    assert_eq!(stage.open(), ["a"]);
+    let statuses = [Status::Lost, Status::Connected { url: "a".to_owned() }];
+    assert_eq!(stage.events(), statuses.map(Event::Status));
+}
+
+#[test]
+fn servers_named_by_a_notice_are_tried_when_the_first_is_lost() {
+    let mut stage = Stage::new(&["a"]);
+    stage.welcome("a");
+    stage.say("a", Notice { servers: vec!["z".to_owned()], ..Notice::default() });
+    stage.hang_up("a");
+    assert_eq!(stage.open(), ["z"]);
+}
+
+#[test]
+fn a_cluster_that_stays_unreachable_ends_the_session() {
+    let mut stage = Stage::new(&["a", "b"]);
+    stage.wait(29_000);
+    assert_eq!(stage.session.end(), None);
+    stage.wait(2000);
+    assert!(matches!(stage.events()[..], [Event::Ended(Error::Unreachable { .. })]));
+    assert!(stage.open().is_empty());
+}
+
+#[test]
+fn a_message_that_takes_longer_than_the_silence_gets_through_in_the_end() {
+    let mut stage = Stage::new(&["a", "b"]);
+    for (url, waited_ms) in [("a", 1500), ("b", 3000), ("a", 6000)] {
+        stage.welcome(url);
+        stage.wait(waited_ms - 1);
+        assert_eq!(stage.open(), [url]);
+        stage.wait(1);
+        assert_eq!(stage.open().len(), 2);
+    }
+    stage.welcome("b");
+    stage.wait(11_000);
+    stage.show("b", floor(b"at last"), &[1]);
+    stage.wait(1500);
+    stage.welcome("a");
+    stage.wait(1500);
+    assert_eq!(stage.open(), ["a", "b"], "the extra time is not kept");
+}
