@@ -1,8 +1,8 @@
 //! Logging in, travelling, and leaving.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use meridian_client::{CloseReason, News, ObjectId, Place, Pose, Refusal, Status, Version};
+use meridian_client::{CloseReason, Config, News, ObjectId, Place, Pose, Refusal, Status, Version};
 
 use crate::town::*;
 
@@ -40,25 +40,43 @@ async fn an_avatar_that_another_client_deletes_ends_its_session() {
     assert_eq!(close_reason(&mut listener).await, CloseReason::AvatarGone);
 }
 
-#[tokio::test]
-async fn a_teleport_changes_server_and_brings_only_the_difference() {
+/// Ada teleports to Bob, and both see one tower. Returns her server before and after.
+async fn check_teleport(follows_view: bool) -> [usize; 2] {
     let town = Town::start(3);
     let (bob, _) = town.log_in(BOB, FAR).await;
-    let (ada, mut listener) = town.log_in(ADA, HERE).await;
+    let config = Config { follows_view, ..Config::new([town.owner_of(HERE)]) };
+    let (ada, mut listener) = town.log_in_with(config, ADA, HERE).await;
     let tower = Pose { size_mm: 100_000, ..person(Place::new(500_000, 500_000, 0)) };
     ada.create(TOWER, tower, b"").await.unwrap();
     until_enter(&mut listener, TOWER).await;
     let first_server = town.server_of(&ada);
 
     ada.move_to(ADA, FAR).await.unwrap();
-    // If the move is slow, her old server shows her Bob meanwhile. Only the new one can show his step.
+    let mut heard = until_enter(&mut listener, BOB).await;
     let is_move = |news: &News| matches!(news, News::Status(Status::Connected { .. }));
-    let mut heard = until(&mut listener, is_move).await;
+    if !follows_view {
+        // A server asks a client to follow a view that has been elsewhere for half a second.
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+    } else if !heard.iter().any(is_move) {
+        heard.extend(until(&mut listener, is_move).await);
+    }
     bob.move_to(BOB, FAR).await.unwrap();
     heard.extend(until_version(&mut listener, BOB, 2).await);
-    assert_ne!(town.server_of(&ada), first_server);
     assert_eq!(comings_and_goings(&heard).len(), 1, "{heard:?}");
     assert_eq!(ada.with_set(|set| set.len()), 3);
+    [first_server, town.server_of(&ada)]
+}
+
+#[tokio::test]
+async fn a_teleport_brings_only_the_difference_and_the_connection_follows() {
+    let [before, after] = check_teleport(true).await;
+    assert_ne!(before, after);
+}
+
+#[tokio::test]
+async fn a_teleport_brings_the_same_to_a_client_that_stays_on_its_server() {
+    let [before, after] = check_teleport(false).await;
+    assert_eq!(before, after);
 }
 
 #[tokio::test]

@@ -35,10 +35,11 @@ impl Scene {
     }
 
     /// Says these things on a new connection, and returns the first notice that `is_awaited`.
-    async fn say(&self, messages: Vec<Message>, is_awaited: fn(&Notice) -> bool) -> Notice {
+    async fn say(&self, messages: Vec<Saying>, is_awaited: fn(&Notice) -> bool) -> Notice {
         let (mut socket, _) = connect_async(&self.town.cluster.urls()[0]).await.unwrap();
+        let (first, _) = split_message(&socket.next().await.unwrap().unwrap().into_data()).unwrap();
         for message in messages {
-            socket.send(message).await.unwrap();
+            socket.send(message.after(&first)).await.unwrap();
         }
         loop {
             let message = socket.next().await.expect("it hung up unexplained").unwrap().into_data();
@@ -58,34 +59,73 @@ impl Scene {
     }
 }
 
-fn request(kind: Kind) -> Message {
+/// A message, which may need the ticket or the timestamp that comes with the Greeting.
+#[derive(Clone)]
+enum Saying {
+    Raw(Message),
+    /// A good Hello, once this has been done to it.
+    Hello(fn(&mut wire::Hello)),
+    Submit(wire::Submit),
+}
+
+impl Saying {
+    fn after(self, first: &Notice) -> Message {
+        match self {
+            Self::Raw(message) => message,
+            Self::Hello(edit) => {
+                let ticket = first.greeting.clone().unwrap().ticket;
+                let mut hello = wire::Hello { protocol: PROTOCOL, ticket, ..Default::default() };
+                edit(&mut hello);
+                encode(Kind::Hello(hello))
+            }
+            Self::Submit(submit) => {
+                encode(Kind::Submit(wire::Submit { timestamp: first.timestamp.clone(), ..submit }))
+            }
+        }
+    }
+}
+
+fn encode(kind: Kind) -> Message {
     Message::binary(wire::Request { kind: Some(kind) }.encode_to_vec())
 }
 
-fn hello(edit: fn(&mut wire::Hello)) -> Message {
-    let mut hello = wire::Hello { protocol: PROTOCOL, next_sequence: 1, ..Default::default() };
-    edit(&mut hello);
-    request(Kind::Hello(hello))
+fn request(kind: Kind) -> Saying {
+    Saying::Raw(encode(kind))
 }
 
-fn watching(watch: wire::Watch) -> Vec<Message> {
-    vec![hello(|_| {}), request(Kind::Watch(watch))]
+fn binary(bytes: Vec<u8>) -> Saying {
+    Saying::Raw(Message::binary(bytes))
 }
 
-fn after_greeting(message: Message) -> Vec<Message> {
-    watching(wire::Watch::default()).into_iter().chain([message]).collect()
+fn hello(edit: fn(&mut wire::Hello)) -> Saying {
+    Saying::Hello(edit)
 }
 
-fn submitting(answers_read: u64, changes: Vec<wire::Change>) -> Vec<Message> {
-    after_greeting(request(Kind::Submit(wire::Submit {
-        answers_read,
-        changes,
-        ..Default::default()
-    })))
+fn watching(watch: wire::Watch) -> Vec<Saying> {
+    vec![hello(|it| it.avatar = NOTHING.0), request(Kind::Watch(watch))]
+}
+
+fn holding(held_ids: Vec<u64>) -> Vec<Saying> {
+    watching(wire::Watch { held_versions: vec![1; held_ids.len()], held_ids, floor: Vec::new() })
+}
+
+fn after_hello(message: Saying) -> Vec<Saying> {
+    vec![hello(|_| {}), message]
+}
+
+fn submitting(answers_read: u64, changes: Vec<wire::Change>) -> Vec<Saying> {
+    after_hello(Saying::Submit(wire::Submit { answers_read, changes, ..Default::default() }))
+}
+
+/// A good change with a timestamp that no server gave.
+fn timestamped(timestamp: Vec<u8>) -> Vec<Saying> {
+    let change = Change { id: NOTHING, edit: create(person(HERE)), expected: None };
+    let changes = vec![wire::Change::new(1, &change)];
+    after_hello(request(Kind::Submit(wire::Submit { changes, timestamp, ..Default::default() })))
 }
 
 /// A good change, and then a bad one in the same message.
-fn spoiled(spoil: fn(&mut wire::Change)) -> Vec<Message> {
+fn spoiled(spoil: fn(&mut wire::Change)) -> Vec<Saying> {
     let change = Change { id: NOTHING, edit: create(person(HERE)), expected: None };
     let mut changes = vec![wire::Change::new(1, &change), wire::Change::new(2, &change)];
     spoil(&mut changes[1]);
@@ -132,20 +172,35 @@ async fn a_message_that_breaks_the_protocol_ends_only_its_own_connection() {
     use CloseReason::{BadTicket, Malformed, OverLimit, WrongProtocol};
     let scene = Scene::new().await;
     let scan = request(Kind::Scan(wire::Scan { request: 1, region: 16 }));
+    let watch = request(Kind::Watch(wire::Watch::default()));
     for (messages, reason, words) in [
-        (vec![Message::text("hello")], Malformed, "binary"),
-        (vec![Message::binary(vec![0xFF; 9])], Malformed, "decode"),
-        (vec![Message::binary(Vec::new())], Malformed, "empty"),
-        (vec![scan.clone()], Malformed, "starts with one Hello"),
-        (after_greeting(hello(|_| {})), Malformed, "starts with one Hello"),
+        (vec![Saying::Raw(Message::text("hello"))], Malformed, "binary"),
+        (vec![binary(vec![0xFF; 9])], Malformed, "decode"),
+        (vec![binary(Vec::new())], Malformed, "starts with a Hello"),
+        (after_hello(binary(Vec::new())), Malformed, "empty"),
+        (vec![scan.clone()], Malformed, "starts with a Hello"),
+        (after_hello(hello(|_| {})), Malformed, "has one Hello"),
         (vec![hello(|it| it.protocol = 99)], WrongProtocol, "not 99"),
         (vec![hello(|it| it.avatar = u64::MAX)], Malformed, "avatar's id"),
         (vec![hello(|it| it.ticket = vec![7; 40])], BadTicket, "ticket"),
         (vec![hello(|it| it.token = "x".repeat(20_000))], OverLimit, "16384"),
         (watching(wire::Watch { floor: vec![7; 20], ..Default::default() }), BadTicket, "floor"),
-        (watching(wire::Watch { held_ids: vec![1], ..Default::default() }), Malformed, "versions"),
-        (after_greeting(scan), Malformed, "not on the land"),
-        (after_greeting(Message::binary(vec![0; 5 << 20])), OverLimit, "bytes"),
+        (
+            watching(wire::Watch { held_ids: vec![1], ..Default::default() }),
+            Malformed,
+            "a version for each",
+        ),
+        (vec![hello(|it| it.ticket.clear())], BadTicket, "ticket"),
+        (vec![hello(|it| it.transfer = vec![0, 1])], Malformed, "transfer"),
+        (after_hello(watch.clone()), Malformed, "with an avatar"),
+        ([holding(Vec::new()), vec![watch]].concat(), Malformed, "one Watch"),
+        (holding(vec![2, 1]), Malformed, "rising order"),
+        (holding(vec![1, 2]), BadTicket, "floor"),
+        (holding((1..=250_001).collect()), OverLimit, "250000"),
+        (timestamped(Vec::new()), Malformed, "timestamp"),
+        (timestamped(vec![7; 18]), BadTicket, "timestamp"),
+        (after_hello(scan), Malformed, "not on the land"),
+        (after_hello(binary(vec![0; 5 << 20])), OverLimit, "bytes"),
         (submitting(1, Vec::new()), Malformed, "more answers"),
         (spoiled(|it| it.sequence = 1), Malformed, "must rise"),
         (spoiled(|it| it.verb = 9), Malformed, "verb"),

@@ -10,10 +10,22 @@ use crate::town::*;
 const ADA: ObjectId = ObjectId(1);
 const CUP: ObjectId = ObjectId(2);
 
+/// What the server that fails was doing for the viewer.
+#[derive(Clone, Copy, PartialEq)]
+enum Had {
+    Both,
+    Connection,
+    View,
+}
+
 /// Writes are in flight when the viewer's server fails. Each takes effect once, with no flicker.
-async fn check_riding_out(fail: fn(&mut LocalCluster, usize)) {
+async fn check_riding_out(fail: fn(&mut LocalCluster, usize), had: Had) {
     let mut town = Town::start(3);
-    let (ada, mut listener) = town.log_in(ADA, HERE).await;
+    let (urls, owner) = (town.cluster.urls(), town.owner_of(HERE));
+    let view_server = urls.iter().position(|url| *url == owner).unwrap();
+    let first_server = if had == Had::Both { view_server } else { (view_server + 1) % 3 };
+    let config = Config { follows_view: had == Had::Both, ..Config::new([&urls[first_server]]) };
+    let (ada, mut listener) = town.log_in_with(config, ADA, HERE).await;
     ada.create(CUP, person(HERE), b"").await.unwrap();
     until_enter(&mut listener, CUP).await;
 
@@ -22,7 +34,7 @@ async fn check_riding_out(fail: fn(&mut LocalCluster, usize)) {
         writes.push(ada.move_to(CUP, Place { z: step, ..HERE }));
         tokio::time::sleep(Duration::from_millis(5)).await;
         if step == 20 {
-            let server = town.server_of(&ada);
+            let server = if had == Had::View { view_server } else { town.server_of(&ada) };
             fail(&mut town.cluster, server);
         }
     }
@@ -31,16 +43,29 @@ async fn check_riding_out(fail: fn(&mut LocalCluster, usize)) {
     }
     let heard = until_version(&mut listener, CUP, 41).await;
     assert!(comings_and_goings(&heard).is_empty(), "{heard:?}");
+    assert_eq!(town.server_of(&ada) == first_server, had == Had::View);
 }
 
 #[tokio::test]
 async fn a_client_rides_out_the_death_of_its_server() {
-    check_riding_out(LocalCluster::kill).await;
+    check_riding_out(LocalCluster::kill, Had::Both).await;
 }
 
 #[tokio::test]
 async fn a_client_leaves_a_server_that_has_frozen() {
-    check_riding_out(LocalCluster::pause).await;
+    check_riding_out(LocalCluster::pause, Had::Both).await;
+}
+
+#[tokio::test]
+async fn a_client_rides_out_the_failure_of_a_server_that_only_relays_its_frames() {
+    check_riding_out(LocalCluster::kill, Had::Connection).await;
+    check_riding_out(LocalCluster::pause, Had::Connection).await;
+}
+
+#[tokio::test]
+async fn a_client_keeps_its_connection_when_the_server_that_computes_its_view_fails() {
+    check_riding_out(LocalCluster::kill, Had::View).await;
+    check_riding_out(LocalCluster::pause, Had::View).await;
 }
 
 #[tokio::test]

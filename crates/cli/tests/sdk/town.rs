@@ -38,10 +38,26 @@ impl Town {
 
     /// A viewer that has been sent its own avatar.
     pub async fn log_in(&self, avatar: ObjectId, place: Place) -> (Client, Listener) {
-        let client = soon(Client::log_in(self.config(), avatar, person(place), b"")).await.unwrap();
+        self.log_in_with(self.config(), avatar, place).await
+    }
+
+    pub async fn log_in_with(
+        &self,
+        config: Config,
+        avatar: ObjectId,
+        place: Place,
+    ) -> (Client, Listener) {
+        let client = soon(Client::log_in(config, avatar, person(place), b"")).await.unwrap();
         let mut listener = client.listen();
         until_enter(&mut listener, avatar).await;
         (client, listener)
+    }
+
+    /// The address of the server that owns `place`, and computes the views from there.
+    pub fn owner_of(&self, place: Place) -> String {
+        let map = self.cluster.map().unwrap();
+        let owner = map.placement[map.world.land.region_at(place).index()][0];
+        map.members[&owner].client_url.clone()
     }
 
     /// The number of the server that `client` is on.

@@ -79,8 +79,8 @@ impl Client {
 #[track_caller]
 fn check_turned_away(cluster: &Cluster, hello: wire::Hello, reason: Reason, words: &str) {
     let mut client = cluster.connect();
-    client.say(Kind::Hello(hello));
-    client.check_closed(reason, words);
+    client.say_hello(hello);
+    assert_eq!(client.check_closed(reason, words), 0, "it was sent frames");
 }
 
 #[test]
@@ -103,6 +103,35 @@ fn a_connection_ends_when_its_token_does() {
     let (cluster, _ada) = town(Caps::default());
     let brief = wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) };
     cluster.join(brief).check_closed(Reason::TokenExpired, "get a new one");
+}
+
+#[test]
+fn a_renewed_token_keeps_the_same_connection_open_past_the_old_one() {
+    let (cluster, _ada) = town(Caps::default());
+    let brief = wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) };
+    let (mut renewed, lapsed) = (cluster.join(brief.clone()), cluster.join(brief));
+    renewed.say(Kind::Renew(wire::Renew { token: player(BOB).token }));
+    lapsed.check_closed(Reason::TokenExpired, "get a new one");
+    // Each session is looked at ten times a second.
+    thread::sleep(Duration::from_millis(500));
+    assert_eq!(renewed.write(create(BOBS_CUP, 1)), Ok(Version(1)));
+}
+
+#[test]
+fn a_renewal_brings_no_other_claims() {
+    let (cluster, _ada) = town(Caps::default());
+    let richer = Grant { objects: Some((ObjectId(1), ObjectId(999))), ..player_grant(BOB) };
+    for (token, reason, words) in [
+        (staff(Role::Service).token, Reason::BadTicket, "other claims"),
+        (player(ADA).token, Reason::BadTicket, "other claims"),
+        (token(richer, 3600), Reason::BadTicket, "other claims"),
+        (token(player_grant(BOB), -1), Reason::TokenExpired, "get a new one"),
+        (String::new(), Reason::Unauthenticated, "token"),
+    ] {
+        let mut bob = cluster.join(wire::Hello { avatar: 0, ..player(BOB) });
+        bob.say(Kind::Renew(wire::Renew { token }));
+        bob.check_closed(reason, words);
+    }
 }
 
 #[test]
@@ -184,31 +213,74 @@ fn a_read_that_races_an_object_out_of_sight_does_not_say_where_it_went() {
 
 #[test]
 fn claiming_to_hold_an_unseen_object_is_like_claiming_one_that_never_was() {
-    let (cluster, _ada) = town(Caps::default());
-    let mut liar = cluster.connect();
-    liar.greet(player(ADA));
-    let (held_ids, held_versions) = liar.pretend_to_hold([FAR, NOTHING]);
-    liar.say(Kind::Watch(wire::Watch { held_ids, held_versions, ..Default::default() }));
-    liar.see(&[ADA, NEAR]);
-    assert!(liar.frames.iter().all(|ids| ids.contains(&FAR) == ids.contains(&NOTHING)));
+    let (cluster, mut ada) = town(Caps::default());
+    let honest = ada.watch();
+    assert_eq!(honest.held_ids, [NEAR, ADA]);
+    let mut closes = Vec::new();
+    for floor in [honest.floor.clone(), Vec::new()] {
+        for held_ids in [vec![NEAR, FAR, ADA], vec![NEAR, NOTHING, ADA], vec![FAR, ADA], vec![ADA]]
+        {
+            let mut liar = cluster.connect();
+            liar.greet(wire::Hello { ticket: ada.ticket.clone(), ..player(ADA) });
+            let (floor, held_versions) = (floor.clone(), vec![1; held_ids.len()]);
+            liar.say(Kind::Watch(wire::Watch { floor, held_ids, held_versions }));
+            closes.push(liar.expect(|notice| notice.close));
+            assert!(liar.frames.is_empty());
+        }
+    }
+    assert!(closes.iter().all(|it| *it == closes[0] && it.reason() == Reason::BadTicket));
+}
+
+#[test]
+fn a_transfer_can_be_neither_forged_nor_stolen_nor_used_twice() {
+    let cluster = Cluster::start(3, |config| config.settings.token_keys = vec![key()]);
+    let (mut service, mut ada) =
+        (cluster.join(staff(Role::Service)), cluster.join_at(1, player(ADA)));
+    ada.write(login(ADA, 0)).unwrap();
+    let transfer = ada.expect(|notice| notice.redirect).transfer;
+    let hers =
+        wire::Hello { ticket: ada.ticket.clone(), transfer: transfer.clone(), ..player(ADA) };
+    let mut forged = transfer.clone();
+    forged[0] ^= 1;
+    for (hello, reason, words) in [
+        (wire::Hello { transfer: transfer.clone(), ..player(BOB) }, Reason::Unavailable, "a Watch"),
+        (wire::Hello { transfer, ..player(ADA) }, Reason::Unavailable, "a Watch"),
+        (wire::Hello { transfer: forged, ..hers.clone() }, Reason::Unavailable, "a Watch"),
+        (wire::Hello { transfer: vec![0xff], ..hers.clone() }, Reason::Malformed, "transfer"),
+        (
+            wire::Hello { token: player(BOB).token, avatar: BOB, ..hers.clone() },
+            Reason::BadTicket,
+            "ticket",
+        ),
+    ] {
+        check_turned_away(&cluster, hello, reason, words);
+    }
+    service.write(create(NEAR, 10)).unwrap();
+    ada.see(&[ADA, NEAR]);
+
+    let mut moved = cluster.connect();
+    moved.greet(hers.clone());
+    ada.expect(|notice| notice.moved.then_some(()));
+    moved.set = ada.set;
+    check_turned_away(&cluster, hers, Reason::Unavailable, "a Watch");
+    service.write(go(NEAR, 60)).unwrap();
+    moved.see(&[ADA]);
 }
 
 #[test]
 fn a_player_may_claim_to_hold_only_so_many_objects() {
     let (cluster, _ada) = town(Caps::NONE);
-    let claim = |count: usize| {
+    // The first is within the limit, so it is read, and then found to be a lie.
+    for (count, reason, words) in
+        [(60_000, Reason::BadTicket, "floor"), (61_000, Reason::OverLimit, "60000")]
+    {
         let mut liar = cluster.connect();
-        liar.greet(wire::Hello { avatar: 0, ..player(ADA) });
-        let (held_ids, held_versions) = (vec![ObjectId::MAX.0; count], vec![300; count]);
+        liar.greet(player(ADA));
+        let held_ids = Vec::from_iter(ObjectId::MAX.0 - count as u64..ObjectId::MAX.0);
+        let held_versions = vec![300; count];
         liar.say(Kind::Watch(wire::Watch { held_ids, held_versions, ..Default::default() }));
-        liar
-    };
-    assert!(claim(60_000).read(ADA).object.is_some());
-    let mut liar = claim(61_000);
-    liar.say(Kind::Read(wire::Read { request: 1, id: ADA }));
-    let close =
-        liar.expect(|it| (it.close.is_some() || !it.readings.is_empty()).then_some(it.close));
-    assert_eq!(close.map(|close| close.reason()), Some(Reason::OverLimit));
+        liar.check_closed(reason, words);
+    }
 }
 
 #[test]
@@ -225,8 +297,9 @@ fn a_resume_can_be_neither_forged_nor_stolen() {
     let replayed = wire::Hello { ticket: ticket.clone(), ..hello(0) };
     check_turned_away(&cluster, replayed, Reason::Unauthenticated, "token");
 
+    cluster.connect().greet(wire::Hello { ticket: ticket.clone(), ..without_avatar(ADA) });
     let mut owner = cluster.connect();
-    owner.greet(wire::Hello { ticket: ticket.clone(), ..without_avatar(ADA) });
+    owner.greet(player(ADA));
     owner.say(Kind::Watch(wire::Watch { floor: ticket, ..Default::default() }));
     owner.check_closed(Reason::BadTicket, "floor");
 }

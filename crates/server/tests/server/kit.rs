@@ -9,14 +9,12 @@ use std::{
 use meridian_placement::{Map, Member, Standing};
 use meridian_protocol::{
     PROTOCOL,
-    frame::{Set, Writer},
+    frame::Set,
     split_message,
     wire::{self, Notice, close::Reason, request::Kind},
 };
 use meridian_server::{Config, Server};
-use meridian_world::{
-    Change, Edit, Object, ObjectId, Outcome, Patch, Place, Pose, ServerId, Version, World,
-};
+use meridian_world::{Change, Edit, ObjectId, Outcome, Patch, Place, Pose, ServerId, World};
 use prost::Message as _;
 use tempfile::TempDir;
 use tungstenite::{Message, WebSocket};
@@ -28,8 +26,8 @@ const TOWN: &str = "name = 'town'\nregions = [1, 1]\nregion_side_m = 1000\nthres
 pub struct Cluster {
     _servers: Vec<Server>,
     _data: TempDir,
-    /// Of the server that has the viewers.
-    address: String,
+    /// Where clients connect to each server. The first computes the views.
+    addresses: Vec<String>,
 }
 
 impl Cluster {
@@ -52,29 +50,48 @@ impl Cluster {
             assert!(began.elapsed() < PATIENCE, "the cluster never became ready");
             thread::sleep(Duration::from_millis(20));
         }
-        let address = map.members[&map.placement[0][0]].client_url.replace("ws://", "");
-        Self { _servers: servers, _data: data, address }
+        let address = |id| map.members[id].client_url.replace("ws://", "");
+        let addresses = map.placement[0].iter().map(address).collect();
+        Self { _servers: servers, _data: data, addresses }
     }
 
-    /// A client that has said nothing yet.
+    /// A client that has been greeted by the server that computes the views, and has said nothing.
     pub fn connect(&self) -> Client {
-        let tcp = TcpStream::connect(&self.address).unwrap();
+        self.connect_to(0)
+    }
+
+    /// The same at any server. All but server 0 relay their frames from there.
+    pub fn connect_to(&self, server: usize) -> Client {
+        let address = &self.addresses[server];
+        let tcp = TcpStream::connect(address).unwrap();
         tcp.set_read_timeout(Some(PATIENCE)).unwrap();
-        let (socket, _) = tungstenite::client(format!("ws://{}", self.address), tcp).unwrap();
-        Client {
+        let (socket, _) = tungstenite::client(format!("ws://{address}"), tcp).unwrap();
+        let mut client = Client {
             socket,
+            ticket: Vec::new(),
+            timestamp: Vec::new(),
+            floor: Vec::new(),
             set: Set::default(),
             frames: Vec::new(),
             sequence: 0,
             unread: VecDeque::new(),
-        }
+        };
+        let first = client.receive();
+        (client.ticket, client.timestamp) = (first.greeting.unwrap().ticket, first.timestamp);
+        client
     }
 
-    /// A client that has been welcomed, and has sent its Watch.
+    /// A client that has been welcomed, and has sent its Watch if it is a viewer.
     pub fn join(&self, hello: wire::Hello) -> Client {
-        let mut client = self.connect();
+        self.join_at(0, hello)
+    }
+
+    pub fn join_at(&self, server: usize, hello: wire::Hello) -> Client {
+        let (mut client, is_viewer) = (self.connect_to(server), hello.avatar != 0);
         client.greet(hello);
-        client.say(Kind::Watch(wire::Watch::default()));
+        if is_viewer {
+            client.say(Kind::Watch(wire::Watch::default()));
+        }
         client
     }
 }
@@ -90,6 +107,11 @@ fn member(config: &Config) -> Member {
 
 pub struct Client {
     pub socket: WebSocket<TcpStream>,
+    /// From the Greeting, or the Welcome.
+    pub ticket: Vec<u8>,
+    pub timestamp: Vec<u8>,
+    /// What came with the last frame.
+    pub floor: Vec<u8>,
     pub set: Set,
     /// The ids in the set after each frame.
     pub frames: Vec<Vec<u64>>,
@@ -100,13 +122,20 @@ pub struct Client {
 
 impl Client {
     pub fn say(&mut self, kind: Kind) {
-        let request = wire::Request { kind: Some(kind) };
-        self.socket.send(Message::binary(request.encode_to_vec())).unwrap();
+        self.socket.send(message(kind)).unwrap();
+    }
+
+    /// A Hello that has no ticket is given the Greeting's.
+    pub fn say_hello(&mut self, hello: wire::Hello) {
+        let ticket = if hello.ticket.is_empty() { &self.ticket } else { &hello.ticket }.clone();
+        self.say(Kind::Hello(wire::Hello { ticket, ..hello }));
     }
 
     pub fn greet(&mut self, hello: wire::Hello) -> wire::Welcome {
-        self.say(Kind::Hello(hello));
-        self.expect(|notice| notice.welcome)
+        self.say_hello(hello);
+        let welcome = self.expect(|notice| notice.welcome);
+        self.ticket.clone_from(&welcome.ticket);
+        welcome
     }
 
     pub fn submit(&mut self, changes: impl IntoIterator<Item = Change>) {
@@ -115,7 +144,8 @@ impl Client {
             wire::Change::new(self.sequence, &change)
         };
         let changes = changes.into_iter().map(number).collect();
-        self.say(Kind::Submit(wire::Submit { changes, ..Default::default() }));
+        let timestamp = self.timestamp.clone();
+        self.say(Kind::Submit(wire::Submit { changes, timestamp, ..Default::default() }));
     }
 
     pub fn write(&mut self, change: Change) -> Outcome {
@@ -123,17 +153,10 @@ impl Client {
         self.expect(|notice| notice.answers().next()).unwrap().1
     }
 
-    /// Puts made-up objects in the set, and returns what a Watch should say of it.
-    pub fn pretend_to_hold(&mut self, ids: [u64; 2]) -> (Vec<u64>, Vec<u64>) {
-        let (version, pose) = (Version(1), pose(0));
-        let objects =
-            ids.map(|id| Object { id: ObjectId(id), version, pose, data: Default::default() });
-        let mut frame = Vec::new();
-        let writer =
-            Writer::new(&mut frame, version).drops(&[]).leaves(&[]).rebinds([].into_iter());
-        writer.enters([(0, &objects[0]), (1, &objects[1])].into_iter()).updates(0);
-        self.set.apply(&frame, |_| {}).unwrap();
-        self.set.renumber()
+    /// What a Watch on the next connection should say.
+    pub fn watch(&mut self) -> wire::Watch {
+        let (held_ids, held_versions) = self.set.renumber();
+        wire::Watch { floor: self.floor.clone(), held_ids, held_versions }
     }
 
     /// Reads until the set holds exactly these objects.
@@ -162,22 +185,32 @@ impl Client {
         }
     }
 
+    /// Returns how many frames it was ever sent.
     #[track_caller]
-    pub fn check_closed(mut self, reason: Reason, words: &str) {
+    pub fn check_closed(mut self, reason: Reason, words: &str) -> usize {
         let close = self.expect(|notice| notice.close);
         assert!(close.reason() == reason && close.message.contains(words), "{close:?}");
         assert!(self.socket.read().unwrap().is_close());
+        self.frames.len()
     }
 
     fn receive(&mut self) -> Notice {
         let message = self.socket.read().unwrap().into_data();
         let (notice, frame) = split_message(&message).unwrap();
+        if notice.renumber {
+            self.set.renumber();
+        }
         if !frame.is_empty() {
+            self.floor.clone_from(&notice.floor);
             self.set.apply(frame, |_| {}).unwrap();
             self.frames.push(self.set.iter().map(|object| object.id.0).collect());
         }
         notice
     }
+}
+
+pub fn message(kind: Kind) -> Message {
+    Message::binary(wire::Request { kind: Some(kind) }.encode_to_vec())
 }
 
 /// From a client whose avatar is `avatar`, or that has none if that is 0.

@@ -16,14 +16,67 @@ fn a_change_is_saved_on_three_servers_and_shown_to_a_viewer() {
 }
 
 #[test]
+fn a_viewer_on_another_server_is_relayed_and_then_moves_its_connection_with_no_gap() {
+    let cluster = Cluster::start(3, |_| {});
+    let (mut writer, mut old) = (cluster.join(hello(0)), cluster.join_at(1, hello(1)));
+    old.write(login(1, 0)).unwrap();
+    writer.write(create(2, 10)).unwrap();
+    old.see(&[1, 2]);
+    let transfer = old.expect(|notice| notice.redirect).transfer;
+    let mut new = cluster.connect();
+    new.greet(wire::Hello { ticket: old.ticket.clone(), transfer, ..hello(1) });
+    old.expect(|notice| notice.moved.then_some(()));
+
+    new.set = old.set;
+    writer.write(go(2, 60)).unwrap();
+    assert!(!new.expect(|notice| (!notice.floor.is_empty()).then_some(notice.renumber)));
+    new.see(&[1]);
+}
+
+/// A viewer that holds `count` objects changes connection. Returns the new one, and its Hello and Watch.
+fn reconnecting(cluster: &Cluster, count: u64) -> (Client, [Message; 2]) {
+    let ids = Vec::from_iter((0..count).map(|i| (1 << 52) + i));
+    let (mut writer, mut old) = (cluster.join(hello(0)), cluster.join(hello(1)));
+    for ids in ids.chunks(10_000) {
+        let mut writer = cluster.join(hello(0));
+        writer.submit(ids.iter().map(|&id| create(id, 1)));
+        let mut answered = 0;
+        while answered < ids.len() {
+            answered += writer.expect(|notice| Some(notice.answered.len()));
+        }
+    }
+    old.write(login(1, 0)).unwrap();
+    old.see(&[&ids[..], &[1]].concat());
+    writer.write(create(2, 1)).unwrap();
+
+    let hello = Kind::Hello(wire::Hello { ticket: old.ticket.clone(), ..hello(1) });
+    let (mut new, watch) = (cluster.connect(), Kind::Watch(old.watch()));
+    new.set = old.set;
+    (new, [hello, watch].map(message))
+}
+
+#[test]
 fn a_watch_may_list_a_hundred_thousand_objects() {
     let cluster = Cluster::start(1, |_| {});
-    let mut client = cluster.connect();
-    client.greet(hello(0));
-    let held: Vec<u64> = (0..100_000).map(|i| (1 << 52) + i).collect();
-    let watch = wire::Watch { held_ids: held.clone(), held_versions: held, ..Default::default() };
-    client.say(Kind::Watch(watch));
-    assert_eq!(client.write(create(1, 0)), Ok(Version(1)));
+    let (mut client, messages) = reconnecting(&cluster, 100_000);
+    messages.into_iter().for_each(|message| client.socket.send(message).unwrap());
+    client.expect(|notice| notice.renumber.then_some(()));
+    assert_eq!(client.set.len(), 100_002);
+}
+
+#[test]
+fn a_long_watch_may_come_in_the_same_write_as_the_hello_but_not_before_it() {
+    let cluster = Cluster::start(1, |_| {});
+    let (mut client, [hello, watch]) = reconnecting(&cluster, 2500);
+    assert!((17 << 10..32 << 10).contains(&watch.len()), "it must fit one segment on loopback");
+    client.socket.write(hello).unwrap();
+    client.socket.send(watch.clone()).unwrap();
+    client.expect(|notice| notice.renumber.then_some(()));
+    assert_eq!(client.set.len(), 2502);
+
+    let mut stranger = cluster.connect();
+    stranger.socket.send(watch).unwrap();
+    stranger.check_closed(Reason::OverLimit, "16384 bytes");
 }
 
 #[test]
