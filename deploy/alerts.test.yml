@@ -12,6 +12,8 @@ tests:
       - { series: 'meridian_regions_unheard{job="meridian",instance="b"}', values: 0 3 0x40 }
       - { series: 'meridian_regions_under_replicated{job="meridian",instance="b"}', values: 0 9 9 9 0x40 }
       - { series: 'meridian_refusals_total{job="meridian",instance="b",code="FORBIDDEN"}', values: 0+50x40 }
+      - { series: 'meridian_connections{job="meridian",instance="b"}', values: 2000x40 }
+      - { series: 'meridian_connections_unplaced{job="meridian",instance="b"}', values: 3 700 90 3x40 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: [] }
 
@@ -28,6 +30,8 @@ tests:
       - { series: 'meridian_handoffs_in_flight{job="meridian",instance="c"}', values: 0+150x40 }
       - { series: 'meridian_handoffs_total{job="meridian",instance="c"}', values: 0+150x40 }
       - { series: 'meridian_refusals_total{job="meridian",instance="c",code="UNAVAILABLE"}', values: 0+5x40 }
+      - { series: 'meridian_connections{job="meridian",instance="c"}', values: 2000x40 }
+      - { series: 'meridian_connections_unplaced{job="meridian",instance="c"}', values: 50x40 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
@@ -40,6 +44,7 @@ tests:
           - { labels: '{alertname="DirectoryUnreachable"}', value: 1 }
           - { labels: '{alertname="HandoffsPilingUp"}', value: 1 }
           - { labels: '{alertname="ChangesRefused"}', value: 1 }
+          - { labels: '{alertname="ViewersUnplaced"}', value: 1 }
 
   - name: server a is overloaded, and b only busy
     interval: 15s

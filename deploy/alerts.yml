@@ -16,6 +16,15 @@ groups:
         annotations:
           summary: Legal changes are being refused
 
+      # A viewer is unplaced for a moment at each login and each move of its view, so a busy server
+      # usually has a few. This needs over 1% of its clients to be, at every scrape for a minute.
+      - alert: ViewersUnplaced
+        expr: meridian_connections_unplaced > meridian_connections / 100
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} viewers on {{ $labels.instance }} get no frames"
+
       # A tick takes 100 ms of the 250 that are promised, so no other stage may take as much.
       - alert: CommitsSlow
         expr: histogram_quantile(0.99, rate(meridian_commit_seconds_bucket[1m])) > 0.1

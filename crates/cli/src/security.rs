@@ -29,7 +29,7 @@ pub struct Security {
     /// The private key of the first of them.
     #[arg(long, env = "MERIDIAN_TLS_KEY", value_name = "PEM", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// Serve clients over TLS with a certificate for HOST, from the cluster's own authority.
+    /// Serve clients over TLS with a certificate for HOST and --client-url, from the cluster's own authority.
     #[arg(long, conflicts_with = "tls_cert")]
     tls: bool,
     /// Listen beyond this machine without tokens. Whoever reaches the port can change anything.
@@ -62,13 +62,13 @@ impl Security {
         files.iter().map(|file| read_token_key(file)).collect()
     }
 
-    /// How the server proves to clients that it is `host`, if it does.
-    pub fn client_tls(&self, secret: &[u8; 32], host: &str) -> Result<Option<ServerTls>> {
+    /// How the server proves to clients that it has these `names`, if it does.
+    pub fn client_tls(&self, secret: &[u8; 32], names: Vec<String>) -> Result<Option<ServerTls>> {
         if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
             let tls = ServerTls::from_pem(&read(chain)?, &read(key)?);
             return Ok(Some(tls.context("can't use --tls-cert and --tls-key")?));
         }
-        self.tls.then(|| Ok(client_authority(secret)?.server(host)?)).transpose()
+        self.tls.then(|| Ok(client_authority(secret)?.server_named(names)?)).transpose()
     }
 
     pub fn caps(&self) -> Caps {

@@ -15,6 +15,7 @@ use meridian_placement::{Map, Standing};
 use meridian_server::{Config, Server, exit_on_failed_fsync};
 use meridian_world::ServerId;
 use rustix::process::{Signal, set_parent_process_death_signal};
+use ureq::http::Uri;
 
 use crate::{
     create,
@@ -48,9 +49,15 @@ pub struct Args {
     #[arg(long, default_value = "7400", value_name = "ADDRESS")]
     clients: String,
     /// Where to show health and metrics, which ask for no token, and to serve operators, who need one.
-    #[arg(long, default_value = "127.0.0.1:8400", value_name = "ADDRESS")]
+    #[arg(
+        long,
+        env = "MERIDIAN_ADMIN_ADDRESS",
+        default_value = "127.0.0.1:8400",
+        value_name = "ADDRESS"
+    )]
     admin: String,
-    /// The address to give clients, if they come another way [default: ws[s]://HOST:PORT]
+    /// The address to give clients, if they come another way. Behind a load balancer, give every
+    /// server that one's address [default: ws[s]://HOST:PORT]
     #[arg(long, env = "MERIDIAN_CLIENT_URL", value_name = "URL")]
     client_url: Option<String>,
     /// Dial one peer at this address, and not at its own. ID is that peer's number in the first
@@ -82,7 +89,7 @@ pub fn run(args: Args) -> Result<()> {
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
     let token_keys = args.security.token_keys(&clients)?;
-    let client_tls = args.security.client_tls(&secret, &args.host)?;
+    let client_tls = args.security.client_tls(&secret, args.names()?)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
     let profile = args.profile(&peers, (scheme, &clients), &admin)?;
     let (directory, door) = (args.directory.open()?, Door::new(args.security.operator_keys()?));
@@ -207,6 +214,16 @@ impl Running {
 }
 
 impl Args {
+    /// The names by which clients may know this server.
+    fn names(&self) -> Result<Vec<String>> {
+        let Some(url) = &self.client_url else { return Ok(vec![self.host.clone()]) };
+        let uri =
+            url.parse::<Uri>().ok().filter(|it| matches!(it.scheme_str(), Some("ws" | "wss")));
+        let host = uri.as_ref().and_then(Uri::host);
+        let host = host.context("--client-url must be like wss://play.example.com:7400")?;
+        Ok(vec![self.host.clone(), host.trim_matches(['[', ']']).to_owned()])
+    }
+
     fn listen(&self, flag: &str, address: &str) -> Result<TcpListener> {
         let listener = match address.parse::<u16>() {
             Ok(port) => TcpListener::bind((self.host.as_str(), port)),

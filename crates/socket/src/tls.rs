@@ -111,7 +111,12 @@ impl Authority {
 
     /// Proves to be `host` to anyone who trusts this authority.
     pub fn server(&self, host: &str) -> Result<ServerTls, TlsError> {
-        let (chain, key) = self.issue(host)?;
+        self.server_named(vec![host.to_owned()])
+    }
+
+    /// The same for a server that goes by several names.
+    pub fn server_named(&self, hosts: Vec<String>) -> Result<ServerTls, TlsError> {
+        let (chain, key) = self.issue(hosts)?;
         let config = server_config()?.with_no_client_auth().with_single_cert(chain, key)?;
         Ok(ServerTls::new(config))
     }
@@ -121,7 +126,7 @@ impl Authority {
         let mut roots = RootCertStore::empty();
         roots.add(self.0.der().clone())?;
         let roots = Arc::new(roots);
-        let (chain, key) = self.issue(Self::MEMBER)?;
+        let (chain, key) = self.issue(vec![Self::MEMBER.to_owned()])?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
         let server = server_config()?
@@ -134,10 +139,10 @@ impl Authority {
 
     fn issue(
         &self,
-        host: &str,
+        hosts: Vec<String>,
     ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), TlsError> {
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-        let certificate = CertificateParams::new([host.to_owned()])?.signed_by(&key, &self.0)?;
+        let certificate = CertificateParams::new(hosts)?.signed_by(&key, &self.0)?;
         Ok((vec![certificate.into()], PrivatePkcs8KeyDer::from(key.serialize_der()).into()))
     }
 }
