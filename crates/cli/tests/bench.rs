@@ -266,12 +266,16 @@ fn a_mistake_is_named_before_anything_starts() {
 
 #[test]
 fn every_attack_is_played_and_breaks_nothing() {
-    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 10";
+    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 15";
     let figures = check_in(tempdir().unwrap().path(), words);
     let attacks = figures["attacks"].as_object().unwrap();
-    assert_eq!(attacks.len(), 10);
+    assert_eq!(attacks.len(), 15);
     assert!(attacks.values().all(|tally| tally["welcomed"] != 0), "{attacks:?}");
-    for attack in ["refused_teleports", "unknown_ids", "invisible_avatar", "giants"] {
+    for attack in
+        ["refused_teleports", "unknown_ids", "invisible_avatar", "giants", "restless_views"]
+    {
         assert_ne!(attacks[attack]["refused"], 0, "{attacks:?}");
     }
+    assert!(attacks["no_hellos"]["dials"].as_u64() > Some(100), "{attacks:?}");
+    assert_ne!(figures["views_opened_per_s"], 0.0);
 }

@@ -7,9 +7,12 @@
 use std::time::Duration;
 
 use meridian_access::Caps;
+use meridian_protocol::wire;
 use meridian_world::{
     Change, Edit, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Patch, Place, Pose, Version,
 };
+
+use super::wire::{Claim, Introduction};
 
 /// How many objects an attacker may try to create. Their ids follow its avatar's.
 pub const OBJECTS: u64 = 8;
@@ -29,6 +32,11 @@ pub enum Attack {
     HeavyObjects,
     LongWatches,
     DeafViewers,
+    FalseWatches,
+    FalseTransfers,
+    NoHellos,
+    RestlessViews,
+    NoPongs,
 }
 
 /// How an attack uses extra connections.
@@ -44,14 +52,26 @@ pub(super) struct Extras {
     pub have_false_places: bool,
     /// Whether they stop reading once they are welcomed.
     pub are_deaf: bool,
-    /// How many objects they claim to hold: one number for every other connection.
-    pub held: [usize; 2],
+    /// Whether they all go to the server of the main connection.
+    pub have_one_target: bool,
+    /// How long after its Greeting each says Hello.
+    pub hello_delay: Duration,
     /// On each of them.
     pub changes_per_s: u64,
 }
 
+/// What the main connection was given, for the extra ones to misuse.
+#[derive(Default)]
+pub(super) struct Loot {
+    pub ticket: Vec<u8>,
+    /// The true Watch for its first frame.
+    pub watch: wire::Watch,
+    /// From its last Redirect.
+    pub transfer: Vec<u8>,
+}
+
 impl Attack {
-    pub(super) const ALL: [Self; 10] = [
+    pub(super) const ALL: [Self; 15] = [
         Self::RefusedTeleports,
         Self::FalseHellos,
         Self::ManyWriters,
@@ -62,6 +82,11 @@ impl Attack {
         Self::HeavyObjects,
         Self::LongWatches,
         Self::DeafViewers,
+        Self::FalseWatches,
+        Self::FalseTransfers,
+        Self::NoHellos,
+        Self::RestlessViews,
+        Self::NoPongs,
     ];
 
     pub(super) fn extras(self) -> Extras {
@@ -77,12 +102,40 @@ impl Attack {
                 Extras { per_server: 8, dials_per_s: 100, life, changes_per_s: 100, ..writers }
             }
             Self::UnknownIds => Extras { changes_per_s: 10_000, ..writers },
-            Self::LongWatches => {
-                Extras { dials_per_s: 20, life, held: [60_000, 250_000], ..viewers }
+            Self::LongWatches | Self::FalseWatches | Self::FalseTransfers => {
+                Extras { dials_per_s: 20, life, ..viewers }
             }
             Self::DeafViewers => Extras { per_server: 8, are_deaf: true, ..viewers },
+            Self::NoHellos => Extras {
+                per_server: 3000,
+                dials_per_s: 500,
+                have_one_target: true,
+                hello_delay: Duration::MAX,
+                ..writers
+            },
+            // Few enough that the cap on a player's rate lets them all through, on up to 16 servers.
+            Self::RestlessViews => Extras { changes_per_s: 5, dials_per_s: 5, ..viewers },
+            Self::NoPongs => {
+                let hello_delay = Duration::from_millis(500);
+                Extras { per_server: 7, dials_per_s: 5, hello_delay, ..viewers }
+            }
             _ => Extras::default(),
         }
+    }
+
+    /// Makes an honest introduction false. Attacks that tell two lies tell one in every other `dial`.
+    pub(super) fn falsify(self, honest: Introduction, dial: u64, loot: &Loot) -> Introduction {
+        let made_up = |count| Claim::MadeUp { count, floor: loot.watch.floor.clone() };
+        let (claim, transfer) = match (self, dial.is_multiple_of(2)) {
+            (Self::LongWatches, true) => (made_up(60_000), Vec::new()),
+            (Self::LongWatches, false) => (made_up(250_000), Vec::new()),
+            (Self::FalseWatches, true) => (made_up(2000), Vec::new()),
+            (Self::FalseWatches, false) => (Claim::Watch(loot.watch.clone()), Vec::new()),
+            (Self::FalseTransfers, true) => (Claim::default(), loot.transfer.clone()),
+            (Self::FalseTransfers, false) => (Claim::default(), forge(&loot.transfer)),
+            _ => return honest,
+        };
+        Introduction { claim, transfer, ..honest }
     }
 
     /// The change with this `sequence` for an extra connection. No server can accept it.
@@ -103,6 +156,7 @@ impl Attack {
         let update = |size_mm, data| Edit::Update(Patch { size_mm, data, ..Patch::default() });
         let (offset, edit) = match (self, turn) {
             (Self::ManyWriters, 0) => (1, create(1000)),
+            (Self::FalseWatches, 0) => (0, go(place)),
             (Self::InvisibleAvatar, _) if turn.is_multiple_of(2) => (0, update(Some(1), None)),
             (Self::InvisibleAvatar, _) => (0, go(place)),
             (Self::Giants, 0) => (1, create(caps.size_mm?)),
@@ -116,6 +170,14 @@ impl Attack {
         };
         Some(Change { id: ObjectId(avatar.0 + offset), edit, expected: None })
     }
+}
+
+/// A transfer that is well formed, and differs a little from a true one, as a neighbour's might.
+fn forge(transfer: &[u8]) -> Vec<u8> {
+    let mut forged = if transfer.is_empty() { vec![0; 2] } else { transfer.to_vec() };
+    let at = rand::random_range(0..forged.len());
+    forged[at] ^= rand::random_range(1..0x80);
+    forged
 }
 
 fn go(place: Place) -> Edit {

@@ -4,12 +4,13 @@ use std::{collections::VecDeque, io, net::TcpStream, time::Duration};
 
 use meridian_checker::ChangeLog;
 use meridian_socket::Inbox;
-use meridian_world::{Change, Edit, Moment, ObjectId, Outcome, Pose};
+use meridian_world::{Change, Edit, Moment, ObjectId, Outcome, Place, Pose};
 use mio::{Events, Poll, Token};
 
 use super::{
     Attack, AttackTally, Targets,
-    wire::{Connection, Greeting, News},
+    attack::Loot,
+    wire::{Connection, Introduction, News},
 };
 
 /// Everything is paced by counting turns.
@@ -32,7 +33,7 @@ pub struct Attacker {
     main: Option<Connection>,
     /// The main session's number in the history, and how many changes it has sent.
     session: (u64, u64),
-    ticket: Vec<u8>,
+    loot: Loot,
     /// Each server has the same number of slots. A slot has a connection, and when that was opened.
     extras: Vec<Option<(Connection, Moment)>>,
     next_slot: usize,
@@ -49,7 +50,8 @@ impl Attacker {
         home: usize,
         targets: &Targets,
     ) -> io::Result<Self> {
-        let slots = attack.extras().per_server * targets.len();
+        let extras = attack.extras();
+        let slots = extras.per_server * if extras.have_one_target { 1 } else { targets.len() };
         Ok(Self {
             attack,
             avatar,
@@ -58,7 +60,7 @@ impl Attacker {
             poll: Poll::new()?,
             main: None,
             session: (avatar.0, 0),
-            ticket: Vec::new(),
+            loot: Loot::default(),
             extras: (0..slots).map(|_| None).collect(),
             next_slot: 0,
             extra_sequence: 1,
@@ -71,9 +73,13 @@ impl Attacker {
     /// Starts a new main session, unless it has one.
     pub fn stay_logged_in(&mut self, targets: &Targets) {
         if self.main.is_none() {
-            let (avatar, near) = (Some(self.avatar), targets.place_served_by(self.home));
-            let greeting = Greeting { token: &self.token, ticket: &[], avatar, near, held: 0 };
-            self.main = targets.dial(self.home, (self.poll.registry(), MAIN), &greeting);
+            let (avatar, near) = (Some(self.avatar), self.login_place(targets));
+            let introduction =
+                Introduction { token: self.token.clone(), avatar, near, ..Default::default() };
+            self.main = targets.dial(self.home, (self.poll.registry(), MAIN), introduction);
+            if matches!(self.attack, Attack::FalseWatches | Attack::LongWatches) {
+                self.main.iter_mut().for_each(Connection::keep_set);
+            }
             self.tally.dials += 1;
         }
     }
@@ -136,6 +142,12 @@ impl Attacker {
         self.turn * per_s / TURNS_PER_S - (self.turn - 1) * per_s / TURNS_PER_S
     }
 
+    /// Only a viewer whose view is on another server is sent a transfer.
+    fn login_place(&self, targets: &Targets) -> Place {
+        let offset = usize::from(self.attack == Attack::FalseTransfers);
+        targets.place_served_by((self.home + offset) % targets.len())
+    }
+
     fn read_main(
         &mut self,
         now: Moment,
@@ -143,15 +155,18 @@ impl Attacker {
         inbox: &mut Inbox,
         log: &mut ChangeLog,
     ) {
-        let place = targets.place_served_by(self.home);
+        let place = self.login_place(targets);
         let Some(main) = &mut self.main else { return };
         let mut news = Vec::new();
-        let is_open = main.receive(inbox, |it| news.push(it));
+        let is_open = main.receive(now, inbox, |it| news.push(it));
+        if self.loot.watch.floor.is_empty() {
+            self.loot.watch = main.true_watch().unwrap_or_default();
+        }
         for news in news {
             match news {
                 News::Welcome { ticket } => {
                     self.tally.welcomed += 1;
-                    self.ticket = ticket;
+                    self.loot.ticket = ticket;
                     let pose = Pose { place, size_mm: 1800, ..Pose::default() };
                     let edit = Edit::Login(pose, Default::default());
                     self.submit(now, Change { id: self.avatar, edit, expected: None }, log);
@@ -160,6 +175,7 @@ impl Attacker {
                     log.answer(self.session.0, sequence, now, outcome);
                     count(&mut self.tally, outcome);
                 }
+                News::Transfer(transfer) => self.loot.transfer = transfer,
             }
         }
         if !is_open {
@@ -180,9 +196,10 @@ impl Attacker {
         for slot in &mut self.extras {
             slot.take_if(|(connection, opened_at)| {
                 let is_open = (extras.are_deaf && connection.has_room(1))
-                    || connection.receive(inbox, |news| match news {
+                    || connection.receive(now, inbox, |news| match news {
                         News::Welcome { .. } => tally.welcomed += 1,
                         News::Answer { outcome, .. } => count(tally, outcome),
+                        News::Transfer(_) => {}
                     });
                 !is_open || extras.life.is_some_and(|life| now - *opened_at > life)
             });
@@ -192,18 +209,21 @@ impl Attacker {
     fn dial_extra(&mut self, now: Moment, targets: &Targets) {
         let mut slots = (self.next_slot..self.extras.len()).chain(0..self.next_slot);
         let Some(slot) = slots.find(|&slot| self.extras[slot].is_none()) else { return };
-        let (extras, server) = (self.attack.extras(), slot % targets.len());
-        let greeting = Greeting {
-            token: &self.token,
-            ticket: if extras.are_viewers { &self.ticket } else { &[] },
+        let extras = self.attack.extras();
+        let server = if extras.have_one_target { self.home } else { slot % targets.len() };
+        let honest = Introduction {
+            token: self.token.clone(),
+            ticket: if extras.are_viewers { self.loot.ticket.clone() } else { Vec::new() },
             avatar: extras.are_viewers.then_some(self.avatar),
             near: match extras.have_false_places {
                 true => targets.random_place(),
                 false => targets.place_served_by(server),
             },
-            held: extras.held[self.tally.dials as usize % 2],
+            delay: extras.hello_delay,
+            ..Default::default()
         };
-        let connection = targets.dial(server, (self.poll.registry(), Token(slot)), &greeting);
+        let introduction = self.attack.falsify(honest, self.tally.dials, &self.loot);
+        let connection = targets.dial(server, (self.poll.registry(), Token(slot)), introduction);
         (self.extras[slot], self.next_slot) = (connection.map(|it| (it, now)), slot + 1);
         self.tally.dials += 1;
     }

@@ -11,7 +11,7 @@ use meridian_socket::ClientTls;
 use meridian_world::{Land, Place};
 use mio::{Registry, Token};
 
-use super::wire::{Connection, Greeting};
+use super::wire::{Connection, Introduction};
 
 /// All attackers share a thread, which a port that accepts nothing must not stop.
 const ADMIN_PATIENCE: Duration = Duration::from_millis(2);
@@ -64,9 +64,9 @@ impl Targets {
         &self,
         server: usize,
         key: (&Registry, Token),
-        greeting: &Greeting,
+        introduction: Introduction,
     ) -> Option<Connection> {
-        Connection::open((&self.servers[server].url, Some(&self.tls)), key, greeting).ok()
+        Connection::open((&self.servers[server].url, Some(&self.tls)), key, introduction).ok()
     }
 
     pub fn dial_admin_port(&self, server: usize) -> Option<TcpStream> {

@@ -1,69 +1,111 @@
 //! All that attackers know of the client protocol. They can't use the SDK, which behaves well.
 
-use std::io;
+use std::{io, time::Duration};
 
 use meridian_protocol::{
-    PROTOCOL, split_message,
-    wire::{self, request::Kind},
+    PROTOCOL,
+    frame::Skimmer,
+    split_message,
+    wire::{self, Notice, request::Kind},
 };
 use meridian_socket::{ClientTls, Inbox, Socket};
-use meridian_world::{Change, ObjectId, Outcome, Place};
+use meridian_world::{Change, Moment, ObjectId, Outcome, Place};
 use mio::{Registry, Token, event::Event};
 use prost::Message;
 
-/// Enough for any server to keep the client, if it believed them.
-const DETOURS: u32 = 30;
-
 /// How a connection introduces itself.
-pub struct Greeting<'a> {
-    pub token: &'a str,
+#[derive(Default)]
+pub struct Introduction {
+    pub token: String,
     /// Empty for a new session.
-    pub ticket: &'a [u8],
+    pub ticket: Vec<u8>,
     pub avatar: Option<ObjectId>,
     pub near: Place,
-    /// How many objects it pretends to hold.
-    pub held: usize,
+    pub transfer: Vec<u8>,
+    /// How long after the Greeting it says Hello. With any delay it answers no ping either, so that
+    /// the server goes on taking it for a distant client.
+    pub delay: Duration,
+    pub claim: Claim,
+}
+
+/// What a viewer's Watch says that it holds.
+#[derive(Clone)]
+pub enum Claim {
+    /// This many objects, from id 1 up, under a floor that was signed for something else.
+    MadeUp { count: usize, floor: Vec<u8> },
+    /// Exactly this.
+    Watch(wire::Watch),
+}
+
+impl Default for Claim {
+    fn default() -> Self {
+        Self::Watch(wire::Watch::default())
+    }
 }
 
 /// What a server said.
 pub enum News {
     Welcome { ticket: Vec<u8> },
     Answer { sequence: u64, outcome: Outcome },
+    Transfer(Vec<u8>),
 }
 
-/// A connection that follows no redirect, and throws its frames away.
+/// A connection that follows no redirect.
 pub struct Connection {
     socket: Socket,
-    held: usize,
-    is_welcome: bool,
+    introduction: Introduction,
+    stage: Stage,
+    timestamp: Vec<u8>,
+    /// The last floor and the set that it was signed for. Without this, frames are thrown away.
+    seen: Option<(Vec<u8>, Skimmer)>,
     changes_sent: u64,
     answers_read: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Opening,
+    Greeted { at: Moment },
+    Introduced,
+    Welcome,
+    Moved,
 }
 
 impl Connection {
     pub fn open(
         (url, tls): (&str, Option<&ClientTls>),
         (registry, key): (&Registry, Token),
-        greeting: &Greeting,
+        introduction: Introduction,
     ) -> io::Result<Self> {
-        let (mut socket, held) = (Socket::connect(url, tls)?, greeting.held);
+        let mut socket = Socket::connect(url, tls)?;
         socket.register(registry, key)?;
-        let mut connection =
-            Self { socket, held, is_welcome: false, changes_sent: 0, answers_read: 0 };
-        connection.say(Kind::Hello(wire::Hello {
-            protocol: PROTOCOL,
-            token: greeting.token.to_owned(),
-            ticket: greeting.ticket.to_vec(),
-            avatar: greeting.avatar.map_or(0, |id| id.0),
-            near: Some(greeting.near.into()),
-            ..Default::default()
-        }));
-        Ok(connection)
+        let (stage, timestamp) = (Stage::Opening, Vec::new());
+        Ok(Self {
+            socket,
+            introduction,
+            stage,
+            timestamp,
+            seen: None,
+            changes_sent: 0,
+            answers_read: 0,
+        })
+    }
+
+    /// Has it follow its frames, for [`Self::true_watch`]. Call it before any have come.
+    pub fn keep_set(&mut self) {
+        self.seen = Some(Default::default());
+    }
+
+    /// What an honest client would say of its set now, if it has kept that and has had a frame.
+    pub fn true_watch(&self) -> Option<wire::Watch> {
+        let (floor, mut set) = self.seen.clone().filter(|(floor, _)| !floor.is_empty())?;
+        let (held_ids, held_versions) = set.renumber();
+        Some(wire::Watch { floor, held_ids, held_versions })
     }
 
     /// Whether it may submit, and has fewer than `most` changes unanswered.
     pub fn has_room(&self, most: u64) -> bool {
-        self.is_welcome && self.changes_sent - self.answers_read < most
+        self.stage == Stage::Welcome && self.changes_sent - self.answers_read < most
     }
 
     /// Sends changes with their sequence numbers, in one message.
@@ -71,39 +113,99 @@ impl Connection {
         self.changes_sent += changes.len() as u64;
         let changes =
             changes.iter().map(|(sequence, it)| wire::Change::new(*sequence, it)).collect();
-        let answers_read = self.answers_read;
-        self.say(Kind::Submit(wire::Submit { answers_read, changes, ..Default::default() }));
+        let (answers_read, timestamp) = (self.answers_read, std::mem::take(&mut self.timestamp));
+        self.say(Kind::Submit(wire::Submit { answers_read, changes, timestamp, resent: false }));
     }
 
     pub fn handle_event(&mut self, event: &Event) {
         self.socket.handle_event(event);
     }
 
-    /// Reads all that has come, and says whether the connection is still open.
-    pub fn receive(&mut self, inbox: &mut Inbox, mut tell: impl FnMut(News)) -> bool {
+    /// Reads all that has come, and says whether the connection is still of use.
+    pub fn receive(&mut self, now: Moment, inbox: &mut Inbox, mut tell: impl FnMut(News)) -> bool {
         while self.socket.is_readable() {
             let received = self.socket.receive(inbox);
-            for (notice, _) in inbox.messages().filter_map(|message| split_message(message).ok()) {
-                for (sequence, outcome) in notice.answers().flatten() {
-                    self.answers_read += 1;
-                    tell(News::Answer { sequence, outcome });
-                }
-                if let Some(wire::Welcome { ticket, .. }) = notice.welcome {
-                    self.watch();
-                    tell(News::Welcome { ticket });
-                }
+            for (notice, frame) in inbox.messages().filter_map(|it| split_message(it).ok()) {
+                self.take_frame(&notice, frame);
+                self.take_notice(now, notice, &mut tell);
             }
             if received.is_err() {
                 return false;
             }
         }
-        true
+        if matches!(self.stage, Stage::Greeted { at } if now - at >= self.introduction.delay) {
+            self.say_hello();
+        }
+        self.stage != Stage::Moved
+    }
+
+    fn take_frame(&mut self, notice: &Notice, frame: &[u8]) {
+        let Some((floor, set)) = self.seen.as_mut().filter(|_| !frame.is_empty()) else { return };
+        if notice.renumber {
+            set.renumber();
+        }
+        floor.clone_from(&notice.floor);
+        if set.apply(frame).is_err() {
+            self.seen = None;
+        }
+    }
+
+    fn take_notice(&mut self, now: Moment, notice: Notice, tell: &mut impl FnMut(News)) {
+        for (sequence, outcome) in notice.answers().flatten() {
+            self.answers_read += 1;
+            tell(News::Answer { sequence, outcome });
+        }
+        if let Some(greeting) = notice.greeting {
+            self.stage = Stage::Greeted { at: now };
+            if self.introduction.ticket.is_empty() {
+                self.introduction.ticket = greeting.ticket;
+            }
+        }
+        if !notice.timestamp.is_empty() {
+            self.timestamp = notice.timestamp;
+        }
+        if let Some(wire::Welcome { ticket, .. }) = notice.welcome {
+            self.stage = Stage::Welcome;
+            self.watch();
+            tell(News::Welcome { ticket });
+        }
+        if notice.ping != 0 && self.introduction.delay.is_zero() {
+            self.say(Kind::Pong(wire::Pong { ping: notice.ping }));
+        }
+        if let Some(redirect) = notice.redirect.filter(|it| !it.transfer.is_empty()) {
+            tell(News::Transfer(redirect.transfer));
+        }
+        if notice.moved {
+            self.stage = Stage::Moved;
+        }
+    }
+
+    fn say_hello(&mut self) {
+        self.stage = Stage::Introduced;
+        let Introduction { token, ticket, avatar, near, transfer, .. } = &self.introduction;
+        self.say(Kind::Hello(wire::Hello {
+            protocol: PROTOCOL,
+            token: token.clone(),
+            ticket: ticket.clone(),
+            avatar: avatar.map_or(0, |id| id.0),
+            near: Some((*near).into()),
+            transfer: transfer.clone(),
+            features: 0,
+        }));
     }
 
     fn watch(&mut self) {
-        self.is_welcome = true;
-        let (held_ids, held_versions) = ((1..=self.held as u64).collect(), vec![1; self.held]);
-        self.say(Kind::Watch(wire::Watch { held_ids, held_versions, ..Default::default() }));
+        if self.introduction.avatar.is_none() || !self.introduction.transfer.is_empty() {
+            return;
+        }
+        let watch = match std::mem::take(&mut self.introduction.claim) {
+            Claim::Watch(watch) => watch,
+            Claim::MadeUp { count, floor } => {
+                let (held_ids, held_versions) = ((1..=count as u64).collect(), vec![1; count]);
+                wire::Watch { floor, held_ids, held_versions }
+            }
+        };
+        self.say(Kind::Watch(watch));
     }
 
     fn say(&mut self, kind: Kind) {
