@@ -343,15 +343,16 @@ impl<O: Outlet> Front<O> {
         &self.parts.balancer
     }
 
-    /// Whether this server takes clients, and has all that it is to mirror from every region that
-    /// has not stopped.
+    /// Whether this server takes clients. Its mirror may be loading, since any server's can serve them.
     pub fn is_open(&self) -> bool {
-        self.parts.balancer.health() == Health::Healthy && self.parts.views.mirror().is_complete()
+        self.parts.balancer.health() == Health::Healthy
     }
 
-    /// Whether it is open, every region feeds it, and it knows of a server for every view.
+    /// Whether it is open, has all that it is to mirror from every region, and knows of a server
+    /// for every view.
     pub fn is_ready(&self) -> bool {
         self.is_open()
+            && self.parts.views.mirror().is_complete()
             && self.is_fed_by_all()
             && self.parts.balancer.view_servers().iter().all(Option::is_some)
     }

@@ -69,6 +69,20 @@ fn the_metrics_follow_work_refusals_and_the_loss_of_servers() {
 }
 
 #[test]
+fn a_server_stays_ready_while_it_takes_over_the_viewers_of_one_that_died() {
+    let mut stage = Stage::new(4);
+    let are_ready = |stage: &Stage| (0..3).all(|server| get(stage, server, "/ready").is_ok());
+    eventually("three ready servers", || are_ready(&stage));
+    stage.cluster.kill(3);
+    eventually("three servers that own and hear everything", || {
+        assert!(are_ready(&stage), "a load balancer would have dropped one");
+        let sums =
+            ["servers_unreachable", "regions_owned", "regions_unheard"].map(|it| sum(&stage, it));
+        sums == [3.0, 9.0, 0.0]
+    });
+}
+
+#[test]
 fn every_series_that_an_alert_names_is_exported() {
     let stage = Stage::new(1);
     let page = get(&stage, 0, "/metrics").unwrap();
