@@ -144,6 +144,14 @@ fn mixed_faults_are_survived() {
 }
 
 #[test]
+fn kills_are_survived_by_clients_that_stay_and_most_of_their_frames_are_relayed() {
+    let words = "churn --side 3 --scale 0.01 --seconds 15 --servers 4 --faults kill --stay";
+    let figures = check_in(tempdir().unwrap().path(), words);
+    assert!(figures["relayed_share"].as_f64() > Some(0.4), "{figures}");
+    assert!(figures["views_opened_per_s"].as_f64() > figures["moves_per_s"].as_f64(), "{figures}");
+}
+
+#[test]
 fn one_server_may_suffer_everything_in_turn_and_then_stay_dead() {
     let plan = "steps = [
         { at_s = 0, do = 'deafen', to = 'busiest-owner', for_s = 2 },
