@@ -63,6 +63,9 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | "The audit lets a rebind repeat the version held" | A rebind whose state has the version held no longer breaks `Order`. Its state must still be exact and visible. An update to the version held, and a rebind to an older one, still fail | [frames.md](../docs/frames.md#layout) says that such a rebind is no event, and the promise `stream` lets a restated set repeat held versions. Version 2 sends them when a view's server has died (seed 2834894191) | Awaits a second reader. It allows something that the audit failed before |
 | "The TypeScript SDK's tests follow version 2" | The stories with played servers follow the new handshake. That of a redirect to a server that has just failed is now about any dialling of it, and the two of a busy server are one. In the failover on a real cluster, the lines that run the checker became a function, and the yaw wraps at a whole turn | A server now greets first, and never answers a Hello with a Redirect. A longer test shares the walkers and the checker | Awaits a second reader. The failover's walkers, steps, timing and assertions are the same, and its 130 steps never reach a whole turn |
 | "Port the logic crates' tests to sessions and views" | See [the list below](#the-tests-that-changed-with-protocol-version-2) | The mechanisms that they tested were replaced | Awaits a second reader |
+| "The client's stories follow version 2, and tokens are renewed only in place" | Three stories are replaced. A client no longer refuses a Redirect to a server that has just failed, nor counts detours. After `BUSY` it still dials nobody until the pause is over, and then three servers instead of the same one. A slow attempt gets a rival after 1 s, and not 0.5 s | A Hello is never redirected now, any server can hold the session, and three are dialled from the start | Awaits a second reader |
+| "The tests of real servers speak version 2" | A Watch with made-up ids used to be served, and the tests checked that the answer gave nothing away. Now it must be closed with no frame, in the same words whether the ids exist or not. The Watch of 100,000 objects lists a true set. A player's Watch of 60,000 made-up ids must get as far as the check of its floor. The tests that kill or pause a viewer's server first put its connection and its view on the same one, and two new ones fail each alone | A floor is now signed for one set, and the connection and the view may be on different servers | Awaits a second reader. No timing or limit changed |
+| "The attackers speak version 2, and have five attacks on what is new in it" | The ten attacks keep their rates. `false_hellos` has no detours to claim. `long_watches` brings a true floor, and is closed once its list has been checked against it | The Hello lost its `detours`, and a false set is no longer served | Awaits a second reader |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.
