@@ -13,7 +13,7 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment};
 
 use crate::{
-    Credentials, Distances, Figures, Hiring, Progress, Stage, Venue, Watcher, Witnesses,
+    Credentials, Distances, Figures, Hiring, Progress, Pulse, Stage, Venue, Watcher, Witnesses,
     attackers::Attackers,
     casting::busiest_region,
     clock::{Clock, after},
@@ -93,11 +93,7 @@ impl Bench {
         let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
         let witnesses = witnesses.choose(&script, self.seed);
         let set_up = conductor.set_up(&self.binary, &self.hiring, &script, &witnesses, &urls)?;
-        let refused = set_up.tally.refused;
-        ensure!(
-            refused == 0,
-            "{refused} spawns were refused; the world must be empty, and healthy"
-        );
+        check_set_up(&set_up)?;
 
         let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
         // This process's memory counts as the directory's, so the tracks must go.
@@ -195,6 +191,12 @@ pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Resu
     conductor.set_up(binary, &Hiring::default(), script, &HashSet::default(), &urls)?;
     let start = conductor.start()?;
     conductor.play(start, 0..script.duration_ms)
+}
+
+fn check_set_up(pulse: &Pulse) -> Result<()> {
+    let refused = pulse.tally.refused;
+    ensure!(refused == 0, "{refused} spawns were refused; the world must be empty, and healthy");
+    Ok(())
 }
 
 /// How many avatars are logged in, as a mean over the timed part.

@@ -112,7 +112,7 @@ async fn build_town(config: Config) {
 }
 
 #[test]
-fn viewers_who_know_one_address_teleport_through_a_kill_and_a_drain() {
+fn viewers_who_know_one_address_teleport_through_a_kill_a_pause_and_a_drain() {
     let mut scene = Scene::start(5);
     scene.teleport_twice();
     scene.settle();
@@ -123,6 +123,15 @@ fn viewers_who_know_one_address_teleport_through_a_kill_and_a_drain() {
     scene.settle();
     assert!(scene.sum(|it| it.losses) > 0, "no player was on the server that was killed");
     scene.cluster.restart(killed).unwrap();
+    scene.play(true, |scene| scene.cluster.is_ready());
+
+    let (paused, losses) = (scene.busiest(), scene.sum(|it| it.losses));
+    scene.cluster.pause(paused);
+    scene.teleport_twice();
+    scene.settle();
+    assert!(scene.sum(|it| it.losses) > losses, "no player was on the server that was paused");
+    scene.cluster.resume(paused);
+    scene.teleport_twice();
     scene.play(true, |scene| scene.cluster.is_ready());
 
     let (drained, welcomes) = (scene.busiest(), scene.sum(|it| it.welcomes));
