@@ -123,10 +123,10 @@ impl Attack {
         }
     }
 
-    /// Makes an honest introduction false. Attacks that tell two lies tell one in every other `dial`.
-    pub(super) fn falsify(self, honest: Introduction, dial: u64, loot: &Loot) -> Introduction {
+    /// Makes an honest introduction false. An attack that has two lies picks one at random.
+    pub(super) fn falsify(self, honest: Introduction, loot: &Loot) -> Introduction {
         let made_up = |count| Claim::MadeUp { count, floor: loot.watch.floor.clone() };
-        let (claim, transfer) = match (self, dial.is_multiple_of(2)) {
+        let (claim, transfer) = match (self, rand::random()) {
             (Self::LongWatches, true) => (made_up(60_000), Vec::new()),
             (Self::LongWatches, false) => (made_up(250_000), Vec::new()),
             (Self::FalseWatches, true) => (made_up(2000), Vec::new()),

@@ -222,7 +222,7 @@ impl Attacker {
             delay: extras.hello_delay,
             ..Default::default()
         };
-        let introduction = self.attack.falsify(honest, self.tally.dials, &self.loot);
+        let introduction = self.attack.falsify(honest, &self.loot);
         let connection = targets.dial(server, (self.poll.registry(), Token(slot)), introduction);
         (self.extras[slot], self.next_slot) = (connection.map(|it| (it, now)), slot + 1);
         self.tally.dials += 1;

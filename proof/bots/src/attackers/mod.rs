@@ -1,6 +1,7 @@
 //! Hostile players, who attack a local cluster during the timed part of a run.
 //!
-//! Each has an ordinary player's token. They share one thread of the bench's own process.
+//! Each has an ordinary player's token. Each also has a thread of the bench's own process, so that
+//! a costly attack doesn't slow the others.
 
 mod attack;
 mod attacker;
@@ -32,7 +33,7 @@ use self::{
 };
 use crate::clock::Clock;
 
-/// The name of the attackers' thread, whose time is not the servers'.
+/// The name of the attackers' threads, whose time is not the servers'.
 pub const THREAD: &str = "attackers";
 /// Far above any built-in workload's ids.
 const FIRST_ID: u64 = 1 << 52;
@@ -108,36 +109,51 @@ impl Attackers {
 }
 
 fn play(
-    mut attackers: Vec<Attacker>,
+    attackers: Vec<Attacker>,
     targets: &Targets,
-    (clock, timed, end): (Clock, Range<Moment>, Moment),
+    times: (Clock, Range<Moment>, Moment),
     recorder: Recorder,
 ) -> Result<AttackTallies> {
+    let mut tallies = AttackTallies::new();
+    thread::scope(|scope| {
+        let mut threads = Vec::new();
+        for attacker in attackers {
+            let (times, recorder) = (times.clone(), &recorder);
+            let play = move || play_one(attacker, targets, times, recorder);
+            threads.push(thread::Builder::new().name(THREAD.into()).spawn_scoped(scope, play)?);
+        }
+        for thread in threads {
+            let (attack, tally) = thread.join().map_err(|_| anyhow!("an attacker panicked"))?;
+            let sum = tallies.entry(attack).or_default();
+            sum.dials += tally.dials;
+            sum.welcomed += tally.welcomed;
+            sum.accepted += tally.accepted;
+            sum.refused += tally.refused;
+        }
+        anyhow::Ok(())
+    })?;
+    recorder.finish()?;
+    Ok(tallies)
+}
+
+fn play_one(
+    mut attacker: Attacker,
+    targets: &Targets,
+    (clock, timed, end): (Clock, Range<Moment>, Moment),
+    recorder: &Recorder,
+) -> (Attack, AttackTally) {
     let (mut events, mut inbox) = (Events::with_capacity(1024), Inbox::default());
     let (mut log, mut next_turn) = (recorder.changes(), clock.now());
     while clock.now() < end {
-        for attacker in &mut attackers {
-            attacker.listen(clock.now(), targets, (&mut events, &mut inbox), &mut log);
-            if clock.now() < timed.end {
-                attacker.stay_logged_in(targets);
-            }
-            if timed.contains(&clock.now()) {
-                attacker.attack(clock.now(), targets, &mut log);
-            }
+        attacker.listen(clock.now(), targets, (&mut events, &mut inbox), &mut log);
+        if clock.now() < timed.end {
+            attacker.stay_logged_in(targets);
+        }
+        if timed.contains(&clock.now()) {
+            attacker.attack(clock.now(), targets, &mut log);
         }
         next_turn = next_turn + Duration::from_secs(1) / TURNS_PER_S as u32;
         thread::sleep(next_turn - clock.now());
     }
-    let mut tallies = AttackTallies::new();
-    for attacker in attackers {
-        let (attack, tally) = attacker.finish(clock.now(), &mut log);
-        let sum = tallies.entry(attack).or_default();
-        sum.dials += tally.dials;
-        sum.welcomed += tally.welcomed;
-        sum.accepted += tally.accepted;
-        sum.refused += tally.refused;
-    }
-    drop(log);
-    recorder.finish()?;
-    Ok(tallies)
+    attacker.finish(clock.now(), &mut log)
 }

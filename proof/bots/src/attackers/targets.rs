@@ -13,7 +13,7 @@ use mio::{Registry, Token};
 
 use super::wire::{Connection, Introduction};
 
-/// All attackers share a thread, which a port that accepts nothing must not stop.
+/// A port that accepts nothing must not stop the attacker's thread.
 const ADMIN_PATIENCE: Duration = Duration::from_millis(2);
 
 pub struct Targets {
