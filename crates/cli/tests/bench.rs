@@ -144,6 +144,14 @@ fn mixed_faults_are_survived() {
 }
 
 #[test]
+fn kills_are_survived_by_clients_that_stay_and_most_of_their_frames_are_relayed() {
+    let words = "churn --side 3 --scale 0.01 --seconds 15 --servers 4 --faults kill --stay";
+    let figures = check_in(tempdir().unwrap().path(), words);
+    assert!(figures["relayed_share"].as_f64() > Some(0.4), "{figures}");
+    assert!(figures["views_opened_per_s"].as_f64() > figures["moves_per_s"].as_f64(), "{figures}");
+}
+
+#[test]
 fn one_server_may_suffer_everything_in_turn_and_then_stay_dead() {
     let plan = "steps = [
         { at_s = 0, do = 'deafen', to = 'busiest-owner', for_s = 2 },
@@ -266,13 +274,17 @@ fn a_mistake_is_named_before_anything_starts() {
 
 #[test]
 fn every_attack_is_played_and_breaks_nothing() {
-    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 10";
+    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 15";
     let figures = check_in(tempdir().unwrap().path(), words);
     let attacks = figures["attacks"].as_object().unwrap();
-    assert_eq!(attacks.len(), 10);
+    assert_eq!(attacks.len(), 15);
     assert!(attacks.values().all(|tally| tally["welcomed"] != 0), "{attacks:?}");
     assert!(attacks["heavy_objects"]["accepted"].as_u64() > Some(1), "{attacks:?}");
-    for attack in ["refused_teleports", "unknown_ids", "invisible_avatar", "giants"] {
+    for attack in
+        ["refused_teleports", "unknown_ids", "invisible_avatar", "giants", "restless_views"]
+    {
         assert_ne!(attacks[attack]["refused"], 0, "{attacks:?}");
     }
+    assert!(attacks["no_hellos"]["dials"].as_u64() > Some(100), "{attacks:?}");
+    assert_ne!(figures["views_opened_per_s"], 0.0);
 }
