@@ -40,6 +40,7 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
         links: Links::Fixed(0),
         real_round_trip: 0,
         relayed: 25,
+        keep_connections: false,
         seed: 1,
     };
 

@@ -130,6 +130,10 @@ impl Session {
         self.changes.count() == 0 && self.questions.is_empty()
     }
 
+    pub fn is_viewer(&self) -> bool {
+        self.log.avatar != 0
+    }
+
     pub fn holds_anything(&self) -> bool {
         !self.sight.set.is_empty()
     }
@@ -210,7 +214,7 @@ impl Session {
         }
         self.take(url, link);
         self.send(wire::encode(Kind::Hello(self.hello.clone())));
-        if self.log.avatar != 0 {
+        if self.is_viewer() {
             let held_ids = self.sight.ids();
             let held_versions = held_ids.iter().map(|id| self.sight.set[id].version).collect();
             let mut watch = Watch { floor: self.floor.clone(), held_ids, held_versions };

@@ -56,6 +56,9 @@ pub struct Load {
     /// The percentage of viewers that ignore transfers, so that their frames go on being relayed
     #[arg(long, value_name = "PERCENT", default_value_t = 25)]
     pub relayed: u8,
+    /// Viewers never give up a connection that works, which would cost them a round trip
+    #[arg(long)]
+    pub keep_connections: bool,
     /// Chooses the routes, the changes and the faults' victims
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -141,7 +144,8 @@ impl Stage {
 
     /// Waits for the session's next turn to act. False once it should act no more.
     async fn tick(&self, session: &mut Session, period_us: u64, rng: &mut StdRng) -> bool {
-        if rng.random_bool(period_us as f64 / (20 * SECOND) as f64) {
+        let keeps_connection = self.load.keep_connections && session.is_viewer();
+        if rng.random_bool(period_us as f64 / (20 * SECOND) as f64) && !keeps_connection {
             session.mislay_answers();
         }
         session.run_for(period_us).await;
