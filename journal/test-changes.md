@@ -61,6 +61,7 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | "The audit fails any leave without a cause, whatever fails" | The audit's `Flicker` is never excused, nor spared for a session whose avatar was taken over (fab3091). `Dropped` is gone. An update to the version held breaks `Order` | Every drop that `Dropped` failed is a `Flicker`, and so are those that it spared | Awaits a second reader. All of `Dropped`'s stories in a fault are kept, and each must now fail |
 | "The audit speaks version 2, and checks connections, transfers and false Watches" | The client follows version 2, and a quarter of the viewers ignore transfers. `Protocol`, `FalseWatch` and `Disconnected` are new results. One more viewer sends false Watches, and `BAD_TICKET` is deserved by it alone. Silence is counted straight through a transfer | Version 1 is gone | Awaits a second reader. No limit, fault or seed changed. Every story is kept, with `renumber` in place of a Watch |
 | "The audit lets a rebind repeat the version held" | A rebind whose state has the version held no longer breaks `Order`. Its state must still be exact and visible. An update to the version held, and a rebind to an older one, still fail | [frames.md](../docs/frames.md#layout) says that such a rebind is no event, and the promise `stream` lets a restated set repeat held versions. Version 2 sends them when a view's server has died (seed 2834894191) | Awaits a second reader. It allows something that the audit failed before |
+| "The audit can have its viewers keep their connections" | With `--keep-connections`, viewers don't reconnect every 20 s or so. It is off by default | With `--links internet`, 1,413 of 1,482 missed deadlines came within 600 ms of the witness's own reconnection or login (seed 1706040658). A reconnection costs a round trip whatever the server does, and those misses hide the others | Awaits a second reader. It adds a lighter run, and replaces none |
 | "The TypeScript SDK's tests follow version 2" | The stories with played servers follow the new handshake. That of a redirect to a server that has just failed is now about any dialling of it, and the two of a busy server are one. In the failover on a real cluster, the lines that run the checker became a function, and the yaw wraps at a whole turn | A server now greets first, and never answers a Hello with a Redirect. A longer test shares the walkers and the checker | Awaits a second reader. The failover's walkers, steps, timing and assertions are the same, and its 130 steps never reach a whole turn |
 | "Port the logic crates' tests to sessions and views" | See [the list below](#the-tests-that-changed-with-protocol-version-2) | The mechanisms that they tested were replaced | Awaits a second reader |
 | "The client's stories follow version 2, and tokens are renewed only in place" | Three stories are replaced. A client no longer refuses a Redirect to a server that has just failed, nor counts detours. After `BUSY` it still dials nobody until the pause is over, and then three servers instead of the same one. A slow attempt gets a rival after 1 s, and not 0.5 s | A Hello is never redirected now, any server can hold the session, and three are dialled from the start | Awaits a second reader |

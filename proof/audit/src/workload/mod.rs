@@ -25,7 +25,6 @@ const PATIENCE_US: u64 = 90 * SECOND;
 /// About 3 s of a server that is alive and has nothing more to say.
 const QUIET_MESSAGES: u32 = 15;
 const HERD: usize = 250;
-/// More than the 8 writers that an object remembers for ever.
 const RIVALS: u64 = 12;
 const VANISHERS: u64 = 3;
 const LIARS: u64 = 1;
