@@ -20,7 +20,7 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use super::distance::Distance;
 
-/// How long a client waits for a Greeting, and for `moved`.
+/// How long a client waits for a Greeting, and from a Redirect to its `moved`.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 /// Messages that a server has yet to take. Beyond this the connection counts as broken.
 const OUTBOX: usize = 65_536;

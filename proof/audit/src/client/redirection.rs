@@ -9,13 +9,14 @@ use crate::wire::Redirect;
 
 pub(super) struct Redirection {
     transfer: Bytes,
+    give_up: Instant,
     stage: Stage,
 }
 
 enum Stage {
     Dialling(JoinSet<anyhow::Result<Greeted>>),
     /// The Hello with the transfer has been sent, and `moved` has yet to come.
-    Waiting(Greeted, Instant),
+    Waiting(Greeted),
 }
 
 /// How a Redirect has ended, unless `moved` ended it.
@@ -29,7 +30,8 @@ pub(super) enum Outcome {
 impl Redirection {
     pub fn new(redirect: Redirect, access: &Access) -> Self {
         let attempts = redirect.urls.into_iter().map(|url| Link::dial(access.clone(), url));
-        Self { transfer: redirect.transfer, stage: Stage::Dialling(attempts.collect()) }
+        let stage = Stage::Dialling(attempts.collect());
+        Self { transfer: redirect.transfer, give_up: Instant::now() + PATIENCE, stage }
     }
 
     pub fn transfer(&self) -> &Bytes {
@@ -47,12 +49,12 @@ impl Redirection {
                     }
                     Some(Ok(Ok(mut greeted))) => {
                         greeted.link.send(hello(self.transfer.clone()));
-                        self.stage = Stage::Waiting(greeted, Instant::now() + PATIENCE);
+                        self.stage = Stage::Waiting(greeted);
                     }
                     Some(_) => {}
                 },
-                Stage::Waiting(Greeted { link, .. }, give_up) => {
-                    timeout_at(*give_up, link.set_aside()).await.ok();
+                Stage::Waiting(Greeted { link, .. }) => {
+                    timeout_at(self.give_up, link.set_aside()).await.ok();
                     return Outcome::Failed(link.take_unread());
                 }
             }
@@ -61,6 +63,6 @@ impl Redirection {
 
     /// The connection on which the session goes on after `moved`.
     pub fn into_connection(self) -> Option<Greeted> {
-        if let Stage::Waiting(greeted, _) = self.stage { Some(greeted) } else { None }
+        if let Stage::Waiting(greeted) = self.stage { Some(greeted) } else { None }
     }
 }
