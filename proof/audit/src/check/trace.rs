@@ -4,7 +4,7 @@ use prost::Message;
 
 use super::transcript::Transcript;
 use super::{Report, Scope};
-use crate::record::{Entry, Log, Record};
+use crate::record::{Entry, Log, MS, Record};
 use crate::sight::{Sight, eye_version};
 use crate::wire::{self, Redirect, Request, request::Kind};
 
@@ -31,6 +31,10 @@ fn trace_changes(transcript: &Transcript, id: u64, tell: &mut impl FnMut(u64, St
         let submission = transcript.changes.get((sequence as usize).wrapping_sub(1));
         submission.map(|it| &it.question).filter(|change| change.id == id)
     };
+    if let Some(login) = transcript.login().filter(|login| login.question.id == id) {
+        let round_trip_ms = transcript.log.round_trip_us() / MS;
+        tell(login.scheduled_us, format!("starts, at a round trip of {round_trip_ms} ms"));
+    }
     let mut url = "";
     for &(at_us, ref entry) in &transcript.log.entries {
         match entry {
