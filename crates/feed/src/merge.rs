@@ -23,6 +23,8 @@ use crate::{
 
 /// Long enough that a healthy feed is never below the floor.
 const GRAVE_LIFE: Duration = Duration::from_secs(5);
+/// Room for so many graves isn't worth giving back.
+const SPARE_GRAVES: usize = 1024;
 /// A handoff that takes longer is asked about.
 const HANDOFF_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -294,6 +296,17 @@ impl<K: Copy> Merge<K> {
                 self.graves.remove(&id);
             }
         }
+        if self.grave_order.capacity() > SPARE_GRAVES + 4 * self.grave_order.len() {
+            self.shrink();
+        }
+    }
+
+    /// Gives back the memory that a wave of deletions has left unused.
+    fn shrink(&mut self) {
+        self.grave_order.shrink_to(2 * self.grave_order.len());
+        self.graves.shrink_to(2 * self.graves.len());
+        self.objects.shrink_to(2 * self.objects.len());
+        self.regions.iter_mut().for_each(|it| it.told.shrink_to(2 * it.told.len()));
     }
 
     /// What regions must say before withheld objects and slow handoffs are settled.

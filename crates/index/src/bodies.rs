@@ -42,6 +42,10 @@ impl Bodies {
         Self { threshold, bodies: Vec::new(), changed: Vec::new(), round: 0 }
     }
 
+    pub fn clear(&mut self) {
+        (self.bodies, self.changed) = Default::default();
+    }
+
     pub fn len(&self) -> usize {
         self.bodies.len()
     }

@@ -72,6 +72,12 @@ impl Index {
         self.edges.register(&self.grid, key, body.reach, Reach::NOWHERE);
     }
 
+    /// Forgets every key, and gives their memory back. No eye that has looked may look again.
+    pub fn clear(&mut self) {
+        self.bodies.clear();
+        (self.edges, self.cells) = Default::default();
+    }
+
     /// The cell that `place` is in. Eyes in one cell share work if they look in the same round.
     pub fn square_at(&self, place: Place) -> Square {
         self.grid.square_at(place)

@@ -138,6 +138,11 @@ impl Objects {
         self.entries.len()
     }
 
+    /// Whether there are keys, and no object has one or lingers.
+    pub fn are_all_gone(&self) -> bool {
+        !self.free.is_empty() && self.keys.is_empty() && self.lingering.is_empty()
+    }
+
     /// What each key from `first` on stands for, if its object is in the mirror.
     pub fn by_key(&self, first: usize) -> impl Iterator<Item = Option<&Object>> {
         let keys = self.entries.iter().zip(&self.lives).skip(first);

@@ -82,6 +82,11 @@ impl Records {
         self.tables.iter().for_each(|table| prefetch(&table[key as usize]));
     }
 
+    /// Forgets every key.
+    pub fn clear(&mut self) {
+        self.tables = Default::default();
+    }
+
     /// Makes room for a new object's records, in place of any of its key's last owner.
     pub fn add(&mut self, key: Key) {
         for table in &mut self.tables {

@@ -35,6 +35,7 @@ pub struct View {
     /// The last step taken.
     pub(crate) now: Step,
     pub(crate) delays: Delays,
+    viewer_count: usize,
 }
 
 impl View {
@@ -49,6 +50,7 @@ impl View {
             stagger: Stagger::new(config.tick()),
             now: 0,
             delays: Delays::default(),
+            viewer_count: 0,
         }
     }
 
@@ -101,6 +103,7 @@ impl View {
         held: Vec<(ObjectId, Version)>,
         budget_bytes_per_s: u32,
     ) -> Viewer {
+        self.viewer_count += 1;
         Viewer {
             avatar,
             avatar_key: None,
@@ -122,6 +125,7 @@ impl View {
 
     /// Gives up a viewer's turn in the tick.
     pub fn remove_viewer(&mut self, viewer: Viewer) {
+        self.viewer_count -= 1;
         viewer.turn.into_iter().for_each(|turn| self.stagger.leave(turn));
     }
 
@@ -146,6 +150,17 @@ impl View {
         self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
         self.objects.free_old_keys(self.now);
         self.records.begin(self.now + 1);
+        self.shrink_if_unused();
+    }
+
+    /// Keys are used again, so the tables are as large as the mirror has ever been. Viewers know
+    /// objects by their keys, so the tables can only start afresh when there are none of either.
+    fn shrink_if_unused(&mut self) {
+        if self.viewer_count == 0 && self.objects.are_all_gone() {
+            self.objects = Objects::default();
+            self.index.clear();
+            self.records.clear();
+        }
     }
 
     fn aim(&mut self, viewer: &mut Viewer) {
