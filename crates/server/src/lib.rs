@@ -13,6 +13,7 @@ mod clients;
 mod clock;
 mod folder;
 mod listener;
+mod memory;
 mod peers;
 mod pool;
 mod probe;

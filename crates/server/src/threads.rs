@@ -23,6 +23,7 @@ use mio::{Events, Poll, Token, Waker};
 use crate::{
     clients::{Client, Clients},
     clock::{Clock, wait, wall_clock},
+    memory,
     peers::Peers,
     pool::Pool,
 };
@@ -86,6 +87,7 @@ impl Shared {
     }
 
     fn end_round(&self, began: Moment, which: fn(&mut Rounds) -> &mut Timings) {
+        memory::release_if_due(began);
         let took = self.clock.now() - began;
         which(&mut self.rounds.lock().expect("no holder panics")).record(took);
     }

@@ -29,7 +29,6 @@ impl SnapshotPart<'_> {
         // Each object's data is cold. Sending for it all at once lets the cache misses overlap.
         let data = self.records.iter().filter_map(|(_, record)| record.body.as_ref()?.data.first());
         black_box(data.max());
-        self.bytes.reserve(self.records.len() * USUAL_RECORD_BYTES);
         self.records.iter().for_each(|record| append(record, &mut self.bytes));
     }
 }
@@ -46,8 +45,11 @@ impl Region {
             return postcard::to_extend(old, Vec::new()).expect("a Vec has room for anything");
         }
         let records = Vec::from_iter(&self.records);
-        let parts =
-            records.chunks(PART_RECORDS).map(|records| SnapshotPart { records, bytes: Vec::new() });
+        // This thread allocates. One that then sleeps for hours would never give the memory back.
+        let parts = records.chunks(PART_RECORDS).map(|records| SnapshotPart {
+            records,
+            bytes: Vec::with_capacity(records.len() * USUAL_RECORD_BYTES),
+        });
         let mut parts = Vec::from_iter(parts);
         share_out(&mut parts);
 
