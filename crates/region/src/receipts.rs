@@ -91,6 +91,12 @@ impl Receipts {
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
     pub fn keep(&mut self, mut receipt: Receipt, oldest_retry: u64) {
         let (writer, count_before) = (receipt.writer, self.kept.len());
+        // Nearly every change takes the place of its writer's last one.
+        let is_read = |it: &&mut Receipt| it.writer == writer && it.sequence < oldest_retry;
+        if let Some(only) = self.kept.only().filter(is_read) {
+            *only = receipt;
+            return;
+        }
         if let Some(last_read) = oldest_retry.checked_sub(1) {
             self.kept.remove(writer, 0..=last_read);
         }

@@ -59,6 +59,15 @@ impl Table {
         }
     }
 
+    /// The only receipt, if there is just one. It may be replaced by any other.
+    #[inline]
+    pub fn only(&mut self) -> Option<&mut Receipt> {
+        match self {
+            Self::List(list) if list.len() == 1 => list.first_mut(),
+            Self::List(_) | Self::Tree(_) => None,
+        }
+    }
+
     #[inline]
     pub fn insert(&mut self, receipt: Receipt) {
         match self {
