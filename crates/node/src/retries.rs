@@ -6,7 +6,10 @@ use meridian_client::{Action, Event};
 use meridian_region::MAX_PLAYER_RECEIPTS;
 use meridian_world::{Change, Data, Edit, ObjectId, Outcome, Patch, Refusal, Version};
 
-use crate::town::{ADA, Line, Town, player, pose};
+use crate::{
+    Host,
+    town::{ADA, Line, Town, player, pose},
+};
 
 const SERVICE: usize = 0;
 const PLAYER: usize = 1;
@@ -175,4 +178,24 @@ fn a_player_cannot_make_its_avatar_heavy_with_receipts() {
     let regions = town.hosts.iter().flat_map(|host| host.owned_regions());
     let stored_bytes: usize = regions.map(|region| region.snapshot().len()).sum();
     assert!(stored_bytes < 20 * MAX_PLAYER_RECEIPTS, "{stored_bytes}");
+}
+
+#[test]
+fn after_the_retry_limit_deleted_ids_are_gone_from_memory_and_from_the_snapshots() {
+    let mut town = started();
+    town.stride = Duration::from_millis(100);
+    let count = |town: &Town, of: fn(&Host) -> u64| town.hosts.iter().map(of).sum::<u64>();
+    let ids = |host: &Host| host.owned_regions().map(|it| it.id_count() as u64).sum();
+    let snapshots = |host: &Host| host.replicas().counters().snapshots_taken;
+    for id in (1000..9000).map(ObjectId) {
+        for edit in [create(), Edit::Delete] {
+            town.guests[SERVICE].session.submit(Change { id, edit, expected: None }).unwrap();
+        }
+    }
+    run(&mut town, 10 * MINUTE_MS);
+    let snapshots_before = count(&town, snapshots);
+    assert!(count(&town, ids) > 8000);
+    run(&mut town, 3 * MINUTE_MS);
+    assert!(count(&town, ids) < 20);
+    assert!(count(&town, snapshots) >= snapshots_before + 4);
 }

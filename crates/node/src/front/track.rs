@@ -134,3 +134,62 @@ impl Track {
             && self.unread.last().is_none_or(|(ordinal, _)| *ordinal < answers_read)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_region::WriterId;
+    use meridian_world::{Change, Edit};
+
+    use super::*;
+    use crate::front::{ConnectionId, connection::Connections, writers::Writers};
+
+    /// Counts its answers.
+    struct Client(u64);
+
+    impl Clients for Client {
+        fn reply(&mut self, _: ConnectionId, _: Pending, _: Option<Answer>) -> u64 {
+            self.0 += 1;
+            self.0 - 1
+        }
+
+        fn warn(&mut self, _: ConnectionId, _: RegionId) {}
+
+        fn locate(&self, _: ObjectId) -> Option<Sighting> {
+            None
+        }
+    }
+
+    fn deletion(sequence: u64) -> Pending {
+        let errand = Errand::Change {
+            change: Change { id: ObjectId(1), edit: Edit::Delete, expected: None },
+            sequence,
+            retry_depth: 0,
+            age_ms: 0,
+            as_avatar: false,
+            pace: None,
+            is_over_limit: false,
+        };
+        Pending::new(errand, sequence, false)
+    }
+
+    #[test]
+    fn receipts_are_kept_from_the_oldest_unread_answer_even_if_that_is_a_refusal() {
+        let (mut writers, connection) =
+            (Writers::default(), Connections::new().insert(Moment(0), ()));
+        writers.open(connection, WriterId(2), Stamp(0));
+        let (writer, mut client) = (writers.get_mut(connection).unwrap(), Client(0));
+        let mut track = Track::new(Moment(0), Subject::Object(ObjectId(1)), RegionId(0));
+        // Refusals overtake a change that is in doubt.
+        for sequence in [5, 3, 7] {
+            track.reply(writer, (deletion(sequence), None), &mut client);
+        }
+        track.push(deletion(9), writer);
+        for (answers_read, oldest_retry) in [(0, 3), (1, 3), (2, 7), (3, 9)] {
+            writer.answers_read = answers_read;
+            let mut requests = Vec::new();
+            track.fill(&mut requests, 1, writer, Stamp(0));
+            let Errand::Change { retry_depth, .. } = requests[0].errand else { unreachable!() };
+            assert_eq!(9 - retry_depth, oldest_retry);
+        }
+    }
+}

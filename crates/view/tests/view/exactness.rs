@@ -177,3 +177,23 @@ fn a_viewer_is_due_at_least_once_a_tick_and_a_crowd_is_spread_over_the_tick() {
     served.sort_unstable();
     assert!(served.into_iter().eq(1..=1_000));
 }
+
+#[test]
+fn a_view_with_no_objects_gives_its_keys_up_once_it_has_no_viewers_and_then_works_as_before() {
+    let mut stage = Stage::new();
+    (1..100).for_each(|id| stage.put(id, east(0)));
+    let mut client = stage.connect(AVATAR, 0, Set::default());
+    (0..10).for_each(|_| stage.step([&mut client]));
+    (1..100).for_each(|id| _ = stage.remove(id));
+    (0..300).for_each(|_| stage.step([]));
+    assert_eq!(stage.view.objects_from(0).count(), 99);
+    stage.view.remove_viewer(client.viewer);
+    stage.step([]);
+    assert_eq!(stage.view.objects_from(0).count(), 0);
+
+    (1..10).for_each(|id| stage.put(id, east(0)));
+    let mut client = stage.connect(AVATAR, 0, Set::default());
+    (0..10).for_each(|_| stage.step([&mut client]));
+    stage.assert_exact(&client);
+    assert_eq!(stage.visible(&client).len(), 9);
+}
