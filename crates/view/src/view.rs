@@ -48,6 +48,7 @@ pub struct View {
     /// The last step taken.
     pub(crate) now: Step,
     pub(crate) delays: Delays,
+    viewer_count: usize,
 }
 
 impl View {
@@ -67,6 +68,7 @@ impl View {
             came_back_unchanged: 0,
             now: 0,
             delays: Delays::default(),
+            viewer_count: 0,
         }
     }
 
@@ -135,6 +137,7 @@ impl View {
 
     /// A viewer for a client that has `held`. It starts with the default budget and tick.
     pub fn add_viewer(&mut self, avatar: ObjectId, held: &HeldSet) -> Viewer {
+        self.viewer_count += 1;
         Viewer {
             avatar,
             avatar_key: None,
@@ -157,6 +160,7 @@ impl View {
 
     /// Gives up a viewer's turn in the tick.
     pub fn remove_viewer(&mut self, viewer: Viewer) {
+        self.viewer_count -= 1;
         viewer.turn.into_iter().for_each(|turn| self.stagger(turn.tick).leave(turn));
     }
 
@@ -226,6 +230,17 @@ impl View {
         self.objects.free_old_keys(self.now);
         self.readings.forget_old(self.now);
         self.records.begin(self.now + 1);
+        self.shrink_if_unused();
+    }
+
+    /// Keys are used again, so the tables are as large as the mirror has ever been. Viewers know
+    /// objects by their keys, so the tables can only start afresh when there are none of either.
+    fn shrink_if_unused(&mut self) {
+        if self.viewer_count == 0 && self.objects.are_all_gone() {
+            self.objects = Objects::default();
+            self.index.clear();
+            self.records.clear();
+        }
     }
 
     fn aim(&mut self, viewer: &mut Viewer) {
