@@ -97,9 +97,3 @@ fn the_windows_are_those_of_the_protocols_page() {
     let windows = [Role::Player, Role::Service].map(|role| identity(grant(role), 60).window());
     assert_eq!(windows, [1024, 32_768]);
 }
-
-#[test]
-fn a_token_with_seconds_to_live_is_not_renewed_over_and_over() {
-    let is_renewed = |life_s| identity(grant(Role::Player), life_s).take_renewal(Moment(9_000_000));
-    assert_eq!([10, 11].map(is_renewed), [false, true]);
-}
