@@ -3,7 +3,9 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod duplicates;
+mod mesh;
 mod presence;
 
 pub use duplicates::{Arrival, DuplicateFilter};
+pub use mesh::{Letter, Mail, Mesh, Packet, Payload, beat_interval};
 pub use presence::{Health, Presence, Work};

@@ -12,7 +12,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use meridian_balancer::{Balancer, OverloadLevel};
 use meridian_gateway::{ConnectionId, Order};
-use meridian_mesh::{Health, Presence};
+use meridian_host::{ForFront, ForHost, Instruction, News, ToFront, ToHost};
+use meridian_mesh::{Health, Presence, beat_interval};
 use meridian_placement::Map;
 use meridian_session::{Outlet, Sessions};
 use meridian_view_server::ViewServer;
@@ -20,10 +21,7 @@ use meridian_world::{Moment, RegionId, ServerId, Stamp, Timings, Workers};
 
 pub use self::counters::FrontCounters;
 use self::parts::Parts;
-use crate::{
-    Settings, ToFront, ToHost, mesh,
-    message::{ForFront, ForHost, Instruction, News},
-};
+use crate::Settings;
 
 /// Each session, each view and the balancer are reviewed once in this many steps.
 const STEPS_PER_REVIEW: usize = 5;
@@ -236,7 +234,7 @@ impl<O: Outlet> Front<O> {
     }
 
     fn ask_feeds(&mut self, now: Moment) {
-        let silence = 3 * mesh::beat_interval(self.parts.map.members.len());
+        let silence = 3 * beat_interval(self.parts.map.members.len());
         for (server, request) in self.parts.views.poll_requests(now, silence) {
             self.tell_host(Instruction::Send(server, ForHost::Feed(request)));
         }

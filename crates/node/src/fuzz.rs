@@ -3,15 +3,15 @@
 use std::{collections::VecDeque, mem};
 
 use meridian_fuzz::{Fuzzer, Grammar, fuzz, fuzz_decoder};
+use meridian_host::{ForHost, Message};
 use meridian_protocol::frame::Skimmer;
 use meridian_region::Region;
 use meridian_world::{Moment, ServerId};
 
-use crate::{
-    mesh::{Letter, Packet},
-    message::{ForHost, Message},
-    town::{Pipe, Town, player},
-};
+use crate::town::{Pipe, Town, player};
+
+type Letter = meridian_mesh::Letter<Message>;
+type Packet = meridian_mesh::Packet<Message>;
 
 const TRAVEL_TURN: u64 = 15;
 /// Long enough for the player's connection to follow its view.

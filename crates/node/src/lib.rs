@@ -13,9 +13,6 @@
 mod front;
 #[cfg(test)]
 mod fuzz;
-mod host;
-mod mesh;
-mod message;
 #[cfg(test)]
 mod retries;
 mod settings;
@@ -23,12 +20,11 @@ mod settings;
 mod town;
 
 pub use front::{Front, FrontCounters};
-pub use host::{Host, HostCounters};
 pub use meridian_balancer::OverloadLevel;
 pub use meridian_gateway::ConnectionId;
+pub use meridian_host::{Host, HostCounters, ToFront, ToHost};
 pub use meridian_session::Outlet;
 pub use meridian_world::{Inline, Workers};
-pub use message::{ToFront, ToHost};
 #[cfg(feature = "planted-bugs")]
 pub use settings::Bug;
 pub use settings::Settings;

@@ -61,6 +61,18 @@ impl Settings {
         }
     }
 
+    /// The part of them that a [`Host`](crate::Host) needs.
+    pub fn for_host(&self) -> meridian_host::Config {
+        meridian_host::Config {
+            me: self.me,
+            incarnation: self.incarnation,
+            slot: self.slot,
+            replication: self.replication.clone(),
+            #[cfg(feature = "planted-bugs")]
+            admits_twice: self.bug == Some(Bug::AdmitTwice),
+        }
+    }
+
     /// Whether the planted bug `DropFloor` is on.
     pub(crate) fn drops_floors(&self) -> bool {
         #[cfg(feature = "planted-bugs")]

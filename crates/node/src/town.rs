@@ -145,8 +145,9 @@ impl Town {
             settings
         });
         let now = Moment(0);
-        let hosts =
-            settings.each_ref().map(|it| Host::new(it, map.clone(), Stored::default(), now));
+        let hosts = settings
+            .each_ref()
+            .map(|it| Host::new(&it.for_host(), map.clone(), Stored::default(), now));
         let fronts = settings.each_ref().map(|it| Front::new(it, map.clone(), now));
         let mut town = Self {
             now,

@@ -100,7 +100,7 @@ impl Server {
         let (host_calls, calls) = sync_channel(QUEUED_CALLS);
         let mut host = HostThread {
             calls,
-            host: Host::new(&settings, map.clone(), stored, now),
+            host: Host::new(&settings.for_host(), map.clone(), stored, now),
             peers: Peers::new(
                 settings.me,
                 &settings.secret,

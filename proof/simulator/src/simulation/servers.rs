@@ -74,7 +74,7 @@ impl Simulation<'_> {
         self.servers[server].process = Some(Process {
             incarnation,
             started_at: self.agenda.now,
-            host: Host::new(&settings, self.map.clone(), stored, Moment(0)),
+            host: Host::new(&settings.for_host(), self.map.clone(), stored, Moment(0)),
             front: Front::new(&settings, self.map.clone(), Moment(0)),
             saving: None,
             unread_news: Vec::new(),

@@ -10,11 +10,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_mesh::{Arrival, DuplicateFilter, Presence};
 use meridian_world::{ServerId, Stamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::message::Message;
+use crate::{Arrival, DuplicateFilter, Presence};
 
 /// A link this quiet is bypassed, well before Raft would call an election over it.
 const LINK_SILENCE: Duration = Duration::from_millis(300);
@@ -25,19 +24,31 @@ const PEER_SILENCE: Duration = Duration::from_millis(700);
 const LOSS_BEATS: u32 = 3;
 
 /// The time between heartbeats. It grows with the cluster, so that their cost to a server doesn't.
-pub(crate) fn beat_interval(servers: usize) -> Duration {
+pub fn beat_interval(servers: usize) -> Duration {
     Duration::from_micros(1500 * servers as u64).max(Duration::from_millis(100))
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Packet {
-    Direct(Letter),
-    Relay { to: ServerId, letter: Letter },
-    Relayed { from: ServerId, letter: Letter },
+/// A message that the mesh can carry.
+pub trait Payload: Serialize + DeserializeOwned {
+    /// Whether it is better lost than delivered after one that was sent later.
+    fn needs_order(&self) -> bool;
 }
 
+/// What goes over one link.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Letter {
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Packet<M> {
+    /// For the server at the other end.
+    Direct(Letter<M>),
+    /// To be passed on.
+    Relay { to: ServerId, letter: Letter<M> },
+    /// Passed on by the server at the other end.
+    Relayed { from: ServerId, letter: Letter<M> },
+}
+
+/// All that one server has for another at one moment.
+#[derive(Serialize, Deserialize)]
+pub struct Letter<M> {
     incarnation: u64,
     /// The process that it is for, so that a copy can't be read again after a restart.
     addressee: Option<u64>,
@@ -47,7 +58,8 @@ pub(crate) struct Letter {
     previous: u64,
     clock: Stamp,
     beat: Option<Beat>,
-    pub messages: Vec<Message>,
+    /// In the order in which they were sent.
+    pub messages: Vec<M>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -61,8 +73,7 @@ struct Beat {
     presence: Presence,
 }
 
-#[derive(Default)]
-struct Peer {
+struct Peer<M> {
     /// Heartbeats left until the link, and the server, count as silent. Counting our own beats
     /// rather than time means that our own pause isn't blamed on others.
     link_credit: u32,
@@ -76,26 +87,45 @@ struct Peer {
     /// The process last heard from.
     incarnation: Option<u64>,
     duplicates: DuplicateFilter,
-    outbox: Vec<Message>,
+    outbox: Vec<M>,
+}
+
+impl<M> Default for Peer<M> {
+    fn default() -> Self {
+        Self {
+            link_credit: 0,
+            credit: 0,
+            loss_credit: 0,
+            last_sent: 0,
+            last_received: 0,
+            beat: Beat::default(),
+            incarnation: None,
+            duplicates: DuplicateFilter::default(),
+            outbox: Vec::new(),
+        }
+    }
 }
 
 /// Messages that have arrived, with their sender and its clock.
-pub(crate) type Mail = (ServerId, Stamp, Vec<Message>);
+pub type Mail<M> = (ServerId, Stamp, Vec<M>);
 
-pub(crate) struct Mesh {
+/// One server's links to all the others.
+pub struct Mesh<M> {
     me: ServerId,
     incarnation: u64,
     next_number: u64,
-    peers: BTreeMap<ServerId, Peer>,
+    peers: BTreeMap<ServerId, Peer<M>>,
     /// The last heartbeat, and who has yet to be sent it.
     beat: Beat,
     owed_a_beat: BTreeSet<ServerId>,
     owed_a_letter: BTreeSet<ServerId>,
     packets: VecDeque<(ServerId, Bytes)>,
+    /// Packets carried between two servers that had lost each other.
     pub relayed: u64,
 }
 
-impl Mesh {
+impl<M: Payload> Mesh<M> {
+    /// A mesh with no peers yet. `incarnation` is random for each process.
     pub fn new(me: ServerId, incarnation: u64) -> Self {
         let next_number = 1;
         Self {
@@ -111,6 +141,7 @@ impl Mesh {
         }
     }
 
+    /// Says which servers the cluster has.
     pub fn set_members(&mut self, members: &BTreeSet<ServerId>) {
         self.peers.retain(|server, _| members.contains(server));
         for &server in members.iter().filter(|&&server| server != self.me) {
@@ -118,24 +149,27 @@ impl Mesh {
         }
     }
 
+    /// How often to call [`Mesh::beat`].
     pub fn beat_interval(&self) -> Duration {
         beat_interval(self.peers.len() + 1)
     }
 
-    pub fn send(&mut self, to: ServerId, message: Message) {
+    /// Queues a message, which may be lost on the way.
+    pub fn send(&mut self, to: ServerId, message: M) {
         if let Some(peer) = self.peers.get_mut(&to) {
             peer.outbox.push(message);
             self.owed_a_letter.insert(to);
         }
     }
 
+    /// Owes every peer a heartbeat that says `presence`, and counts their silence.
     pub fn beat(&mut self, presence: Presence) {
         for peer in self.peers.values_mut() {
             peer.link_credit = peer.link_credit.saturating_sub(1);
             peer.credit = peer.credit.saturating_sub(1);
             peer.loss_credit = peer.loss_credit.saturating_sub(1);
         }
-        let those = |is_lost: &dyn Fn(&Peer) -> bool| {
+        let those = |is_lost: &dyn Fn(&Peer<M>) -> bool| {
             self.peers.iter().filter(|(_, peer)| is_lost(peer)).map(|(id, _)| *id).collect()
         };
         let deaf_to = those(&|peer| peer.link_credit == 0);
@@ -160,12 +194,13 @@ impl Mesh {
 
     /// The servers that can be reached, but to or from which a letter has lately been lost.
     pub fn lossy(&self) -> impl Iterator<Item = ServerId> {
-        let has_lost = |peer: &Peer| peer.loss_credit > 0 || peer.beat.missed.contains(&self.me);
+        let has_lost = |peer: &Peer<M>| peer.loss_credit > 0 || peer.beat.missed.contains(&self.me);
         self.reachable().map(|(id, ..)| id).filter(move |id| has_lost(&self.peers[id]))
     }
 
-    pub fn handle_packet(&mut self, neighbour: ServerId, packet: &[u8]) -> Option<Mail> {
-        let packet = postcard::from_bytes(packet)
+    /// Takes a packet off the link from `neighbour`.
+    pub fn handle_packet(&mut self, neighbour: ServerId, packet: &[u8]) -> Option<Mail<M>> {
+        let packet: Packet<M> = postcard::from_bytes(packet)
             .inspect_err(|error| tracing::warn!(%neighbour, %error, "dropped a malformed packet"))
             .ok()?;
         let beats =
@@ -238,30 +273,33 @@ impl Mesh {
         self.packets.pop_front()
     }
 
-    fn post(&mut self, to: ServerId, packet: &Packet) {
-        let mut bytes = Vec::new();
-        meridian_region::append(packet, &mut bytes);
+    fn post(&mut self, to: ServerId, packet: &Packet<M>) {
+        let bytes = postcard::to_stdvec(packet).expect("a packet is plain data");
         self.packets.push_back((to, bytes.into()));
     }
 
-    fn is_linked(&self, peer: &Peer) -> bool {
+    fn is_linked(&self, peer: &Peer<M>) -> bool {
         peer.link_credit > 0 && !peer.beat.deaf_to.contains(&self.me)
     }
 
     /// The first hop toward `to`. The search starts there, which spreads relaying around.
     fn path(&self, to: ServerId) -> Option<ServerId> {
         let mut hops = self.peers.range(to..).chain(self.peers.range(..to));
-        let leads_there = |peer: &Peer| self.is_linked(peer) && !peer.beat.cut_from.contains(&to);
+        let leads_there =
+            |peer: &Peer<M>| self.is_linked(peer) && !peer.beat.cut_from.contains(&to);
         hops.find(|(_, peer)| leads_there(peer)).map(|(hop, _)| *hop)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::RegionId;
-
     use super::*;
-    use crate::message::ForHost;
+
+    impl Payload for () {
+        fn needs_order(&self) -> bool {
+            false
+        }
+    }
 
     /// Runs three servers for a while with these links down, and says whom server 0 can reach and
     /// how many copies of one message from it reach server 1, on a network that sends all twice.
@@ -273,8 +311,7 @@ mod tests {
         for round in 0..30 {
             meshes.iter_mut().for_each(|mesh| mesh.beat(Presence::default()));
             if round == 25 {
-                let message = ForHost::Propose(RegionId(0), Bytes::new());
-                meshes[0].send(ServerId(1), Message::Host(message));
+                meshes[0].send(ServerId(1), ());
             }
             for from in [0, 1, 2, 0, 1] {
                 while let Some((to, packet)) = meshes[from].poll_packet(Stamp(0)) {
@@ -302,7 +339,7 @@ mod tests {
     #[test]
     fn both_ends_soon_know_of_a_lost_letter_and_later_forget_it() {
         let members: BTreeSet<_> = (0..2).map(ServerId).collect();
-        let mut meshes = [0, 1].map(|id| Mesh::new(ServerId(id), 7));
+        let mut meshes = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
         meshes.iter_mut().for_each(|mesh| mesh.set_members(&members));
         let mut worried_by_round = Vec::new();
         for round in 0..10 {

@@ -7,11 +7,11 @@ use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
 use meridian_world::{Moment, ObjectId, RegionId, Version};
 
-use super::{
-    HURRIED_SLOT, Host, SLOT_PHASE,
+use super::{HURRIED_SLOT, Host, SLOT_PHASE};
+use crate::{
+    ForFront, ForHost, Message,
     ownership::{Consequences, Ownership},
 };
-use crate::message::{ForFront, ForHost, Message};
 
 impl Host {
     /// Proposes one entry for each region that has anything waiting. They share one fsync.
@@ -43,7 +43,7 @@ impl Host {
                 }
                 ownership.enqueue(command)
             }
-            None => self.keep(region, command, is_inherited),
+            None => self.successions.keep(self.now, region, command, is_inherited),
         };
         self.counters.dropped_commands += u64::from(!is_taken);
     }
@@ -69,32 +69,39 @@ impl Host {
             Event::Committed { region, entry } if self.owned.contains_key(&region) => {
                 self.apply(region, &entry);
             }
-            Event::Committed { region, entry } => self.follow(region, entry),
+            Event::Committed { region, entry } => {
+                if self.unapplied.entry(region).or_default().push(self.now, entry) {
+                    self.bring_up_to_date(region);
+                }
+            }
             Event::Restored { region, state } => {
-                self.arrears.remove(&region);
+                self.unapplied.remove(&region);
                 self.regions.insert(region, Region::restore(&state));
                 self.snapshot_ids.insert(region, self.regions[&region].id_count());
                 #[cfg(feature = "planted-bugs")]
-                if self.settings.bug == Some(crate::Bug::AdmitTwice) {
+                if self.settings.admits_twice {
                     self.regions.entry(region).and_modify(Region::plant_double_admission);
                 }
             }
             Event::WantSnapshot { region } => {
-                self.clear_arrears(region);
+                self.bring_up_to_date(region);
                 let snapshot = (self.take_snapshot)(&self.regions[&region]);
                 self.replicas.handle_snapshot(region, snapshot.into());
                 self.snapshot_ids.insert(region, self.regions[&region].id_count());
             }
             Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
-                self.clear_arrears(region);
+                self.bring_up_to_date(region);
                 let mut ownership =
                     Ownership::new(self.now, region, &self.map.world, was_handed_over);
                 if lineage > self.regions[&region].lineage() {
                     ownership.begin_with_recovery(lineage);
                 }
                 self.owned.insert(region, ownership);
-                self.succeed(region);
+                self.announce_resignation(region);
+                if let Some(commands) = self.successions.take(region) {
+                    self.enqueue(region, &commands, true);
+                }
                 self.has_waiting = true;
                 self.hurry();
             }
@@ -102,10 +109,46 @@ impl Host {
             Event::Removed { region } => {
                 self.resign(region);
                 self.announce_resignation(region);
-                self.arrears.remove(&region);
+                self.unapplied.remove(&region);
                 self.regions.remove(&region);
             }
         }
+    }
+
+    fn resign(&mut self, region: RegionId) {
+        let Some(ownership) = self.owned.remove(&region) else { return };
+        if ownership.is_open {
+            tracing::debug!(%region, "no longer the owner");
+            self.publisher.sign_off(&self.regions[&region]);
+            self.successions.resign(self.now, region);
+        }
+        if let Some(unproposed) = ownership.slot {
+            self.successions.keep(self.now, region, &unproposed, false);
+        }
+    }
+
+    fn announce_resignation(&mut self, region: RegionId) {
+        if self.successions.take_resignation(region) {
+            self.publisher.close(&self.regions[&region]);
+        }
+    }
+
+    pub(super) fn tend_successions(&mut self) {
+        self.counters.dropped_commands += self.successions.pass_on(
+            self.now,
+            |region| self.replicas.leader(region).filter(|leader| *leader != self.settings.me),
+            |to, region, bytes| self.mesh.send(to, Message::Host(ForHost::PassOn(region, bytes))),
+        );
+        for region in self.successions.due_resignations(self.now) {
+            self.publisher.close(&self.regions[&region]);
+        }
+    }
+
+    fn bring_up_to_date(&mut self, id: RegionId) {
+        let Some(unapplied) = self.unapplied.remove(&id) else { return };
+        let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
+        self.applied_bytes += unapplied.apply_to(region);
+        self.notice_shrinkage(id);
     }
 
     fn apply(&mut self, id: RegionId, entry: &[u8]) {
@@ -157,7 +200,7 @@ impl Host {
     }
 
     /// A log is cut once it has outgrown its snapshot. That of a region that has shrunk might never.
-    pub(super) fn notice_shrinkage(&mut self, region: RegionId) {
+    fn notice_shrinkage(&mut self, region: RegionId) {
         if 2 * self.regions[&region].id_count() < self.snapshot_ids[&region] {
             self.replicas.hasten_snapshot(region);
         }

@@ -1,26 +1,30 @@
 //! What servers, and the two halves of one server, say to each other.
 
+#![expect(missing_docs, reason = "most variants only wrap a type that explains itself")]
+
 use bytes::Bytes;
 use meridian_access::Usage;
 use meridian_feed::{Delivery, ToPublisher};
-use meridian_mesh::Presence;
+use meridian_mesh::{Payload, Presence};
 use meridian_region::{Answer, Command};
 use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 /// From any server to any other, or to itself. Any one may be lost.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Message {
+pub enum Message {
     Host(ForHost),
     Front(ForFront),
 }
 
-impl Message {
-    /// Whether it is better lost than late. An old subscription would displace a newer one.
-    pub fn needs_order(&self) -> bool {
+impl Payload for Message {
+    /// An old subscription would displace a newer one.
+    fn needs_order(&self) -> bool {
         matches!(self, Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_)))
     }
+}
 
+impl Message {
     /// Peers are trusted not to lie, but not to be free of bugs: one server's nonsense must not
     /// bring down the rest. A mirror checks deliveries itself, as it reads them.
     pub fn is_sound(&self, land: &Land) -> bool {
@@ -42,7 +46,7 @@ impl Message {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ForHost {
+pub enum ForHost {
     Replication(meridian_replication::Message),
     /// An encoded command for the region's log. A server that isn't the owner passes it on, once.
     Propose(RegionId, Bytes),
@@ -55,7 +59,7 @@ pub(crate) enum ForHost {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ForFront {
+pub enum ForFront {
     Answers { batch: u64, answers: Vec<Answer> },
     Feed(Delivery),
     Usage(Usage),
@@ -64,12 +68,12 @@ pub(crate) enum ForFront {
 /// From a server's front to its host. Any one may be dropped.
 #[derive(Debug)]
 pub struct ToHost {
-    pub(crate) clock: Stamp,
-    pub(crate) instruction: Instruction,
+    pub clock: Stamp,
+    pub instruction: Instruction,
 }
 
 #[derive(Debug)]
-pub(crate) enum Instruction {
+pub enum Instruction {
     Send(ServerId, ForHost),
     /// For the accounts of players in that server's front.
     ShareUsage(ServerId, Usage),
@@ -85,12 +89,12 @@ pub(crate) enum Instruction {
 /// From a server's host to its front. Any one may be dropped.
 #[derive(Debug)]
 pub struct ToFront {
-    pub(crate) clock: Stamp,
-    pub(crate) news: News,
+    pub clock: Stamp,
+    pub news: News,
 }
 
 #[derive(Debug)]
-pub(crate) enum News {
+pub enum News {
     /// With its sender, and the sender's clock when it left.
     Message(ServerId, Stamp, ForFront),
     /// Every other server that can be reached, with the first hop toward it.

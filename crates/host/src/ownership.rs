@@ -9,7 +9,7 @@ use meridian_region::{
 };
 use meridian_world::{Moment, RegionId, ServerId, World};
 
-use super::{HostCounters, courier::Courier};
+use crate::{HostCounters, courier::Courier};
 
 /// Commands beyond this are dropped, and their senders try again later.
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -21,7 +21,7 @@ const BACKED_UP: Duration = Duration::from_millis(250);
 const WORK_OF_A_TOUCH: u64 = 100;
 const IDS_A_LOG_LINE: usize = 1000;
 
-pub(super) struct Ownership {
+pub(crate) struct Ownership {
     /// Whether this owner has committed an entry of its own, and so may publish.
     pub is_open: bool,
     /// The last owner gave the region up on purpose, so mirrors have all that it committed.
@@ -107,7 +107,7 @@ impl Ownership {
 }
 
 /// Gathers what an owner must pass on from one committed entry.
-pub(super) struct Consequences<'a> {
+pub(crate) struct Consequences<'a> {
     pub edition: Option<Edition<'a>>,
     pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
     pub sources: Vec<RegionId>,

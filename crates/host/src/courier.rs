@@ -11,7 +11,7 @@ const MAX_UNCONFIRMED_PARCELS: u64 = 16_384;
 
 /// What has been sent of one region's outbox. A new owner has sent nothing, so it resends all.
 #[derive(Default)]
-pub(super) struct Courier {
+pub(crate) struct Courier {
     lanes: BTreeMap<RegionId, Lane>,
 }
 

@@ -1,10 +1,6 @@
 //! The half of a server that keeps regions.
 
-mod courier;
 mod log;
-mod ownership;
-mod succession;
-mod understudy;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,17 +10,15 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Publisher, ToPublisher};
-use meridian_mesh::{Health, Presence};
+use meridian_mesh::{Health, Mesh, Presence};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings, Workers};
 
-use self::{ownership::Ownership, succession::Kept, understudy::Arrears};
 use crate::{
-    Settings, ToFront, ToHost,
-    mesh::Mesh,
-    message::{ForFront, ForHost, Instruction, Message, News},
+    ForFront, ForHost, Instruction, Message, News, ToFront, ToHost, follower::Unapplied,
+    ownership::Ownership, succession::Successions,
 };
 
 /// How often timeouts are looked at.
@@ -44,24 +38,38 @@ const FRONT_SILENCE: Duration = Duration::from_millis(1500);
 
 type TakeSnapshot = dyn Fn(&Region) -> Vec<u8> + Send;
 
+/// What a host is told when it starts.
+#[derive(Clone)]
+pub struct Config {
+    /// Which server this is.
+    pub me: ServerId,
+    /// Random for each process.
+    pub incarnation: u64,
+    /// The least time between two log entries of a region.
+    pub slot: Duration,
+    /// How Raft is timed.
+    pub replication: meridian_replication::Config,
+    /// A bug for the simulator to catch: a handoff that is resent is admitted again.
+    #[cfg(feature = "planted-bugs")]
+    pub admits_twice: bool,
+}
+
 /// One server's replicas of regions, and its dealings with other servers.
 pub struct Host {
-    settings: Settings,
+    settings: Config,
     map: Arc<Map>,
     now: Moment,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
     clock: Stamp,
-    mesh: Mesh,
+    mesh: Mesh<Message>,
     replicas: Replicas,
     regions: HashMap<RegionId, Region>,
     /// For regions that others own, what has yet to be applied.
-    arrears: HashMap<RegionId, Arrears>,
+    unapplied: HashMap<RegionId, Unapplied>,
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
-    kept: BTreeMap<RegionId, Kept>,
-    /// Regions that were owned here until just now, and when mirrors must be told so.
-    resignations: BTreeMap<RegionId, Moment>,
+    successions: Successions,
     /// For each region, the owner as last heard.
     owners: Vec<Option<ServerId>>,
     publisher: Publisher,
@@ -115,7 +123,7 @@ impl Host {
     pub const HOP: Duration = Duration::from_millis(2);
 
     /// Starts from what the disk holds.
-    pub fn new(settings: &Settings, map: Arc<Map>, stored: Stored, now: Moment) -> Self {
+    pub fn new(settings: &Config, map: Arc<Map>, stored: Stored, now: Moment) -> Self {
         let mut host = Self {
             settings: settings.clone(),
             map: map.clone(),
@@ -124,11 +132,10 @@ impl Host {
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
-            arrears: HashMap::default(),
+            unapplied: HashMap::default(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
-            kept: BTreeMap::new(),
-            resignations: BTreeMap::new(),
+            successions: Successions::default(),
             owners: vec![None; map.world.land.region_count()],
             publisher: Publisher::new(&map.world, settings.incarnation),
             presence: Presence::default(),

@@ -1,0 +1,17 @@
+//! The half of a server that keeps regions: it replicates their logs, applies what is committed,
+//! publishes the changes, and carries every message to and from other servers' hosts.
+//!
+//! It knows nothing of clients or viewers. Its server's front talks to it by [`ToHost`], and is
+//! answered by [`ToFront`].
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod courier;
+mod follower;
+mod host;
+mod message;
+mod ownership;
+mod succession;
+
+pub use host::{Config, Host, HostCounters};
+pub use message::{ForFront, ForHost, Instruction, Message, News, ToFront, ToHost};
