@@ -11,7 +11,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
 use meridian_bots::{
-    Bench, Credentials, Distances, FaultPlan, Hiring, LocalVenue, Page, Venue, Witnesses,
+    Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, Page, TargetCluster,
+    Witnesses,
 };
 use meridian_workloads::{Links, Recipe, Script, Workload};
 use tempfile::TempDir;
@@ -138,7 +139,7 @@ pub fn run(args: Args) -> Result<()> {
     let real_round_trip = Duration::from_millis(real_round_trip.into());
     let bench = Bench {
         binary: env::current_exe()?,
-        venue: args.venue(&data.path)?,
+        target: args.target(&data.path)?,
         hiring: Hiring { listen, workers, meters },
         distances: Distances { links: args.links, seed, real_round_trip },
         stays: args.stay,
@@ -178,7 +179,7 @@ impl Args {
         Ok((recipe.generate()?, recipe.surge_ms()))
     }
 
-    fn joined_venue(&self) -> Result<Venue> {
+    fn joined_target(&self) -> Result<TargetCluster> {
         let Elsewhere { join, fault_log, token_key, trust, .. } = &self.elsewhere;
         let (mut urls, mut map) = (join.clone(), None);
         if urls.is_empty() {
@@ -191,15 +192,15 @@ impl Args {
             "--join takes URLs such as ws://127.0.0.1:7400, or with --trust wss://"
         );
         let credentials = Credentials::read(token_key.as_deref(), trust.as_deref())?;
-        Ok(Venue::Joined { urls, map, fault_log: fault_log.clone(), credentials })
+        Ok(TargetCluster::Joined { urls, map, fault_log: fault_log.clone(), credentials })
     }
 
-    fn venue(&self, folder: &Path) -> Result<Venue> {
+    fn target(&self, folder: &Path) -> Result<TargetCluster> {
         let local = &self.local;
-        let Some(servers) = local.servers.map(usize::from) else { return self.joined_venue() };
+        let Some(servers) = local.servers.map(usize::from) else { return self.joined_target() };
         let faults =
             local.faults.as_ref().map(|name| FaultPlan::load(name, servers)).transpose()?;
-        Ok(Venue::Local(LocalVenue {
+        Ok(TargetCluster::Local(ClusterOptions {
             servers,
             folder: folder.to_owned(),
             serve_args: local.serve_arg.clone(),

@@ -11,7 +11,7 @@
 
 mod history;
 mod interest;
-mod landmarks;
+mod large_objects;
 mod merge;
 mod message;
 mod mirror;

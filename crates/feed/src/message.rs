@@ -37,7 +37,7 @@ pub enum ToPublisher {
 pub struct Ask {
     /// A stamp to pass, by committing an empty entry if need be.
     pub past: Stamp,
-    /// Regions whose admitted parcels to count.
+    /// Regions whose admitted handoffs to count.
     pub sources: Vec<RegionId>,
 }
 
@@ -85,7 +85,7 @@ pub(crate) struct Page {
     pub revision: u64,
     /// Encoded one by one, so that a change bound for many servers is encoded once.
     pub events: Bytes,
-    /// For each source asked about, how many of its parcels have been admitted.
+    /// For each source asked about, how many of its handoffs have been admitted.
     pub admitted: Vec<(RegionId, u64)>,
 }
 

@@ -9,7 +9,7 @@ use crate::{
     Ask, Delivery, Interest,
     history::History,
     interest::Ruler,
-    landmarks::Landmarks,
+    large_objects::LargeObjects,
     message::{Event, Page, PageKind},
     snapshots::Snapshots,
 };
@@ -189,8 +189,8 @@ impl Publisher {
             audience
         });
         let (audience, subscribers) = (&self.audiences[&region], &mut self.subscribers[..]);
-        let (ruler, landmarks) = (self.ruler, self.snapshots.landmarks(region));
-        Edition { ruler, audience, subscribers, landmarks, encoded: Vec::new(), reached: 0 }
+        let (ruler, large_objects) = (self.ruler, self.snapshots.large_objects(region));
+        Edition { ruler, audience, subscribers, large_objects, encoded: Vec::new(), reached: 0 }
     }
 
     /// Turns the events of an edition into pages. `reached` is what [`Edition::finish`] returned.
@@ -266,7 +266,7 @@ pub struct Edition<'a> {
     ruler: Ruler,
     audience: &'a [(u64, usize)],
     subscribers: &'a mut [Subscriber],
-    landmarks: &'a mut Landmarks,
+    large_objects: &'a mut LargeObjects,
     encoded: Vec<u8>,
     reached: usize,
 }
@@ -274,7 +274,7 @@ pub struct Edition<'a> {
 impl Edition<'_> {
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
     pub fn add(&mut self, transition: &Transition<'_>) {
-        self.landmarks.note(transition);
+        self.large_objects.note(transition);
         let before = transition.before.map(|pose| self.ruler.reach(pose));
         let after = transition.after.map(|(pose, _)| self.ruler.reach(pose));
         // The audience is ordered by distance from the region, and a departing object isn't in it.

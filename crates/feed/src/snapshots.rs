@@ -6,7 +6,7 @@ use meridian_world::{HashMap, Land, RegionId};
 use crate::{
     Interest,
     interest::Ruler,
-    landmarks::Landmarks,
+    large_objects::LargeObjects,
     message::{Event, Page, PageKind},
 };
 
@@ -21,23 +21,28 @@ const LOOK_BYTES: i64 = 2;
 pub(crate) struct Snapshots {
     land: Land,
     ruler: Ruler,
-    landmarks: HashMap<RegionId, Landmarks>,
+    large_objects: HashMap<RegionId, LargeObjects>,
     /// A page's size isn't known until it is made, so this may be overdrawn.
     allowance_bytes: i64,
 }
 
 impl Snapshots {
     pub fn new(land: Land, ruler: Ruler) -> Self {
-        Self { land, ruler, landmarks: HashMap::default(), allowance_bytes: SNAPSHOT_BYTES_AT_ONCE }
+        Self {
+            land,
+            ruler,
+            large_objects: HashMap::default(),
+            allowance_bytes: SNAPSHOT_BYTES_AT_ONCE,
+        }
     }
 
-    pub fn landmarks(&mut self, region: RegionId) -> &mut Landmarks {
-        self.landmarks.entry(region).or_default()
+    pub fn large_objects(&mut self, region: RegionId) -> &mut LargeObjects {
+        self.large_objects.entry(region).or_default()
     }
 
-    /// `region` may change, or has changed, without its landmarks hearing of it.
+    /// `region` may change, or has changed, without its large objects hearing of it.
     pub fn forget(&mut self, region: RegionId) {
-        self.landmarks.remove(&region);
+        self.large_objects.remove(&region);
     }
 
     pub fn handle_tick(&mut self) {
@@ -74,11 +79,11 @@ impl Snapshots {
         interest: &Interest,
     ) -> Box<dyn Iterator<Item = Transition<'a>> + 'a> {
         let (ruler, area) = (self.ruler, self.land.area_of(region.id()));
-        let landmarks = self.landmarks(region.id()).list(region);
-        if interest.is_reached_by(Some(ruler.reach_from(area, landmarks.others_size_mm))) {
+        let large_objects = self.large_objects(region.id()).list(region);
+        if interest.is_reached_by(Some(ruler.reach_from(area, large_objects.others_size_mm))) {
             return Box::new(region.owned());
         }
-        Box::new(landmarks.ids.clone().into_iter().filter_map(|id| region.find_owned(id)))
+        Box::new(large_objects.ids.clone().into_iter().filter_map(|id| region.find_owned(id)))
     }
 
     /// What turns a mirror of `old` into a mirror of `new`.

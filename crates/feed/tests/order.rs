@@ -11,7 +11,7 @@ use meridian_feed::{
     Delivery, Edition, Interest, Mirror, Observation, Orphan, Publisher, Scene, Source, ToPublisher,
 };
 use meridian_region::{
-    Admission, Answer, Batch, Command, Effects, Entry, Errand, Region, Request, Transition,
+    Admission, Answer, Batch, Command, Effects, Entry, Operation, Region, Request, Transition,
     WriterId,
 };
 use meridian_world::*;
@@ -169,7 +169,7 @@ impl Run {
 
     fn submit(&mut self, at: usize, change: Change) {
         let sequence = self.clock.0 + 1;
-        let errand = Errand::Change {
+        let operation = Operation::Change {
             change,
             sequence,
             retry_depth: 0,
@@ -178,7 +178,7 @@ impl Run {
             pace: None,
             is_over_limit: false,
         };
-        let requests = vec![Request { writer: WriterId(1), errand }];
+        let requests = vec![Request { writer: WriterId(1), operation }];
         let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };
         self.commit(at, &Command::Serve(batch).encode());
     }
@@ -328,7 +328,7 @@ fn reach(run: &mut Run, servers: &[u32], span_ms: u64) {
 }
 
 #[test]
-fn new_ground_is_incomplete_while_any_region_is_between_owners() {
+fn a_new_area_is_incomplete_while_any_region_is_between_owners() {
     let mut run = Run::new(0);
     reach(&mut run, &[0, 1, 2], 100);
     let old = run.mirror.delivered_revision();
@@ -354,7 +354,7 @@ fn a_region_that_has_stopped_is_not_waited_for_even_if_its_old_owner_returns() {
 }
 
 #[test]
-fn new_ground_brings_what_is_in_mid_handoff_too() {
+fn a_new_area_brings_what_is_in_mid_handoff_too() {
     let mut run = Run::new(0);
     run.mirror.set_interest(Interest::default());
     reach(&mut run, &[0, 1, 2], 100);
@@ -427,7 +427,7 @@ fn a_new_owner_of_a_crowded_region_sends_its_snapshots_a_few_at_a_time() {
 }
 
 #[test]
-fn a_distant_interest_gets_all_that_reaches_it_though_only_landmarks_are_looked_at() {
+fn a_distant_interest_gets_all_that_reaches_it_though_only_large_objects_are_looked_at() {
     let mut run = Run::new(0);
     for round in 0..300 {
         for _ in 0..if round == 0 { 1500 } else { 3 } {

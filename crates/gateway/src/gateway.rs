@@ -1,8 +1,8 @@
-//! Carries clients' errands to whichever region has the object, through handoffs and failovers.
+//! Carries clients' operations to whichever region has the object, through handoffs and failovers.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::{Answer, Batch, Command, Errand, Request, WriterId};
+use meridian_region::{Answer, Batch, Command, Operation, Request, WriterId};
 use meridian_world::{Edit, HashSet, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version};
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 /// So many tracks are fetched at a time.
 const LOOKAHEAD: usize = 32;
 const MAX_BATCH_REQUESTS: usize = 8192;
-/// The most errands of one track in one batch.
+/// The most operations of one track in one batch.
 const MAX_RUN: usize = 256;
 /// Each pursuit is a command of its own. Further tracks that have missed are sent again in batches.
 const MAX_PURSUITS_A_STEP: usize = 256;
@@ -26,10 +26,10 @@ const LAST_PATIENCE: Duration = Duration::from_secs(3);
 /// and counts as such for a while.
 const SLOW_ANSWER: Duration = Duration::from_millis(250);
 const SLOW_SPELL: Duration = Duration::from_secs(1);
-/// A batch is repeated this soon over a link that is known to be losing letters.
+/// A batch is repeated this soon over a link that is known to be losing envelopes.
 const REPEAT_AFTER: Duration = Duration::from_millis(90);
-/// With more errands waiting, a loss is likely from a full queue, which repeats would keep full.
-const MAX_REPEATED_ERRANDS: usize = 8192;
+/// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
+const MAX_REPEATED_OPERATIONS: usize = 8192;
 /// A region with no owner for longer than any failover takes has lost its majority.
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
 
@@ -67,7 +67,7 @@ pub struct Gateway {
     me: ServerId,
     land: Land,
     writers: Writers,
-    /// Each track with errands is either ready, or in exactly one flight.
+    /// Each track with operations is either ready, or in exactly one flight.
     ready: BTreeMap<RegionId, Vec<TrackKey>>,
     flights: BTreeMap<u64, Flight>,
     /// The ready tracks that have just missed their object.
@@ -189,17 +189,17 @@ impl Gateway {
         }
     }
 
-    /// How many errands have no answer yet.
+    /// How many operations have no answer yet.
     pub fn waiting(&self) -> usize {
         self.waiting
     }
 
-    /// Whether errands have had to wait for `region` to have an owner, and it has had none since.
+    /// Whether operations have had to wait for `region` to have an owner, and it has had none since.
     pub fn is_ownerless(&self, region: RegionId) -> bool {
         self.routes[region.index()].ownerless_since.is_some()
     }
 
-    /// How many errands of `connection` have no answer yet.
+    /// How many operations of `connection` have no answer yet.
     pub fn waiting_for(&self, connection: ConnectionId) -> usize {
         self.writers.get(connection).map_or(0, |writer| writer.waiting)
     }
@@ -314,7 +314,7 @@ impl Gateway {
         order
     }
 
-    /// Drops a ready track's errands if its client went a while ago, and says whether it did.
+    /// Drops a ready track's operations if its client went a while ago, and says whether it did.
     fn drop_if_forsaken(&mut self, now: Moment, key: TrackKey) -> bool {
         let (track, writer) = self.writers.with_writer(key);
         let is_forsaken = writer.is_gone(now);
@@ -332,7 +332,7 @@ impl Gateway {
             return self.ready.entry(region).or_default().extend(keys);
         }
         let may_have_happened =
-            |it: &Pending| it.is_in_doubt && matches!(it.errand, Errand::Change { .. });
+            |it: &Pending| it.is_in_doubt && matches!(it.operation, Operation::Change { .. });
         for key in keys {
             if self.drop_if_forsaken(now, key) {
                 continue;
@@ -424,7 +424,8 @@ impl Gateway {
                 track.chased =
                     track.chased.map(|chased| outcome.map_or(chased, |made| made.max(chased)));
             }
-            let pending = track.queue.pop().expect("a flight has no more errands than its track");
+            let pending =
+                track.queue.pop().expect("a flight has no more operations than its track");
             track.reply(writer, (pending, Some(answer)), clients);
             writer.waiting -= 1;
             self.waiting -= 1;
@@ -447,12 +448,12 @@ impl Gateway {
         });
     }
 
-    /// A letter to or from `server` was lost, so this returns copies of what may have been in it.
+    /// An envelope to or from `server` was lost, so this returns copies of what may have been in it.
     ///
     /// The flights go on, and the first answer counts. If they were given up instead, then over a
     /// link that is slow as well as lossy no answer would ever come in time.
     pub fn handle_loss(&mut self, (now, clock): (Moment, Stamp), server: ServerId) -> Vec<Order> {
-        if self.waiting > MAX_REPEATED_ERRANDS {
+        if self.waiting > MAX_REPEATED_OPERATIONS {
             return Vec::new();
         }
         let mut copies = Vec::new();
@@ -497,8 +498,8 @@ impl Gateway {
 
 /// Most moves stay in their region, so an update's new place is a good guess at the old one.
 fn guess(land: &Land, id: ObjectId, pending: &Pending) -> RegionId {
-    let place = match &pending.errand {
-        Errand::Change { change, .. } if matches!(change.edit, Edit::Update(_)) => {
+    let place = match &pending.operation {
+        Operation::Change { change, .. } if matches!(change.edit, Edit::Update(_)) => {
             change.edit.place()
         }
         _ => None,

@@ -1,10 +1,10 @@
-//! One writer's errands for one object, in order.
+//! One writer's operations for one object, in order.
 //!
-//! A track has at most one batch in flight, and that batch starts with the oldest errand that has
+//! A track has at most one batch in flight, and that batch starts with the oldest operation that has
 //! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
-use meridian_region::{Answer, Batch, Errand, Request};
+use meridian_region::{Answer, Batch, Operation, Request};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
 use smallvec::SmallVec;
 
@@ -22,11 +22,11 @@ pub enum Subject {
     Region(RegionId),
 }
 
-/// An errand that has no answer yet.
+/// An operation that has no answer yet.
 #[derive(Debug)]
 pub struct Pending {
     /// What is asked.
-    pub errand: Errand,
+    pub operation: Operation,
     /// The client's number for it: a change's sequence, or a read's request.
     pub number: u64,
     /// No copy of it left the client before this. Only [`Track::push`] sets it.
@@ -37,8 +37,8 @@ pub struct Pending {
 
 impl Pending {
     /// `is_in_doubt` says whether it has been sent on another connection.
-    pub fn new(errand: Errand, number: u64, is_in_doubt: bool) -> Self {
-        Self { errand, number, born: Stamp(0), is_in_doubt }
+    pub fn new(operation: Operation, number: u64, is_in_doubt: bool) -> Self {
+        Self { operation, number, born: Stamp(0), is_in_doubt }
     }
 }
 
@@ -81,7 +81,7 @@ impl Track {
         }
     }
 
-    /// Queues an errand under the timestamp that its client last named, be it new or resent.
+    /// Queues an operation under the timestamp that its client last named, be it new or resent.
     pub fn push(&mut self, pending: Pending, writer: &Writer) {
         self.queue.push(Pending { born: writer.timestamp(), ..pending });
     }
@@ -98,18 +98,18 @@ impl Track {
         let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
         let run = &self.queue[..self.queue.len().min(most)];
         requests.extend(run.iter().map(|pending| {
-            let mut errand = pending.errand.clone();
-            if let Errand::Change { sequence, retry_depth, age_ms, .. } = &mut errand {
+            let mut operation = pending.operation.clone();
+            if let Operation::Change { sequence, retry_depth, age_ms, .. } = &mut operation {
                 oldest_retry = oldest_retry.min(*sequence);
                 *retry_depth = *sequence - oldest_retry;
                 *age_ms = Batch::age_ms(clock, pending.born);
             }
-            Request { writer: writer.id, errand }
+            Request { writer: writer.id, operation }
         }));
         run.len()
     }
 
-    /// A copy of the first `count` errands may take effect without the gateway hearing of it.
+    /// A copy of the first `count` operations may take effect without the gateway hearing of it.
     pub fn doubt(&mut self, count: usize) {
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
@@ -124,7 +124,8 @@ impl Track {
         (pending, answer): (Pending, Option<Answer>),
         clients: &mut impl Clients,
     ) {
-        let sequence = matches!(pending.errand, Errand::Change { .. }).then_some(pending.number);
+        let sequence =
+            matches!(pending.operation, Operation::Change { .. }).then_some(pending.number);
         let ordinal = clients.reply(writer.connection, pending, answer);
         if let Some(sequence) = sequence {
             self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));
@@ -142,10 +143,10 @@ impl Track {
 #[cfg(test)]
 mod tests {
     use meridian_region::WriterId;
-    use meridian_world::{Change, Edit};
+    use meridian_world::{Change, Edit, ServerId};
 
     use super::*;
-    use crate::front::{ConnectionId, connection::Connections, writers::Writers};
+    use crate::{ConnectionId, writers::Writers};
 
     /// Counts its answers.
     struct Client(u64);
@@ -161,10 +162,14 @@ mod tests {
         fn locate(&self, _: ObjectId) -> Option<Sighting> {
             None
         }
+
+        fn owner(&self, _: RegionId) -> Option<ServerId> {
+            None
+        }
     }
 
     fn deletion(sequence: u64) -> Pending {
-        let errand = Errand::Change {
+        let operation = Operation::Change {
             change: Change { id: ObjectId(1), edit: Edit::Delete, expected: None },
             sequence,
             retry_depth: 0,
@@ -173,14 +178,13 @@ mod tests {
             pace: None,
             is_over_limit: false,
         };
-        Pending::new(errand, sequence, false)
+        Pending::new(operation, sequence, false)
     }
 
     #[test]
     fn receipts_are_kept_from_the_oldest_unread_answer_even_if_that_is_a_refusal() {
-        let (mut writers, connection) =
-            (Writers::default(), Connections::new().insert(Moment(0), ()));
-        writers.open(connection, WriterId(2), Stamp(0));
+        let (mut writers, connection) = (Writers::default(), ConnectionId::new(1, 0));
+        writers.open(connection, WriterId(2));
         let (writer, mut client) = (writers.get_mut(connection).unwrap(), Client(0));
         let mut track = Track::new(Moment(0), Subject::Object(ObjectId(1)), RegionId(0));
         // Refusals overtake a change that is in doubt.
@@ -192,7 +196,9 @@ mod tests {
             writer.answers_read = answers_read;
             let mut requests = Vec::new();
             track.fill(&mut requests, 1, writer, Stamp(0));
-            let Errand::Change { retry_depth, .. } = requests[0].errand else { unreachable!() };
+            let Operation::Change { retry_depth, .. } = requests[0].operation else {
+                unreachable!()
+            };
             assert_eq!(9 - retry_depth, oldest_retry);
         }
     }

@@ -1,4 +1,4 @@
-//! The clients whose errands the gateway carries, and their tracks.
+//! The clients whose operations the gateway carries, and their tracks.
 //!
 //! A track is visited three times for each change, and is cold each time. So only the first visit
 //! searches for it, and the others go by its key, which lets them be fetched ahead.
@@ -20,10 +20,10 @@ use crate::{
 
 /// How long the route to an object that isn't being changed is remembered.
 const TRACK_LIFE: Duration = Duration::from_secs(120);
-/// How long the errands of a client that has gone are still carried.
+/// How long the operations of a client that has gone are still carried.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// Names a track for as long as it has errands.
+/// Names a track for as long as it has operations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct TrackKey(u32);
 
@@ -42,7 +42,7 @@ pub(crate) struct Writer {
     pub answers_read: u64,
     /// The client had read this before it first sent the changes that it is sending now.
     timestamp: Stamp,
-    /// How many of its errands have no answer yet.
+    /// How many of its operations have no answer yet.
     pub waiting: usize,
     closed_at: Option<Moment>,
     tracks: HashMap<Subject, TrackKey>,
@@ -60,7 +60,7 @@ impl Writer {
         self.timestamp = stamp;
     }
 
-    /// Whether its client went so long ago that its errands are to be dropped.
+    /// Whether its client went so long ago that its operations are to be dropped.
     pub fn is_gone(&self, now: Moment) -> bool {
         self.closed_at.is_some_and(|then| now - then > LINGER)
     }
@@ -164,7 +164,7 @@ impl Writers {
         }
     }
 
-    /// Gives back the memory of tracks that have gone. Only those with errands must keep their keys.
+    /// Gives back the memory of tracks that have gone. Only those with operations must keep their keys.
     fn compact(&mut self) {
         self.tracks.compact(|(writer, track), _, key| {
             let writer = &mut self.writers[*writer];

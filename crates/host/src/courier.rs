@@ -7,7 +7,7 @@ use meridian_world::{Moment, RegionId};
 
 const FIRST_PATIENCE: Duration = Duration::from_millis(150);
 const LAST_PATIENCE: Duration = Duration::from_secs(2);
-const MAX_UNCONFIRMED_PARCELS: u64 = 16_384;
+const MAX_UNCONFIRMED_HANDOFFS: u64 = 16_384;
 
 /// What has been sent of one region's outbox. A new owner has sent nothing, so it resends all.
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Courier {
                 Some(lane) if now - lane.waiting_since < lane.patience => lane,
                 Some(lane) => Lane { patience: LAST_PATIENCE.min(2 * lane.patience), ..fresh(0) },
             };
-            if lane.sent - confirmed < MAX_UNCONFIRMED_PARCELS
+            if lane.sent - confirmed < MAX_UNCONFIRMED_HANDOFFS
                 && let Some(shipment) = region.ship(target, lane.sent)
             {
                 lane.sent = shipment.end();
@@ -51,7 +51,7 @@ impl Courier {
         shipments
     }
 
-    /// Parcels for these targets may have been lost, so their retries stop backing off.
+    /// Handoffs for these targets may have been lost, so their retries stop backing off.
     pub fn hasten(&mut self, is_meant: impl Fn(RegionId) -> bool) {
         for (_, lane) in self.lanes.iter_mut().filter(|(target, _)| is_meant(**target)) {
             lane.patience = FIRST_PATIENCE;

@@ -329,14 +329,14 @@ impl Host {
         self.catch_up();
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
-        let mut with_parcels = Vec::new();
+        let mut with_handoffs = Vec::new();
         for (id, ownership) in &mut self.owned {
             let region = &self.regions[id];
             ownership.do_chores(self.now, region);
             self.has_waiting |= ownership.slot.is_some();
-            with_parcels.extend(region.targets().next().map(|_| *id));
+            with_handoffs.extend(region.targets().next().map(|_| *id));
         }
-        with_parcels.into_iter().for_each(|region| self.dispatch_parcels(region));
+        with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
         if self.now >= self.next_beat {
             self.next_beat = self.now + (self.mesh.beat_interval() - TICK / 2);
             self.beat();

@@ -99,6 +99,6 @@ pub enum News {
     Message(ServerId, Stamp, ForFront),
     /// Every other server that can be reached, with the first hop toward it.
     Peers(Vec<(ServerId, ServerId, Presence)>),
-    /// A letter to or from this server has lately been lost.
+    /// An envelope to or from this server has lately been lost.
     Loss(ServerId),
 }

@@ -7,5 +7,5 @@ mod mesh;
 mod presence;
 
 pub use duplicates::{Arrival, DuplicateFilter};
-pub use mesh::{Letter, Mail, Mesh, Packet, Payload, beat_interval};
+pub use mesh::{Envelope, Mail, Mesh, Packet, Payload, beat_interval};
 pub use presence::{Health, Presence, Work};

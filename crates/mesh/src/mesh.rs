@@ -20,7 +20,7 @@ const LINK_SILENCE: Duration = Duration::from_millis(300);
 /// A server this quiet on every path is gone.
 const PEER_SILENCE: Duration = Duration::from_millis(700);
 
-/// A lost letter is reported for this many heartbeats, since the report may be lost too.
+/// A lost envelope is reported for this many heartbeats, since the report may be lost too.
 const LOSS_BEATS: u32 = 3;
 
 /// The time between heartbeats. It grows with the cluster, so that their cost to a server doesn't.
@@ -39,22 +39,22 @@ pub trait Payload: Serialize + DeserializeOwned {
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum Packet<M> {
     /// For the server at the other end.
-    Direct(Letter<M>),
+    Direct(Envelope<M>),
     /// To be passed on.
-    Relay { to: ServerId, letter: Letter<M> },
+    Relay { to: ServerId, envelope: Envelope<M> },
     /// Passed on by the server at the other end.
-    Relayed { from: ServerId, letter: Letter<M> },
+    Relayed { from: ServerId, envelope: Envelope<M> },
 }
 
 /// All that one server has for another at one moment.
 #[derive(Serialize, Deserialize)]
-pub struct Letter<M> {
+pub struct Envelope<M> {
     incarnation: u64,
     /// The process that it is for, so that a copy can't be read again after a restart.
     addressee: Option<u64>,
     /// Rises, so that copies and latecomers are known, whichever path they took.
     pub number: u64,
-    /// The number of the last letter to the same server, so that a loss shows.
+    /// The number of the last envelope to the same server, so that a loss shows.
     previous: u64,
     clock: Stamp,
     beat: Option<Beat>,
@@ -68,7 +68,7 @@ struct Beat {
     deaf_to: Vec<ServerId>,
     /// Servers with which it has no direct link that works both ways.
     cut_from: Vec<ServerId>,
-    /// Servers from which a letter has lately gone missing.
+    /// Servers from which an envelope has lately gone missing.
     missed: Vec<ServerId>,
     presence: Presence,
 }
@@ -78,9 +78,9 @@ struct Peer<M> {
     /// rather than time means that our own pause isn't blamed on others.
     link_credit: u32,
     credit: u32,
-    /// Heartbeats left for which a lost letter from it is reported.
+    /// Heartbeats left for which a lost envelope from it is reported.
     loss_credit: u32,
-    /// The numbers of the last letters that were sent to it, and that came from it.
+    /// The numbers of the last envelopes that were sent to it, and that came from it.
     last_sent: u64,
     last_received: u64,
     beat: Beat,
@@ -118,7 +118,7 @@ pub struct Mesh<M> {
     /// The last heartbeat, and who has yet to be sent it.
     beat: Beat,
     owed_a_beat: BTreeSet<ServerId>,
-    owed_a_letter: BTreeSet<ServerId>,
+    owed_an_envelope: BTreeSet<ServerId>,
     packets: VecDeque<(ServerId, Bytes)>,
     /// Packets carried between two servers that had lost each other.
     pub relayed: u64,
@@ -135,7 +135,7 @@ impl<M: Payload> Mesh<M> {
             peers: BTreeMap::new(),
             beat: Beat::default(),
             owed_a_beat: BTreeSet::new(),
-            owed_a_letter: BTreeSet::new(),
+            owed_an_envelope: BTreeSet::new(),
             packets: VecDeque::new(),
             relayed: 0,
         }
@@ -158,7 +158,7 @@ impl<M: Payload> Mesh<M> {
     pub fn send(&mut self, to: ServerId, message: M) {
         if let Some(peer) = self.peers.get_mut(&to) {
             peer.outbox.push(message);
-            self.owed_a_letter.insert(to);
+            self.owed_an_envelope.insert(to);
         }
     }
 
@@ -177,7 +177,7 @@ impl<M: Payload> Mesh<M> {
         self.beat =
             Beat { deaf_to, cut_from, missed: those(&|peer| peer.loss_credit > 0), presence };
         self.owed_a_beat.extend(self.peers.keys());
-        self.owed_a_letter.extend(self.peers.keys());
+        self.owed_an_envelope.extend(self.peers.keys());
     }
 
     /// The servers that can be reached, each with the first hop toward it and what it last announced.
@@ -192,7 +192,7 @@ impl<M: Payload> Mesh<M> {
         self.peers.keys().copied().filter(is_deaf)
     }
 
-    /// The servers that can be reached, but to or from which a letter has lately been lost.
+    /// The servers that can be reached, but to or from which an envelope has lately been lost.
     pub fn lossy(&self) -> impl Iterator<Item = ServerId> {
         let has_lost = |peer: &Peer<M>| peer.loss_credit > 0 || peer.beat.missed.contains(&self.me);
         self.reachable().map(|(id, ..)| id).filter(move |id| has_lost(&self.peers[id]))
@@ -208,41 +208,41 @@ impl<M: Payload> Mesh<M> {
         let (link_credit, credit) =
             (beats(LINK_SILENCE).max(2) + 1, beats(PEER_SILENCE).max(3) + 1);
         self.peers.get_mut(&neighbour)?.link_credit = link_credit;
-        let (from, mut letter) = match packet {
-            Packet::Direct(letter) => (neighbour, letter),
-            Packet::Relayed { from, letter } => (from, letter),
-            Packet::Relay { to, letter } => {
+        let (from, mut envelope) = match packet {
+            Packet::Direct(envelope) => (neighbour, envelope),
+            Packet::Relayed { from, envelope } => (from, envelope),
+            Packet::Relay { to, envelope } => {
                 self.relayed += 1;
-                self.post(to, &Packet::Relayed { from: neighbour, letter });
+                self.post(to, &Packet::Relayed { from: neighbour, envelope });
                 return None;
             }
         };
         let peer = self.peers.get_mut(&from)?;
         peer.credit = credit;
-        if letter.previous > std::mem::replace(&mut peer.last_received, letter.number) {
+        if envelope.previous > std::mem::replace(&mut peer.last_received, envelope.number) {
             peer.loss_credit = LOSS_BEATS + 1;
         }
-        if let Some(beat) = letter.beat {
+        if let Some(beat) = envelope.beat {
             peer.beat = beat;
         }
-        peer.incarnation = Some(letter.incarnation);
-        if letter.addressee.is_some_and(|addressee| addressee != self.incarnation) {
-            letter.messages.clear();
-        } else if !letter.messages.is_empty() {
-            match peer.duplicates.note(letter.incarnation, letter.number) {
+        peer.incarnation = Some(envelope.incarnation);
+        if envelope.addressee.is_some_and(|addressee| addressee != self.incarnation) {
+            envelope.messages.clear();
+        } else if !envelope.messages.is_empty() {
+            match peer.duplicates.note(envelope.incarnation, envelope.number) {
                 Arrival::InOrder => {}
                 // That happens whenever a path changes, and dropping all would cost a timeout.
-                Arrival::Overtaken => letter.messages.retain(|message| !message.needs_order()),
-                Arrival::Repeat => letter.messages.clear(),
+                Arrival::Overtaken => envelope.messages.retain(|message| !message.needs_order()),
+                Arrival::Repeat => envelope.messages.clear(),
             }
         }
-        Some((from, letter.clock, letter.messages))
+        Some((from, envelope.clock, envelope.messages))
     }
 
     /// Everything for one server goes in one packet.
     pub fn poll_packet(&mut self, clock: Stamp) -> Option<(ServerId, Bytes)> {
         while self.packets.is_empty() {
-            let to = self.owed_a_letter.pop_first()?;
+            let to = self.owed_an_envelope.pop_first()?;
             let Some(peer) = self.peers.get_mut(&to) else { continue };
             let messages = std::mem::take(&mut peer.outbox);
             let beat = self.owed_a_beat.remove(&to).then(|| self.beat.clone());
@@ -250,7 +250,7 @@ impl<M: Payload> Mesh<M> {
                 (self.incarnation, peer.incarnation, self.next_number);
             self.next_number += 1;
             let previous = std::mem::replace(&mut peer.last_sent, number);
-            let letter = |beat, messages| Letter {
+            let envelope = |beat, messages| Envelope {
                 incarnation,
                 addressee,
                 number,
@@ -260,13 +260,13 @@ impl<M: Payload> Mesh<M> {
                 messages,
             };
             match self.path(to).filter(|&first_hop| first_hop != to) {
-                None => self.post(to, &Packet::Direct(letter(beat, messages))),
+                None => self.post(to, &Packet::Direct(envelope(beat, messages))),
                 Some(relay) => {
                     if beat.is_some() {
                         // How we learn that the link is back.
-                        self.post(to, &Packet::Direct(letter(beat.clone(), Vec::new())));
+                        self.post(to, &Packet::Direct(envelope(beat.clone(), Vec::new())));
                     }
-                    self.post(relay, &Packet::Relay { to, letter: letter(beat, messages) });
+                    self.post(relay, &Packet::Relay { to, envelope: envelope(beat, messages) });
                 }
             }
         }
@@ -337,7 +337,7 @@ mod tests {
     }
 
     #[test]
-    fn both_ends_soon_know_of_a_lost_letter_and_later_forget_it() {
+    fn both_ends_soon_know_of_a_lost_envelope_and_later_forget_it() {
         let members: BTreeSet<_> = (0..2).map(ServerId).collect();
         let mut meshes = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
         meshes.iter_mut().for_each(|mesh| mesh.set_members(&members));

@@ -10,7 +10,7 @@ use meridian_world::{Moment, ServerId};
 
 use crate::town::{Pipe, Town, player};
 
-type Letter = meridian_mesh::Letter<Message>;
+type Envelope = meridian_mesh::Envelope<Message>;
 type Packet = meridian_mesh::Packet<Message>;
 
 const TRAVEL_TURN: u64 = 15;
@@ -125,15 +125,15 @@ fn peer_packets() {
                 let (host, from) = (&mut town.hosts[1 - from], ServerId(from as u32));
                 // Each gets a new number, or it would be dropped as a copy of the one before.
                 let mut copy = || match postcard::from_bytes(&packet) {
-                    Ok(Packet::Direct(mut letter)) => {
-                        letter.number = numbers.next()?;
-                        Some(letter)
+                    Ok(Packet::Direct(mut envelope)) => {
+                        envelope.number = numbers.next()?;
+                        Some(envelope)
                     }
                     _ => None,
                 };
                 for _ in 0..fuzzer.below(most_mutants) {
-                    let Some(letter) = copy() else { break };
-                    let mutant = mutate_letter(fuzzer, letter);
+                    let Some(envelope) = copy() else { break };
+                    let mutant = mutate_envelope(fuzzer, envelope);
                     fuzzer.feed(&mutant, |mutant| {
                         host.handle_packet(town.now, from, mutant.to_vec().into());
                         postcard::from_bytes::<Packet>(mutant).is_ok()
@@ -198,28 +198,28 @@ fn packet_checks() {
     let land = meridian_world::World::from_toml(crate::town::WORLD).unwrap().land;
     fuzz_decoder("packet checks", Grammar::Varints, &valid, |input| {
         let Ok(packet) = postcard::from_bytes(input) else { return false };
-        let (Packet::Direct(letter)
-        | Packet::Relay { letter, .. }
-        | Packet::Relayed { letter, .. }) = packet;
-        letter.messages.iter().all(|message| message.is_sound(&land))
+        let (Packet::Direct(envelope)
+        | Packet::Relay { envelope, .. }
+        | Packet::Relayed { envelope, .. }) = packet;
+        envelope.messages.iter().all(|message| message.is_sound(&land))
     });
 }
 
-fn post(letter: Letter) -> Vec<u8> {
-    postcard::to_stdvec(&Packet::Direct(letter)).unwrap()
+fn post(envelope: Envelope) -> Vec<u8> {
+    postcard::to_stdvec(&Packet::Direct(envelope)).unwrap()
 }
 
 /// It keeps one message. Copies of them all would each be answered, and multiply with every step.
-fn mutate_letter(fuzzer: &mut Fuzzer, mut letter: Letter) -> Vec<u8> {
-    letter.messages.drain(..fuzzer.below(letter.messages.len()));
-    letter.messages.truncate(1);
-    if let [Message::Host(ForHost::Propose(_, command))] = &mut letter.messages[..]
+fn mutate_envelope(fuzzer: &mut Fuzzer, mut envelope: Envelope) -> Vec<u8> {
+    envelope.messages.drain(..fuzzer.below(envelope.messages.len()));
+    envelope.messages.truncate(1);
+    if let [Message::Host(ForHost::Propose(_, command))] = &mut envelope.messages[..]
         && fuzzer.below(4) > 0
     {
         *command = fuzzer.mutate(Grammar::Varints, command).into();
-        return post(letter);
+        return post(envelope);
     }
-    fuzzer.mutate(Grammar::Varints, &post(letter))
+    fuzzer.mutate(Grammar::Varints, &post(envelope))
 }
 
 /// [`Region::restore`] stops the process if this fails, but not before it has failed cleanly.

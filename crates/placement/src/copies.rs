@@ -1,14 +1,14 @@
 //! Which servers hold the copies of a region beside its owner's.
 //!
-//! The second server of a region is its heir: it serves the region's viewers when the owner is
-//! gone. Heirs are near, since they mirror part of the region already, and a block has several.
+//! The second server of a region is its standby: it serves the region's viewers when the owner is
+//! gone. Standbys are near, since they mirror part of the region already, and a block has several.
 
 use meridian_world::{HashMap, HashSet};
 
 use crate::{COPIES, Servers, Site, blocks::Blocks};
 
-/// How many heirs share a block, where there are as many.
-const HEIRS: usize = 4;
+/// How many standbys share a block, where there are as many.
+const STANDBYS: usize = 4;
 
 /// The copies of every region, while they are being placed.
 pub(crate) struct Copies<'a> {
@@ -21,7 +21,7 @@ pub(crate) struct Copies<'a> {
     copies: usize,
 }
 
-/// How many of an owner's regions each heir has.
+/// How many of an owner's regions each standby has.
 type Inheritance = HashMap<(usize, usize), usize>;
 
 impl<'a> Copies<'a> {
@@ -46,7 +46,7 @@ impl<'a> Copies<'a> {
         }
         (1..this.copies).for_each(|rank| this.fill(rank));
         while (0..sites.len()).filter(|&server| this.take_share(server)).count() > 0 {}
-        this.order_heirs();
+        this.order_standbys();
         let ids = |holders: &Vec<usize>| holders.iter().map(|&server| sites[server].id).collect();
         this.holders.iter().map(ids).collect()
     }
@@ -96,13 +96,14 @@ impl<'a> Copies<'a> {
         self.counts[server] > before
     }
 
-    /// Lets the third server be the heir wherever the second has its portion of the block.
-    fn order_heirs(&mut self) {
+    /// Lets the third server be the standby wherever the second has its portion of the block.
+    fn order_standbys(&mut self) {
         let mut inheritance = Inheritance::default();
         for region in 0..self.holders.len() {
             let [owner, second, third] = self.holders[region][..] else { continue };
-            let portions =
-                |heir| inheritance.get(&(owner, heir)).copied().unwrap_or(0) / self.portion(owner);
+            let portions = |standby| {
+                inheritance.get(&(owner, standby)).copied().unwrap_or(0) / self.portion(owner)
+            };
             if portions(third) < portions(second) {
                 self.holders[region].swap(1, 2);
             }
@@ -110,9 +111,9 @@ impl<'a> Copies<'a> {
         }
     }
 
-    /// One heir's fair part of `owner`'s block.
+    /// One standby's fair part of `owner`'s block.
     fn portion(&self, owner: usize) -> usize {
-        (self.blocks.size(owner) / (self.sites.len() - 1).clamp(1, HEIRS)).max(1)
+        (self.blocks.size(owner) / (self.sites.len() - 1).clamp(1, STANDBYS)).max(1)
     }
 
     /// The rank of the region's copy in `server`'s domain, if it has one there.

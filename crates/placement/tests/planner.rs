@@ -107,13 +107,13 @@ fn blocks_are_square_where_they_can_be() {
 
 #[test]
 fn a_dead_servers_regions_scatter() {
-    for (shape, servers, heirs) in [([4, 4], 4, 3), ([8, 8], 16, 3), ([32, 32], 256, 3)] {
+    for (shape, servers, standbys) in [([4, 4], 4, 3), ([8, 8], 16, 3), ([32, 32], 256, 3)] {
         let cluster = Cluster::new(shape, 0..servers);
-        let mut heirs_of = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut standbys_of = BTreeMap::<_, BTreeSet<_>>::new();
         for servers in &cluster.placement {
-            heirs_of.entry(servers[0]).or_default().insert(servers[1]);
+            standbys_of.entry(servers[0]).or_default().insert(servers[1]);
         }
-        assert!(heirs_of.values().all(|found| found.len() >= heirs), "{heirs_of:?}");
+        assert!(standbys_of.values().all(|found| found.len() >= standbys), "{standbys_of:?}");
         assert!(cluster.spread(3) <= 1);
     }
 }

@@ -1,10 +1,10 @@
 //! How the regions agree again on where every record is, after one has lost some of its past.
 //!
 //! A region that was recovered by force may hold records that it had given away, and lack some that
-//! it was given. Its parcel numbers may have been used already, and as a home it may not know which
+//! it was given. Its handoff numbers may have been used already, and as a home it may not know which
 //! ids are in use. Nothing in its own state can tell it which. So the world begins a new *epoch*:
 //!
-//! 1. Parcels are admitted only within one epoch. A region that enters a new one starts all its
+//! 1. Handoffs are admitted only within one epoch. A region that enters a new one starts all its
 //!    channels afresh, so from then on no record is on its way from the old one.
 //! 2. It tells each home which of that home's records it holds. It sends the home every record
 //!    that it can't be sure is the only one: those that were in its outbox and, if it is the

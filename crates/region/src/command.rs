@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Pace, Shipment,
     format::{MARK, Stored},
-    handoff::MAX_PARCELS,
+    handoff::MAX_HANDOFFS,
 };
 
 /// One client's session, through all its connections.
@@ -68,11 +68,11 @@ pub enum Command {
     Serve(Batch),
     /// Take over what another region has given up.
     Admit(Shipment),
-    /// Forget parcels that their target has admitted.
+    /// Forget handoffs that their target has admitted.
     Confirm {
         /// The target.
         target: RegionId,
-        /// How many parcels it has ever admitted from here.
+        /// How many handoffs it has ever admitted from here.
         admitted: u64,
     },
     /// Tell homes where their objects went.
@@ -125,14 +125,14 @@ impl Command {
     fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Serve(batch) | Self::Pursue { batch, .. } => {
-                batch.requests.iter().all(|request| match &request.errand {
-                    Errand::Change { change, .. } => change.validate(land).is_ok(),
-                    Errand::Touch(_) | Errand::Read(_) | Errand::Scan => true,
+                batch.requests.iter().all(|request| match &request.operation {
+                    Operation::Change { change, .. } => change.validate(land).is_ok(),
+                    Operation::Touch(_) | Operation::Read(_) | Operation::Scan => true,
                 })
             }
             Self::Admit(shipment) => shipment.fits(land),
-            Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_PARCELS,
-            Self::Recover { lineage } => *lineage < MAX_PARCELS,
+            Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
+            Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::Report | Self::Sweep | Self::Collect => true,
         }
     }
@@ -167,22 +167,22 @@ impl Batch {
 
     /// The object that it is after, if it is a pursuit's.
     pub fn quarry(&self) -> Option<ObjectId> {
-        self.requests.first()?.errand.object()
+        self.requests.first()?.operation.object()
     }
 }
 
-/// One errand of one writer.
+/// One operation of one writer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {
     /// Who asks.
     pub writer: WriterId,
     /// For what.
-    pub errand: Errand,
+    pub operation: Operation,
 }
 
 /// What a writer can want of a region.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Errand {
+pub enum Operation {
     /// Make a change, unless it was made before.
     Change {
         /// The change.
@@ -209,7 +209,7 @@ pub enum Errand {
     Scan,
 }
 
-impl Errand {
+impl Operation {
     /// The one object that it is about, if there is one.
     pub(crate) fn object(&self) -> Option<ObjectId> {
         match self {

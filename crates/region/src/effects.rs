@@ -56,7 +56,7 @@ pub struct Transition<'a> {
 pub struct Departure {
     /// The new owner.
     pub target: RegionId,
-    /// How many parcels went that way before this one.
+    /// How many handoffs went that way before this one.
     pub sequence: u64,
     /// The stamp of the entry that did it.
     pub stamp: Stamp,

@@ -1,8 +1,8 @@
 //! The numbered channels through which records move between regions.
 //!
-//! Ownership moves at the one moment when the source commits a parcel to its outbox. All the rest
+//! Ownership moves at the one moment when the source commits a handoff to its outbox. All the rest
 //! is delivery: the source's owner, whoever that is, resends until the target says that it has
-//! admitted the parcel, and the target admits each number once. There is no abort.
+//! admitted the handoff, and the target admits each number once. There is no abort.
 //!
 //! A forced recovery begins a new [epoch](crate::census), in which every channel starts afresh.
 //! Its numbers start from the epoch's own, so they never go back and are never used twice.
@@ -15,12 +15,12 @@ use serde::{Deserialize, Serialize};
 use crate::{Departure, census::Doubtful, format1, record::Record, whereabouts::Hint};
 
 /// Keeps a backlog from becoming one huge log entry at the target.
-const MAX_SHIPMENT_PARCELS: usize = 4096;
+const MAX_SHIPMENT_HANDOFFS: usize = 4096;
 /// More than any channel will ever carry, and far from overflowing.
-pub(crate) const MAX_PARCELS: u64 = 1 << 62;
+pub(crate) const MAX_HANDOFFS: u64 = 1 << 62;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Parcel {
+pub(crate) enum Handoff {
     Record {
         id: ObjectId,
         record: Box<Record>,
@@ -33,7 +33,7 @@ pub(crate) enum Parcel {
     Claims(Vec<(ObjectId, Hint)>),
 }
 
-/// A run of parcels from one outbox.
+/// A run of handoffs from one outbox.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shipment {
     pub(crate) source: RegionId,
@@ -41,48 +41,48 @@ pub struct Shipment {
     pub(crate) lineage: u64,
     epoch: u64,
     first: u64,
-    parcels: Vec<Parcel>,
+    handoffs: Vec<Handoff>,
 }
 
 impl Shipment {
     /// The sequence number after this shipment's last.
     pub fn end(&self) -> u64 {
-        self.first + self.parcels.len() as u64
+        self.first + self.handoffs.len() as u64
     }
 
     pub(crate) fn fits(&self, land: &Land) -> bool {
-        let fits = |parcel: &Parcel| match parcel {
-            Parcel::Record { record, .. } => record.fits(land),
-            Parcel::Doubtful(_, doubtful) => doubtful.record.fits(land),
-            Parcel::Hints(hints) | Parcel::Claims(hints) => {
+        let fits = |handoff: &Handoff| match handoff {
+            Handoff::Record { record, .. } => record.fits(land),
+            Handoff::Doubtful(_, doubtful) => doubtful.record.fits(land),
+            Handoff::Hints(hints) | Handoff::Claims(hints) => {
                 hints.iter().all(|(_, hint)| land.has(hint.region))
             }
         };
         land.has(self.source)
-            && self.first.max(self.lineage) < MAX_PARCELS
-            && self.parcels.iter().all(fits)
+            && self.first.max(self.lineage) < MAX_HANDOFFS
+            && self.handoffs.iter().all(fits)
     }
 }
 
 /// What became of a shipment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    /// At least one parcel was new.
+    /// At least one handoff was new.
     Admitted,
     /// It had all come before. A new owner resends its whole outbox, so this is harmless.
     Repeat,
-    /// An earlier parcel is still missing, so nothing was admitted.
+    /// An earlier handoff is still missing, so nothing was admitted.
     Gap,
 }
 
-/// Parcels that their targets have not yet confirmed.
+/// Handoffs that their targets have not yet confirmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Outbox {
     epoch: u64,
-    /// The number of the first parcel that each target has not confirmed.
+    /// The number of the first handoff that each target has not confirmed.
     confirmed: BTreeMap<RegionId, u64>,
     /// Only targets with something waiting have a queue.
-    waiting: BTreeMap<RegionId, VecDeque<Parcel>>,
+    waiting: BTreeMap<RegionId, VecDeque<Handoff>>,
 }
 
 impl Outbox {
@@ -92,12 +92,12 @@ impl Outbox {
 
     /// The records in it, each of which may or may not have been admitted.
     pub fn unpack(self) -> Vec<(ObjectId, Doubtful)> {
-        let unpack = |parcel| match parcel {
-            Parcel::Record { id, record, .. } => {
+        let unpack = |handoff| match handoff {
+            Handoff::Record { id, record, .. } => {
                 Some((id, Doubtful { record, is_from_old_copy: false }))
             }
-            Parcel::Doubtful(id, doubtful) => Some((id, doubtful)),
-            Parcel::Hints(_) | Parcel::Claims(_) => None,
+            Handoff::Doubtful(id, doubtful) => Some((id, doubtful)),
+            Handoff::Hints(_) | Handoff::Claims(_) => None,
         };
         self.waiting.into_values().flatten().filter_map(unpack).collect()
     }
@@ -106,17 +106,17 @@ impl Outbox {
         self.confirmed.get(&target).copied().unwrap_or(self.epoch)
     }
 
-    /// The number that the next parcel for `target` will get.
+    /// The number that the next handoff for `target` will get.
     pub fn next_sequence(&self, target: RegionId) -> u64 {
         self.confirmed(target) + self.waiting.get(&target).map_or(0, VecDeque::len) as u64
     }
 
-    pub fn post(&mut self, target: RegionId, parcel: Parcel) {
-        self.waiting.entry(target).or_default().push_back(parcel);
+    pub fn post(&mut self, target: RegionId, handoff: Handoff) {
+        self.waiting.entry(target).or_default().push_back(handoff);
     }
 
-    /// Removes and returns the parcels numbered below `admitted`.
-    pub fn confirm(&mut self, target: RegionId, admitted: u64) -> Vec<Parcel> {
+    /// Removes and returns the handoffs numbered below `admitted`.
+    pub fn confirm(&mut self, target: RegionId, admitted: u64) -> Vec<Handoff> {
         // Any other number is a repeat, or belongs to another epoch.
         if admitted <= self.confirmed(target) || admitted > self.next_sequence(target) {
             return Vec::new();
@@ -136,10 +136,10 @@ impl Outbox {
     }
 
     pub fn has_hints_for(&self, target: RegionId) -> bool {
-        self.waiting.get(&target).into_iter().flatten().any(|p| matches!(p, Parcel::Hints(_)))
+        self.waiting.get(&target).into_iter().flatten().any(|p| matches!(p, Handoff::Hints(_)))
     }
 
-    /// The waiting parcels for `target` from number `from` on, if there are any.
+    /// The waiting handoffs for `target` from number `from` on, if there are any.
     pub fn ship(
         &self,
         (source, lineage): (RegionId, u64),
@@ -149,27 +149,27 @@ impl Outbox {
         let confirmed = self.confirmed(target);
         let first = from.max(confirmed);
         let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
-        let parcels: Vec<_> = waiting.take(MAX_SHIPMENT_PARCELS).cloned().collect();
-        (!parcels.is_empty()).then_some(Shipment {
+        let handoffs: Vec<_> = waiting.take(MAX_SHIPMENT_HANDOFFS).cloned().collect();
+        (!handoffs.is_empty()).then_some(Shipment {
             source,
             lineage,
             epoch: self.epoch,
             first,
-            parcels,
+            handoffs,
         })
     }
 
     pub fn records(&self) -> impl Iterator<Item = (ObjectId, &Record, Departure)> {
         self.waiting.iter().flat_map(|(&target, queue)| {
-            queue.iter().zip(self.confirmed(target)..).filter_map(move |(parcel, sequence)| {
-                let Parcel::Record { id, record, departed } = parcel else { return None };
+            queue.iter().zip(self.confirmed(target)..).filter_map(move |(handoff, sequence)| {
+                let Handoff::Record { id, record, departed } = handoff else { return None };
                 Some((*id, &**record, Departure { target, sequence, stamp: *departed }))
             })
         })
     }
 }
 
-/// The number of the next parcel to admit from each source.
+/// The number of the next handoff to admit from each source.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Inbox {
     epoch: u64,
@@ -190,8 +190,8 @@ impl Inbox {
         shipment.epoch == self.epoch
     }
 
-    /// Counts and returns the parcels of `shipment` that are next in line.
-    pub fn admit(&mut self, mut shipment: Shipment) -> (Admission, Vec<Parcel>) {
+    /// Counts and returns the handoffs of `shipment` that are next in line.
+    pub fn admit(&mut self, mut shipment: Shipment) -> (Admission, Vec<Handoff>) {
         let expected = self.admitted(shipment.source);
         if shipment.first > expected {
             (Admission::Gap, Vec::new())
@@ -199,7 +199,7 @@ impl Inbox {
             (Admission::Repeat, Vec::new())
         } else {
             self.admitted.insert(shipment.source, shipment.end());
-            (Admission::Admitted, shipment.parcels.split_off((expected - shipment.first) as usize))
+            (Admission::Admitted, shipment.handoffs.split_off((expected - shipment.first) as usize))
         }
     }
 
@@ -212,13 +212,13 @@ impl Inbox {
     }
 }
 
-impl From<format1::Parcel> for Parcel {
-    fn from(old: format1::Parcel) -> Self {
+impl From<format1::Handoff> for Handoff {
+    fn from(old: format1::Handoff) -> Self {
         match old {
-            format1::Parcel::Record { id, record, departed } => {
+            format1::Handoff::Record { id, record, departed } => {
                 Self::Record { id, record: Box::new((*record).into()), departed }
             }
-            format1::Parcel::Hints(hints) => {
+            format1::Handoff::Hints(hints) => {
                 Self::Hints(hints.into_iter().map(|(id, hint)| (id, hint.into())).collect())
             }
         }
@@ -227,14 +227,14 @@ impl From<format1::Parcel> for Parcel {
 
 impl From<format1::Outbox> for Outbox {
     fn from(format1::Outbox { confirmed, waiting }: format1::Outbox) -> Self {
-        let upgrade = |queue: VecDeque<_>| queue.into_iter().map(Parcel::from).collect();
+        let upgrade = |queue: VecDeque<_>| queue.into_iter().map(Handoff::from).collect();
         let waiting = waiting.into_iter().map(|(target, queue)| (target, upgrade(queue))).collect();
         Self { epoch: 0, confirmed, waiting }
     }
 }
 
 impl From<BTreeMap<RegionId, u64>> for Inbox {
-    /// From format 1, which had how many parcels had been admitted from each source.
+    /// From format 1, which had how many handoffs had been admitted from each source.
     fn from(admitted: BTreeMap<RegionId, u64>) -> Self {
         Self { epoch: 0, admitted }
     }

@@ -26,7 +26,7 @@ mod region;
 mod whereabouts;
 
 pub use census::Affected;
-pub use command::{Answer, Batch, Command, Contents, Entry, Errand, Request, WriterId};
+pub use command::{Answer, Batch, Command, Contents, Entry, Operation, Request, WriterId};
 pub use effects::{Departure, Effects, Transition, Unheard};
 pub use encoding::append;
 pub use gait::Pace;

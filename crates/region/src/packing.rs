@@ -12,7 +12,7 @@ use serde::{
     ser::SerializeSeq,
 };
 
-use crate::{Errand, Request, WriterId};
+use crate::{Operation, Request, WriterId};
 
 /// A peer's word for how many requests follow is believed only this far.
 const MAX_RESERVED: usize = 8192;
@@ -22,7 +22,7 @@ enum Item<'a> {
     /// Whose requests follow.
     Writer(WriterId),
     Move(Move),
-    Other(Box<Cow<'a, Errand>>),
+    Other(Box<Cow<'a, Operation>>),
 }
 
 /// An update of the place, and perhaps the rest of the pose, with no conditions.
@@ -39,8 +39,8 @@ struct Move {
 }
 
 impl Move {
-    fn of(errand: &Errand) -> Option<Self> {
-        let Errand::Change {
+    fn of(operation: &Operation) -> Option<Self> {
+        let Operation::Change {
             ref change,
             sequence,
             retry_depth,
@@ -48,7 +48,7 @@ impl Move {
             as_avatar,
             pace: None,
             is_over_limit: false,
-        } = *errand
+        } = *operation
         else {
             return None;
         };
@@ -62,11 +62,11 @@ impl Move {
     }
 
     #[inline]
-    fn into_errand(self) -> Errand {
+    fn into_operation(self) -> Operation {
         let Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar } = self;
         let edit = Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None });
         let change = Change { id, edit, expected: None };
-        Errand::Change {
+        Operation::Change {
             change,
             sequence,
             retry_depth,
@@ -83,9 +83,9 @@ pub fn serialize<S: Serializer>(requests: &[Request], serializer: S) -> Result<S
     let mut items = serializer.serialize_seq(Some(runs().count() + requests.len()))?;
     for run in runs() {
         items.serialize_element(&Item::Writer(run[0].writer))?;
-        for Request { errand, .. } in run {
-            let in_full = || Item::Other(Box::new(Cow::Borrowed(errand)));
-            items.serialize_element(&Move::of(errand).map_or_else(in_full, Item::Move))?;
+        for Request { operation, .. } in run {
+            let in_full = || Item::Other(Box::new(Cow::Borrowed(operation)));
+            items.serialize_element(&Move::of(operation).map_or_else(in_full, Item::Move))?;
         }
     }
     items.end()
@@ -111,10 +111,10 @@ impl<'de> Visitor<'de> for Unpacker {
             match (item, named) {
                 (Item::Writer(writer), _) => named = Some(writer),
                 (Item::Move(it), Some(writer)) => {
-                    requests.push(Request { writer, errand: it.into_errand() })
+                    requests.push(Request { writer, operation: it.into_operation() })
                 }
                 (Item::Other(it), Some(writer)) => {
-                    requests.push(Request { writer, errand: it.into_owned() })
+                    requests.push(Request { writer, operation: it.into_owned() })
                 }
                 (_, None) => return Err(Error::custom("a request has no writer")),
             }
@@ -135,7 +135,7 @@ mod tests {
         let moved = Patch { place: Some(Place::new(1, 2, 3)), ..Patch::default() };
         let [speed_mm_per_s, teleport_burst] = [6, 8].map(|n| n.try_into().unwrap());
         let pace = Pace { at: Stamp(5), speed_mm_per_s, teleport_gap_s: 7, teleport_burst };
-        let change = |patch: &Patch, expected, pace| Errand::Change {
+        let change = |patch: &Patch, expected, pace| Operation::Change {
             change: Change { id: ObjectId(8), edit: Edit::Update(patch.clone()), expected },
             sequence: 9,
             retry_depth: 10,
@@ -146,10 +146,10 @@ mod tests {
         };
         let rotation = Some(Rotation { yaw: 12, pitch: 13, roll: 14 });
         let mut over_limit = change(&moved, None, None);
-        if let Errand::Change { is_over_limit, .. } = &mut over_limit {
+        if let Operation::Change { is_over_limit, .. } = &mut over_limit {
             *is_over_limit = true;
         }
-        let errands = [
+        let operations = [
             over_limit,
             change(&moved, None, None),
             change(&Patch { size_mm: Some(4), rotation, ..moved.clone() }, None, None),
@@ -157,11 +157,11 @@ mod tests {
             change(&Patch::default(), None, None),
             change(&moved, Some(Version(15)), None),
             change(&moved, None, Some(pace.into())),
-            Errand::Scan,
+            Operation::Scan,
         ];
-        let requests = errands.into_iter().zip([1, 1, 1, 2, 1, 1, 1, 3]);
+        let requests = operations.into_iter().zip([1, 1, 1, 2, 1, 1, 1, 3]);
         let requests =
-            requests.map(|(errand, id)| Request { writer: WriterId(id), errand }).collect();
+            requests.map(|(operation, id)| Request { writer: WriterId(id), operation }).collect();
         let command =
             Command::Serve(Batch { gateway: ServerId(0), number: 1, sent: Stamp(2), requests });
         assert_eq!(postcard::from_bytes(&command.encode()), Ok(command));

@@ -11,12 +11,12 @@ use serde::Deserialize;
 
 pub use self::snapshot::SnapshotPart;
 use crate::{
-    Answer, Batch, Command, Contents, Departure, Effects, Entry, Errand, Request, Shipment,
+    Answer, Batch, Command, Contents, Departure, Effects, Entry, Operation, Request, Shipment,
     Transition,
     census::Census,
     format::Stored,
     format1,
-    handoff::{Inbox, Outbox, Parcel},
+    handoff::{Handoff, Inbox, Outbox},
     horizon::Horizon,
     receipts::Receipt,
     record::Record,
@@ -111,13 +111,14 @@ impl Region {
         for requests in batch.requests.chunks(LOOKAHEAD) {
             self.warm(requests);
             for request in requests {
-                if let Some(run) = unsettled.take_if(|run| Some(run.id) != request.errand.object())
+                if let Some(run) =
+                    unsettled.take_if(|run| Some(run.id) != request.operation.object())
                 {
                     self.settle(run, effects);
                 }
                 if E::HEARD {
                     answers.push(self.answer(request, batch.sent, &mut unsettled));
-                } else if !matches!(request.errand, Errand::Scan) {
+                } else if !matches!(request.operation, Operation::Scan) {
                     self.answer(request, batch.sent, &mut unsettled);
                 }
             }
@@ -141,18 +142,18 @@ impl Region {
 
     /// Each record is cold, and reading several in a row lets their cache misses overlap.
     fn warm(&self, coming: &[Request]) {
-        for id in coming.iter().filter_map(|request| request.errand.object()) {
+        for id in coming.iter().filter_map(|request| request.operation.object()) {
             black_box(self.records.get(&id).map(|it| (it.version, it.pose(), it.receipts.len())));
         }
     }
 
     fn answer(
         &mut self,
-        &Request { writer, ref errand }: &Request,
+        &Request { writer, ref operation }: &Request,
         sent: Stamp,
         unsettled: &mut Option<Unsettled>,
     ) -> Answer {
-        let Some(id) = errand.object() else { return self.scan() };
+        let Some(id) = operation.object() else { return self.scan() };
         let record = match self.records.get_mut(&id) {
             None => match self.next_stop(id) {
                 next if next != self.id => return Answer::Elsewhere(next),
@@ -160,7 +161,7 @@ impl Region {
             },
             found => found,
         };
-        let Errand::Change {
+        let Operation::Change {
             ref change,
             sequence,
             retry_depth,
@@ -168,10 +169,10 @@ impl Region {
             as_avatar,
             ref pace,
             is_over_limit,
-        } = *errand
+        } = *operation
         else {
-            return match errand {
-                Errand::Touch(_) => {
+            return match operation {
+                Operation::Touch(_) => {
                     record.map_or(Answer::Unmet, |record| match record.touch(writer) {
                         Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
                         result => Answer::Touched(result),
@@ -232,7 +233,7 @@ impl Region {
         let record = Box::new(self.records.remove(&id).expect("only an owner hands off"));
         let home = Some(self.land.home_of(id)).filter(|&home| home != self.id);
         self.whereabouts.departed(id, Hint { region: target, version: record.version }, home);
-        self.outbox.post(target, Parcel::Record { id, record, departed: self.stamp });
+        self.outbox.post(target, Handoff::Record { id, record, departed: self.stamp });
     }
 
     fn admit(&mut self, shipment: Shipment, effects: &mut impl Effects) {
@@ -246,13 +247,13 @@ impl Region {
             self.inbox.rewind_to(&shipment);
         }
         let source = shipment.source;
-        let (admission, parcels) = self.inbox.admit(shipment);
-        for parcel in parcels {
-            match parcel {
-                Parcel::Record { id, record, .. } => self.take_ownership(id, *record, effects),
-                Parcel::Hints(hints) => self.hear(hints),
-                Parcel::Doubtful(id, doubtful) => self.census.collect(id, doubtful),
-                Parcel::Claims(claims) => {
+        let (admission, handoffs) = self.inbox.admit(shipment);
+        for handoff in handoffs {
+            match handoff {
+                Handoff::Record { id, record, .. } => self.take_ownership(id, *record, effects),
+                Handoff::Hints(hints) => self.hear(hints),
+                Handoff::Doubtful(id, doubtful) => self.census.collect(id, doubtful),
+                Handoff::Claims(claims) => {
                     self.hear(claims);
                     if self.census.hear_all_from(source) {
                         self.end_census(effects);
@@ -276,8 +277,8 @@ impl Region {
     }
 
     fn confirm(&mut self, target: RegionId, admitted: u64) {
-        for parcel in self.outbox.confirm(target, admitted) {
-            if let Parcel::Hints(hints) = parcel {
+        for handoff in self.outbox.confirm(target, admitted) {
+            if let Handoff::Hints(hints) = handoff {
                 hints.into_iter().for_each(|(id, hint)| self.whereabouts.reported(id, hint));
             }
         }
@@ -287,7 +288,7 @@ impl Region {
         for home in self.homes_to_report_to().collect::<Vec<_>>() {
             let hints = self.whereabouts.take_report(home);
             if !hints.is_empty() {
-                self.outbox.post(home, Parcel::Hints(hints));
+                self.outbox.post(home, Handoff::Hints(hints));
             }
         }
     }
@@ -365,17 +366,17 @@ impl Region {
         self.whereabouts.hint(id).map(|hint| (hint.region, hint.version))
     }
 
-    /// The regions for which parcels are waiting, each with how many it has confirmed so far.
+    /// The regions for which handoffs are waiting, each with how many it has confirmed so far.
     pub fn targets(&self) -> impl Iterator<Item = (RegionId, u64)> {
         self.outbox.targets().map(|target| (target, self.outbox.confirmed(target)))
     }
 
-    /// The parcels waiting for `target`, from number `from` on.
+    /// The handoffs waiting for `target`, from number `from` on.
     pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
         self.outbox.ship((self.id, self.lineage()), target, from)
     }
 
-    /// The number of the next parcel to admit from `source`.
+    /// The number of the next handoff to admit from `source`.
     pub fn admitted(&self, source: RegionId) -> u64 {
         self.inbox.admitted(source)
     }
@@ -390,7 +391,7 @@ impl Region {
         self.records.values().any(Record::is_avatar)
     }
 
-    /// Plants a bug: a parcel that comes twice is admitted twice.
+    /// Plants a bug: a handoff that comes twice is admitted twice.
     #[cfg(feature = "planted-bugs")]
     pub fn plant_double_admission(&mut self) {
         self.admits_twice = true;

@@ -4,8 +4,8 @@ mod kit;
 
 use kit::*;
 use meridian_region::{
-    Admission, Answer, Batch, Command, Departure, Effects, Entry, Errand, Pace, Region, Transition,
-    Unheard,
+    Admission, Answer, Batch, Command, Departure, Effects, Entry, Operation, Pace, Region,
+    Transition, Unheard,
 };
 use meridian_world::{
     Data, Edit, Land, MAX_DATA_BYTES, Patch, Pose, Refusal, RegionId, ServerId, Stamp,
@@ -42,7 +42,7 @@ fn set_data(bytes: usize) -> Edit {
 
 #[test]
 fn a_follower_that_tells_nobody_reaches_the_same_state_as_its_owner() {
-    let command = batch(1, [change(1, create_in(HOME)), Errand::Scan, change(2, move_to(A))]);
+    let command = batch(1, [change(1, create_in(HOME)), Operation::Scan, change(2, move_to(A))]);
     let [mut owner, mut follower] = [(); 2].map(|()| Region::new(HOME, LAND));
     commit(&mut owner, &command);
     follower.apply(&Entry::encode(Stamp(0), &command.encode()), &mut Unheard);
@@ -62,9 +62,9 @@ fn a_run_of_changes_tells_where_the_object_was_and_whether_any_of_them_set_its_d
     }
 }
 
-/// A mirror keeps a departed object until its target has admitted the parcel with this number.
+/// A mirror keeps a departed object until its target has admitted the handoff with this number.
 #[test]
-fn a_departure_names_the_parcel_that_carries_it() {
+fn a_departure_names_the_handoff_that_carries_it() {
     let world = &mut with_a_cup_in(A);
     for (sequence, region) in (2..).zip([B, A, B, A]) {
         serve(world, 1, change(sequence, move_to(region)));
@@ -96,11 +96,11 @@ fn a_move_that_is_too_fast_is_refused() {
     let world = &mut with_a_cup_in(A);
     let [speed_mm_per_s, teleport_burst] = [1000, 1].map(|n| n.try_into().unwrap());
     let outcomes = [2, 3].map(|sequence| {
-        let mut errand = change(sequence, move_to(if sequence == 2 { B } else { A }));
-        let Errand::Change { pace, .. } = &mut errand else { unreachable!() };
+        let mut operation = change(sequence, move_to(if sequence == 2 { B } else { A }));
+        let Operation::Change { pace, .. } = &mut operation else { unreachable!() };
         let at = Stamp(1_500_000);
         *pace = Some(Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst }.into());
-        let Answer::Changed(outcome, _) = serve(world, 1, errand) else { unreachable!() };
+        let Answer::Changed(outcome, _) = serve(world, 1, operation) else { unreachable!() };
         outcome.map(drop)
     });
     assert_eq!(outcomes, [Ok(()), Err(Refusal::OverLimit)]);

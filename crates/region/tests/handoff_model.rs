@@ -14,7 +14,7 @@ use std::{
 };
 
 use kit::*;
-use meridian_region::{Answer, Command, Errand, Region};
+use meridian_region::{Answer, Command, Operation, Region};
 use meridian_world::{Edit, RegionId, Version};
 use stateright::{Checker, Model, Property};
 
@@ -52,8 +52,8 @@ enum Step {
 
 impl Handoff {
     fn serve(&self, state: &mut State, region: RegionId, run: Range<usize>, is_heard: bool) {
-        let errands = run.clone().map(|n| change(n as u64 + 1, self.edits[n].clone()));
-        let heard = commit(&mut state.regions[region.index()], &batch(1, errands));
+        let operations = run.clone().map(|n| change(n as u64 + 1, self.edits[n].clone()));
+        let heard = commit(&mut state.regions[region.index()], &batch(1, operations));
         for version in heard.made {
             state.is_wrong |= version.0 <= state.made || version.0 != run.end as u64;
             state.made = version.0;
@@ -140,7 +140,7 @@ fn holders(regions: &[Region]) -> usize {
 
 fn is_found(regions: &[Region]) -> bool {
     let read =
-        |at: RegionId| commit(&mut regions[at.index()].clone(), &batch(0, [Errand::Read(CUP)]));
+        |at: RegionId| commit(&mut regions[at.index()].clone(), &batch(0, [Operation::Read(CUP)]));
     let pointer = |&at: &RegionId| match read(at).answers[0] {
         Answer::Elsewhere(next) => Some(next),
         _ => None,

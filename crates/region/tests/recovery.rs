@@ -3,7 +3,7 @@
 mod kit;
 
 use kit::*;
-use meridian_region::{Answer, Command, Entry, Errand, Region, Unheard};
+use meridian_region::{Answer, Command, Entry, Operation, Region, Unheard};
 use meridian_world::{Edit, ObjectId, RegionId, Stamp, Version};
 
 fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
@@ -11,8 +11,8 @@ fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
     commit(&mut world[to.index()], &Command::Admit(shipment));
 }
 
-fn ask(world: &mut [Region], region: RegionId, errand: Errand) -> Answer {
-    commit(&mut world[region.index()], &batch(1, [errand])).answers.remove(0)
+fn ask(world: &mut [Region], region: RegionId, operation: Operation) -> Answer {
+    commit(&mut world[region.index()], &batch(1, [operation])).answers.remove(0)
 }
 
 /// The cup is in A. Its home is recovered from a copy that still holds it, and B has stopped.
@@ -30,14 +30,14 @@ fn recovered_home() -> Vec<Region> {
 #[test]
 fn a_home_that_cant_tell_yet_sends_requests_to_the_region_that_it_waits_for() {
     let world = &mut recovered_home();
-    assert_eq!(ask(world, HOME, Errand::Scan), Answer::Unavailable);
+    assert_eq!(ask(world, HOME, Operation::Scan), Answer::Unavailable);
     assert_eq!(ask(world, HOME, change(3, create_in(HOME))), Answer::Elsewhere(A));
     assert_eq!(ask(world, A, change(3, move_to(A))), Answer::Changed(Ok(Version(3)), A));
 
     ship(world, A, HOME);
-    assert_eq!(ask(world, HOME, Errand::Read(CUP)), Answer::Elsewhere(A));
+    assert_eq!(ask(world, HOME, Operation::Read(CUP)), Answer::Elsewhere(A));
     let unknown = (4..).map(ObjectId).find(|&id| LAND.home_of(id) == HOME);
-    assert_eq!(ask(world, HOME, Errand::Read(unknown.unwrap())), Answer::Elsewhere(B));
+    assert_eq!(ask(world, HOME, Operation::Read(unknown.unwrap())), Answer::Elsewhere(B));
 }
 
 #[test]
@@ -52,5 +52,5 @@ fn a_deletion_is_not_collected_while_an_old_record_could_still_undo_it() {
     ship(world, HOME, B);
     ship(world, B, HOME);
     assert_eq!(world[HOME.index()].affected().superseded, [CUP]);
-    assert_eq!(ask(world, HOME, Errand::Read(CUP)), Answer::Read(None));
+    assert_eq!(ask(world, HOME, Operation::Read(CUP)), Answer::Read(None));
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use kit::*;
-use meridian_region::{Answer, Command, Errand, Region};
+use meridian_region::{Answer, Command, Operation, Region};
 use meridian_world::{Edit, Land, RegionId, Version};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use stateright::{Checker, Expectation, Model, Property};
@@ -60,8 +60,8 @@ enum Step {
 
 impl Recoveries {
     fn serve(&self, state: &mut State, at: RegionId) {
-        let errand = change(state.answered as u64 + 1, self.edits[state.answered].clone());
-        let heard = commit(&mut state.regions[at.index()], &batch(1, [errand]));
+        let operation = change(state.answered as u64 + 1, self.edits[state.answered].clone());
+        let heard = commit(&mut state.regions[at.index()], &batch(1, [operation]));
         let Answer::Changed(outcome, _) = heard.answers[0] else { return };
         state.answered += 1;
         if let Ok(version) = outcome {
@@ -162,7 +162,7 @@ fn deliver(region: &mut Region, command: &Command) -> Option<(RegionId, Command)
     Some((source, Command::Confirm { target: region.id(), admitted: region.admitted(source) }))
 }
 
-/// The regions once every parcel has been delivered, unless some never can be.
+/// The regions once every handoff has been delivered, unless some never can be.
 fn at_rest(state: &State) -> Option<Vec<Region>> {
     let mut regions = state.regions.clone();
     for _ in 0..20 {
@@ -192,7 +192,7 @@ fn versions(regions: &[Region]) -> Vec<Version> {
 fn is_answered(regions: &[Region], mut from: RegionId) -> bool {
     let stored: Vec<_> = regions.iter().flat_map(|region| scan(region).owned).collect();
     for _ in 0..3 {
-        let read = batch(0, [Errand::Read(CUP)]);
+        let read = batch(0, [Operation::Read(CUP)]);
         match commit(&mut regions[from.index()].clone(), &read).answers.remove(0) {
             Answer::Elsewhere(next) => from = next,
             answer => return answer == Answer::Read(stored.first().cloned().map(Box::new)),

@@ -4,13 +4,13 @@ mod kit;
 
 use kit::*;
 use meridian_region::{
-    Admission, Answer, Batch, COLLECTION_INTERVAL, Command, Entry, Errand, Region,
+    Admission, Answer, Batch, COLLECTION_INTERVAL, Command, Entry, Operation, Region,
     SWEEPS_PER_GRACE, Unheard,
 };
 use meridian_world::{Change, Data, Edit, Outcome, Refusal, Stamp, Version};
 
-fn outcome(regions: &mut [Region], writer: u64, errand: Errand) -> Outcome {
-    match serve(regions, writer, errand) {
+fn outcome(regions: &mut [Region], writer: u64, operation: Operation) -> Outcome {
+    match serve(regions, writer, operation) {
         Answer::Changed(outcome, _) => outcome,
         other => panic!("a change was answered with {other:?}"),
     }
@@ -40,8 +40,8 @@ fn a_retry_gets_its_first_answer_wherever_the_object_has_gone() {
     let world = &mut regions();
     let edits = [move_to(B), create_in(A), move_to(B), Edit::Delete, create_in(A)];
     let play = |world: &mut [Region]| {
-        let errands = edits.iter().zip(1..).map(|(edit, n)| change(n, edit.clone()));
-        errands.map(|errand| outcome(world, 1, errand)).collect::<Vec<_>>()
+        let operations = edits.iter().zip(1..).map(|(edit, n)| change(n, edit.clone()));
+        operations.map(|operation| outcome(world, 1, operation)).collect::<Vec<_>>()
     };
     let first = play(world);
     assert_eq!((first[0], first[4]), (Err(Refusal::UnknownId), Ok(Version(4))));
@@ -54,7 +54,7 @@ fn of_two_writers_that_expect_one_version_only_the_first_wins() {
     let world = &mut regions();
     outcome(world, 1, change(1, create_in(A))).unwrap();
     let change = Change { id: CUP, edit: move_to(B), expected: Some(Version(1)) };
-    let guarded = Errand::Change {
+    let guarded = Operation::Change {
         change,
         sequence: 2,
         retry_depth: 0,
@@ -116,10 +116,10 @@ fn a_second_login_takes_the_avatar_over() {
     let world = &mut regions();
     assert_eq!(outcome(world, 1, change(1, login())), Ok(Version(1)));
     assert_eq!(outcome(world, 2, change(1, login())), Ok(Version(2)));
-    assert_eq!(serve(world, 1, Errand::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
-    assert_eq!(serve(world, 3, Errand::Touch(CUP)), Answer::Unmet);
+    assert_eq!(serve(world, 1, Operation::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
+    assert_eq!(serve(world, 3, Operation::Touch(CUP)), Answer::Unmet);
     assert_eq!(outcome(world, 1, change(1, login())), Ok(Version(1)), "a late retry of the first");
-    assert_eq!(serve(world, 2, Errand::Touch(CUP)), Answer::Touched(Ok(pose_in(A).place)));
+    assert_eq!(serve(world, 2, Operation::Touch(CUP)), Answer::Touched(Ok(pose_in(A).place)));
 }
 
 #[test]
@@ -127,13 +127,13 @@ fn an_avatar_lasts_a_whole_grace_after_its_last_sign_of_life() {
     let world = &mut regions();
     outcome(world, 1, change(1, login())).unwrap();
     for _ in 0..2 {
-        serve(world, 1, Errand::Touch(CUP));
+        serve(world, 1, Operation::Touch(CUP));
         (0..SWEEPS_PER_GRACE).for_each(|_| _ = commit(&mut world[A.index()], &Command::Sweep));
         assert_eq!(owners(world), [A.0]);
     }
     commit(&mut world[A.index()], &Command::Sweep);
     settle(world);
-    assert_eq!(serve(world, 1, Errand::Read(CUP)), Answer::Read(None));
+    assert_eq!(serve(world, 1, Operation::Read(CUP)), Answer::Read(None));
     assert_eq!(outcome(world, 2, change(1, login())), Ok(Version(3)));
 }
 
@@ -156,8 +156,8 @@ fn wait(region: &mut Region, minutes: u64) {
 }
 
 /// Serves a change at `region`, with a timestamp from just now.
-fn fresh(region: &mut Region, writer: u64, errand: Errand) -> Answer {
-    let Command::Serve(batch) = batch(writer, [errand]) else { unreachable!() };
+fn fresh(region: &mut Region, writer: u64, operation: Operation) -> Answer {
+    let Command::Serve(batch) = batch(writer, [operation]) else { unreachable!() };
     commit(region, &Command::Serve(Batch { sent: region.stamp(), ..batch })).answers.remove(0)
 }
 
@@ -221,5 +221,5 @@ fn a_session_that_has_stood_still_for_an_hour_is_told_when_its_avatar_is_taken_o
     outcome(world, 2, change(1, login())).unwrap();
     wait(&mut world[A.index()], 60);
     fresh(&mut world[A.index()], 4, change(1, login()));
-    assert_eq!(serve(world, 2, Errand::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
+    assert_eq!(serve(world, 2, Operation::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
 }

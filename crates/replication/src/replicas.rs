@@ -42,7 +42,7 @@ pub enum Event {
     Leading {
         /// Which region.
         region: RegionId,
-        /// The last leader passed its office on, and didn't fail.
+        /// The last leader passed its leadership on, and didn't fail.
         was_handed_over: bool,
         /// 0 until the region's first forced recovery, and higher after each. Its upper 32 bits are
         /// at least the number of the order for it.

@@ -6,7 +6,7 @@ use meridian_access::{Accounts, Authenticator, Caps, TokenKey};
 use meridian_balancer::{Balancer, OverloadLevel};
 use meridian_gateway::{ConnectionId, Gateway, Pending, Sighting, Subject};
 use meridian_placement::Map;
-use meridian_region::Errand;
+use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
 use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
 
@@ -66,10 +66,10 @@ impl Context<'_> {
     pub(crate) fn ask(
         &mut self,
         of: (ConnectionId, Subject),
-        (number, errand): (u64, Errand),
+        (number, operation): (u64, Operation),
         near: Option<Place>,
     ) {
-        self.submit(of, Pending::new(errand, number, false), near);
+        self.submit(of, Pending::new(operation, number, false), near);
     }
 
     /// The stamp to give a client for its coming changes.

@@ -4,7 +4,7 @@ use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_mesh::Work;
 use meridian_protocol::wire::{self, Notice, close::Reason};
-use meridian_region::{Contents, Errand, Pace};
+use meridian_region::{Contents, Operation, Pace};
 use meridian_world::{Change, Edit, Moment, Object, Outcome, Refusal};
 
 use crate::{Context, SessionCounters, avatar::Avatar, context::Shared, farewell::Farewell};
@@ -121,7 +121,7 @@ impl Requests {
                 Box::new(Pace { at: cx.wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst })
             });
         let subject = Subject::Object(change.id);
-        let errand = Errand::Change {
+        let operation = Operation::Change {
             change,
             sequence,
             retry_depth: 0,
@@ -130,7 +130,7 @@ impl Requests {
             pace,
             is_over_limit,
         };
-        cx.submit((self.connection, subject), Pending::new(errand, sequence, is_resent), near);
+        cx.submit((self.connection, subject), Pending::new(operation, sequence, is_resent), near);
         shared.counters.changes += 1;
         Ok(())
     }

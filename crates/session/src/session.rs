@@ -8,7 +8,7 @@ use meridian_protocol::{
     Malformed,
     wire::{self, Notice, close::Reason, request::Kind},
 };
-use meridian_region::{Answer, Errand};
+use meridian_region::{Answer, Operation};
 use meridian_relay::{FrameHeader, FromView};
 use meridian_world::{Moment, Object, ObjectId, Place, Refusal, RegionId, ServerId, World};
 use prost::Message;
@@ -166,7 +166,7 @@ impl Session {
         self.requests.begin_read(notice)?;
         let id = ObjectId(id);
         if self.who.grant().may_read(id) {
-            cx.ask((self.id, Subject::Object(id)), (request, Errand::Read(id)), None);
+            cx.ask((self.id, Subject::Object(id)), (request, Operation::Read(id)), None);
         } else if let Some(viewing) = &self.viewing {
             self.sight_checks.push(cx.now, request, id);
             viewing.ask_if_seen(id, shared);
@@ -193,7 +193,7 @@ impl Session {
         }
         self.requests.begin_read(notice)?;
         if self.who.grant().may_scan() {
-            cx.ask((self.id, Subject::Region(RegionId(region))), (request, Errand::Scan), None);
+            cx.ask((self.id, Subject::Region(RegionId(region))), (request, Operation::Scan), None);
         } else {
             self.requests.answer_scan(
                 request,
@@ -228,8 +228,8 @@ impl Session {
         counters: &mut SessionCounters,
     ) -> u64 {
         let (request, avatar) = (pending.number, self.viewing.as_mut().map(|it| &mut it.avatar));
-        match (pending.errand, answer) {
-            (Errand::Change { change, as_avatar, .. }, answer) => {
+        match (pending.operation, answer) {
+            (Operation::Change { change, as_avatar, .. }, answer) => {
                 let (outcome, region) = match answer {
                     Some(Answer::Changed(outcome, region)) => {
                         (outcome, Some((region, &world.land)))
@@ -241,24 +241,24 @@ impl Session {
                 }
                 return self.requests.answer(request, outcome, notice, counters);
             }
-            (Errand::Touch(_), Some(Answer::Touched(it))) => {
+            (Operation::Touch(_), Some(Answer::Touched(it))) => {
                 avatar.into_iter().for_each(|avatar| avatar.note_touch(now, Some(it)))
             }
-            (Errand::Touch(_), Some(Answer::Unmet)) => {
+            (Operation::Touch(_), Some(Answer::Unmet)) => {
                 avatar.into_iter().for_each(|avatar| avatar.note_touch(now, None))
             }
-            (Errand::Touch(_), _) => {}
-            (Errand::Read(id), Some(Answer::Read(found))) => {
+            (Operation::Touch(_), _) => {}
+            (Operation::Read(id), Some(Answer::Read(found))) => {
                 let result = self.judge_reading(id, found.as_deref(), world);
                 self.requests.answer_read(request, result, notice, counters);
             }
-            (Errand::Read(_), _) => {
+            (Operation::Read(_), _) => {
                 self.requests.answer_read(request, Err(Refusal::Unavailable), notice, counters)
             }
-            (Errand::Scan, Some(Answer::Scanned(all))) => {
+            (Operation::Scan, Some(Answer::Scanned(all))) => {
                 self.requests.answer_scan(request, Ok(&all), notice, counters)
             }
-            (Errand::Scan, _) => {
+            (Operation::Scan, _) => {
                 self.requests.answer_scan(request, Err(Refusal::Unavailable), notice, counters)
             }
         }
@@ -343,7 +343,7 @@ impl Session {
         for request in self.sight_checks.take(id, from) {
             match from {
                 Some(_) => {
-                    cx.ask((self.id, Subject::Object(id)), (request, Errand::Read(id)), from)
+                    cx.ask((self.id, Subject::Object(id)), (request, Operation::Read(id)), from)
                 }
                 None => self.requests.answer_read(
                     request,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use meridian_gateway::{ConnectionId, Subject};
 use meridian_protocol::wire::{self, close::Reason};
-use meridian_region::{Errand, WriterId};
+use meridian_region::{Operation, WriterId};
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ToView, ViewId};
 use meridian_view::{Config, HeldSet, Observation};
 use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp};
@@ -231,7 +231,11 @@ impl Viewing {
     fn touch(&mut self, cx: &mut Context) {
         let id = self.avatar.id();
         self.avatar.note_touch_sent(cx.now);
-        cx.ask((self.connection, Subject::Object(id)), (0, Errand::Touch(id)), self.avatar.place());
+        cx.ask(
+            (self.connection, Subject::Object(id)),
+            (0, Operation::Touch(id)),
+            self.avatar.place(),
+        );
     }
 
     /// Asks the view whether it sees `id`, if there is a view that can say.

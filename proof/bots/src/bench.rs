@@ -13,13 +13,14 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment};
 
 use crate::{
-    Credentials, Distances, Figures, Hiring, Progress, Pulse, Stage, Venue, Watcher, Witnesses,
+    Credentials, Distances, Figures, Hiring, Progress, Pulse, Stage, TargetCluster, Watcher,
+    Witnesses,
+    assignment::busiest_region,
     attackers::Attackers,
-    casting::busiest_region,
     clock::{Clock, after},
     conductor::Conductor,
     crew::Crew,
-    faults::{Injected, Saboteur},
+    faults::{FaultInjector, Injected},
     figures::Observed,
     meter::Meter,
     metrics::Scraper,
@@ -30,7 +31,7 @@ pub struct Bench {
     /// The `meridian` program, for servers and workers.
     pub binary: PathBuf,
     /// The servers.
-    pub venue: Venue,
+    pub target: TargetCluster,
     /// The workers.
     pub hiring: Hiring,
     /// How far the avatars are from the servers.
@@ -61,21 +62,21 @@ impl Bench {
 
     fn record(&self, script: Script, watcher: Watcher) -> Result<(Run, Observed)> {
         let clock = Clock::start();
-        let (mut cluster, saboteur, urls) = match &self.venue {
-            Venue::Joined { urls, .. } => (None, None, urls.clone()),
-            Venue::Local(local) => {
+        let (mut cluster, injector, urls) = match &self.target {
+            TargetCluster::Joined { urls, .. } => (None, None, urls.clone()),
+            TargetCluster::Local(local) => {
                 let (cluster, proxy) = local.open(&self.binary, &script.world)?;
-                let saboteur = Saboteur::new(clock, proxy, busiest_region(&script), self.seed);
+                let injector = FaultInjector::new(clock, proxy, busiest_region(&script), self.seed);
                 let urls = cluster.urls();
-                (Some(cluster), Some(saboteur), urls)
+                (Some(cluster), Some(injector), urls)
             }
         };
         let (crew, meter) = (Crew::new(clock, Some(&self.history)), Meter::default());
-        let map = match &self.venue {
-            Venue::Joined { map, .. } => map.as_deref().cloned(),
-            Venue::Local(_) => cluster.as_ref().map(LocalCluster::map).transpose()?,
+        let map = match &self.target {
+            TargetCluster::Joined { map, .. } => map.as_deref().cloned(),
+            TargetCluster::Local(_) => cluster.as_ref().map(LocalCluster::map).transpose()?,
         };
-        let credentials = self.venue.credentials(cluster.as_ref())?;
+        let credentials = self.target.credentials(cluster.as_ref())?;
         let mut conductor = Conductor {
             clock,
             crew,
@@ -83,7 +84,7 @@ impl Bench {
             cluster: cluster.as_mut(),
             map,
             credentials,
-            saboteur,
+            injector,
             meter,
             scraper: Scraper::default(),
             distances: self.distances,
@@ -101,18 +102,20 @@ impl Bench {
         drop(tracks);
         let start = conductor.start()?;
         let timed = after(start, timed_ms.start)..after(start, timed_ms.end);
-        if let (Some(saboteur), Venue::Local(local)) = (&mut conductor.saboteur, &self.venue) {
-            saboteur.schedule(&local.faults, &timed);
+        if let (Some(injector), TargetCluster::Local(local)) =
+            (&mut conductor.injector, &self.target)
+        {
+            injector.schedule(&local.faults, &timed);
         }
         let attackers = self.start_attackers(&conductor, &timed)?;
         conductor.play(start, timed_ms)?;
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
         let (end, unsettled_changes) = conductor.settle()?;
 
-        let Conductor { crew, saboteur, meter, scraper, .. } = conductor;
+        let Conductor { crew, injector, meter, scraper, .. } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let (totals, clock_error_us) = crew.finish()?;
-        let Injected { faults, mut excuses } = self.injected(saboteur, &clock, start)?;
+        let Injected { faults, mut excuses } = self.injected(injector, &clock, start)?;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
         cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
@@ -141,8 +144,8 @@ impl Bench {
         conductor: &Conductor,
         timed: &Range<Moment>,
     ) -> Result<Option<Attackers>> {
-        match (&self.venue, conductor.cluster.as_deref()) {
-            (Venue::Local(local), Some(cluster)) if local.attackers > 0 => {
+        match (&self.target, conductor.cluster.as_deref()) {
+            (TargetCluster::Local(local), Some(cluster)) if local.attackers > 0 => {
                 let times = (conductor.clock, timed.clone());
                 Attackers::start(local.attackers, cluster, times, &self.history).map(Some)
             }
@@ -152,13 +155,13 @@ impl Bench {
 
     fn injected(
         &self,
-        saboteur: Option<Saboteur>,
+        injector: Option<FaultInjector>,
         clock: &Clock,
         start: Moment,
     ) -> Result<Injected> {
-        let mut injected = match &self.venue {
-            Venue::Joined { fault_log: Some(path), .. } => Injected::read(path, clock)?,
-            _ => saboteur.map(Saboteur::finish).transpose()?.unwrap_or_default(),
+        let mut injected = match &self.target {
+            TargetCluster::Joined { fault_log: Some(path), .. } => Injected::read(path, clock)?,
+            _ => injector.map(FaultInjector::finish).transpose()?.unwrap_or_default(),
         };
         injected.excuses.extend(self.overload_ms.as_ref().map(|span| Excuse {
             from: after(start, span.start),
@@ -182,7 +185,7 @@ pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Resu
         cluster: None,
         map,
         credentials,
-        saboteur: None,
+        injector: None,
         meter,
         scraper: Scraper::default(),
         distances: Distances::default(),

@@ -10,10 +10,10 @@ use meridian_world::{HashSet, Moment, ObjectId, RegionId};
 
 use crate::{
     Credentials, Distances, Hiring,
-    casting::Casting,
+    assignment::Assignment,
     clock::{Clock, after},
     crew::Crew,
-    faults::Saboteur,
+    faults::FaultInjector,
     link::{Order, Phase, Pulse},
     meter::Meter,
     metrics::Scraper,
@@ -82,7 +82,7 @@ pub struct Conductor<'a> {
     /// Where regions belong, if that is known.
     pub map: Option<Map>,
     pub credentials: Credentials,
-    pub saboteur: Option<Saboteur>,
+    pub injector: Option<FaultInjector>,
     pub meter: Meter,
     pub scraper: Scraper,
     pub distances: Distances,
@@ -99,9 +99,9 @@ impl Conductor<'_> {
         witnesses: &HashSet<ObjectId>,
         urls: &[String],
     ) -> Result<Pulse> {
-        let casting = Casting::new(script, witnesses, hiring.workers)?;
-        let wanted = casting.worker_count() + hiring.meters;
-        self.crew.hire(binary, hiring, casting.worker_count(), |hired| {
+        let assignment = Assignment::new(script, witnesses, hiring.workers)?;
+        let wanted = assignment.worker_count() + hiring.meters;
+        self.crew.hire(binary, hiring, assignment.worker_count(), |hired| {
             let done = hired as f64 / wanted as f64;
             (self.watcher)(Progress { done, ..Progress::at(Stage::AwaitingWorkers) })
         })?;
@@ -113,7 +113,7 @@ impl Conductor<'_> {
         };
         let any = |region: RegionId| region.index() * urls.len() / land.region_count();
         let entries: Vec<_> = land.regions().map(|it| owner(it).unwrap_or(any(it))).collect();
-        let mut shares = casting.shares(urls, |region| entries[region.index()]);
+        let mut shares = assignment.shares(urls, |region| entries[region.index()]);
         for share in &mut shares {
             share.passes = self.credentials.passes(&share.script)?;
             share.distances = self.distances;
@@ -162,7 +162,7 @@ impl Conductor<'_> {
     /// and how many changes were still unanswered when it gave up waiting.
     pub fn settle(&mut self) -> Result<(Moment, u64)> {
         let began = self.clock.now();
-        let last_fault = self.saboteur.as_ref().and_then(|it| it.faults().last().map(|it| it.at));
+        let last_fault = self.injector.as_ref().and_then(|it| it.faults().last().map(|it| it.at));
         let earliest = last_fault.map_or(began, |at| at + RECOVERY);
         let (mut updates, mut busy_at, mut unanswered) = (0, began, 0);
         let (mut least_unanswered, mut shrank_at) = (u64::MAX, began);
@@ -209,14 +209,14 @@ impl Conductor<'_> {
         let mut next = latest.min(self.clock.now() + TURN);
         if let Some(cluster) = &mut self.cluster {
             cluster.check()?;
-            if let Some(saboteur) = &mut self.saboteur {
-                if saboteur.next_moment().is_some_and(|due| due <= self.clock.now()) {
-                    self.crew.tell_all(&Order::CutOff(saboteur.act(cluster, &pulse)?))?;
+            if let Some(injector) = &mut self.injector {
+                if injector.next_moment().is_some_and(|due| due <= self.clock.now()) {
+                    self.crew.tell_all(&Order::CutOff(injector.act(cluster, &pulse)?))?;
                 }
-                next = next.min(saboteur.next_moment().unwrap_or(next));
+                next = next.min(injector.next_moment().unwrap_or(next));
             }
         }
-        let fault = self.saboteur.as_ref().and_then(|it| Some(it.faults().last()?.what.clone()));
+        let fault = self.injector.as_ref().and_then(|it| Some(it.faults().last()?.what.clone()));
         (self.watcher)(Progress { stage, done, pulse: pulse.clone(), fault })?;
         thread::sleep(next - self.clock.now());
         Ok(pulse)

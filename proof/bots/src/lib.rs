@@ -4,9 +4,9 @@
 //! or on others, and injects the faults. Each worker plays its share and records a part of the
 //! history. Then the checker judges the whole, and its verdict is among the [`Figures`].
 
+mod assignment;
 mod attackers;
 mod bench;
-mod casting;
 mod clock;
 mod conductor;
 mod crew;
@@ -19,7 +19,7 @@ mod metrics;
 mod page;
 mod passes;
 mod tally;
-mod venue;
+mod target_cluster;
 mod witnesses;
 mod worker;
 
@@ -36,7 +36,7 @@ pub use metrics::MirrorSizes;
 pub use page::Page;
 pub use passes::Credentials;
 pub use tally::Tally;
-pub use venue::{LocalVenue, Venue};
+pub use target_cluster::{ClusterOptions, TargetCluster};
 pub use witnesses::Witnesses;
 pub use worker::work;
 

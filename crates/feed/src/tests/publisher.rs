@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use meridian_region::{Batch, Command, Entry, Errand, Region, Request, Unheard, WriterId};
+use meridian_region::{Batch, Command, Entry, Operation, Region, Request, Unheard, WriterId};
 use meridian_world::*;
 
 use super::world;
@@ -23,7 +23,7 @@ fn create(region: &mut Region, count: usize, size_mm: u32) {
     let ids = (1..).map(ObjectId).filter(|id| world().land.home_of(*id) == RegionId(0));
     let request = |id| {
         let edit = Edit::Create(Pose { size_mm, ..Pose::default() }, Data::from(&[7; 1000][..]));
-        let errand = Errand::Change {
+        let operation = Operation::Change {
             change: Change { id, edit, expected: None },
             sequence: 1,
             retry_depth: 0,
@@ -32,7 +32,7 @@ fn create(region: &mut Region, count: usize, size_mm: u32) {
             pace: None,
             is_over_limit: false,
         };
-        Request { writer: WriterId(1), errand }
+        Request { writer: WriterId(1), operation }
     };
     let requests = ids.take(count).map(request).collect();
     let batch = Batch { gateway: MIRROR, number: 0, sent: Stamp(0), requests };

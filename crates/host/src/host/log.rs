@@ -179,8 +179,8 @@ impl Host {
         answers.iter().for_each(|(_, _, answers)| ownership.count_work(answers));
         self.counters.entries += 1;
         self.notice_shrinkage(id);
-        self.dispatch_parcels(id);
-        // After the parcels, so that each arrives behind the object that it is after.
+        self.dispatch_handoffs(id);
+        // After the handoffs, so that each arrives behind the object that it is after.
         for (region, command) in pursuits {
             let Command::Pursue { batch, .. } = &command else { continue };
             let quarry = batch.quarry().unwrap_or_default();
@@ -206,11 +206,11 @@ impl Host {
         }
     }
 
-    pub(super) fn dispatch_parcels(&mut self, region: RegionId) {
+    pub(super) fn dispatch_handoffs(&mut self, region: RegionId) {
         let Some(ownership) = self.owned.get_mut(&region) else { return };
         let region = &self.regions[&region];
         if region.lineage() < ownership.lineage {
-            // These parcels' numbers may have been used for others, in the part that is lost.
+            // These handoffs' numbers may have been used for others, in the part that is lost.
             return;
         }
         self.clock = self.clock.max(region.stamp());

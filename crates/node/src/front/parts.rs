@@ -6,7 +6,7 @@ use bytes::Bytes;
 use meridian_balancer::{Balancer, Effort, Overload};
 use meridian_gateway::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
 use meridian_placement::Map;
-use meridian_region::{Answer, Errand, WriterId};
+use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FrameHeader, Message, Received, Relay, ToView, ViewId};
 use meridian_session::{Connection, Context, Outlet, Sessions, Signer};
 use meridian_view_server::{Conditions, FrameSink, ViewServer};
@@ -173,7 +173,7 @@ impl<O: Outlet> Parts<O> {
     /// Has the gateway read the objects that the views need news of.
     pub fn look_up_missing_objects(&mut self, now: Moment) {
         while let Some(id) = self.views.poll_lookup() {
-            let pending = Pending::new(Errand::Read(id), 0, false);
+            let pending = Pending::new(Operation::Read(id), 0, false);
             let seen_in = |id| locate(&self.views, &self.map.world, id);
             self.gateway.submit(now, (ConnectionId::SERVER, Subject::Object(id)), pending, seen_in);
         }
@@ -209,7 +209,7 @@ pub(super) struct Recipients<'a, O> {
 
 impl<O: Outlet> Clients for Recipients<'_, O> {
     fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
-        let (ConnectionId::SERVER, &Errand::Read(id)) = (to, &pending.errand) else {
+        let (ConnectionId::SERVER, &Operation::Read(id)) = (to, &pending.operation) else {
             return self.sessions.handle_answer((self.now, self.world), to, (pending, answer));
         };
         let found =

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use meridian_world::{Change, Edit, ObjectId, Patch, Place, RegionId, Rotation, ServerId, Stamp};
 use serde::Deserialize;
 
-use super::Parcel;
+use super::Handoff;
 use crate::WriterId;
 
 #[derive(Deserialize)]
@@ -23,7 +23,7 @@ pub(super) struct Shipment {
     pub source: RegionId,
     pub confirmed: u64,
     pub first: u64,
-    pub parcels: Vec<Parcel>,
+    pub handoffs: Vec<Handoff>,
 }
 
 #[derive(Deserialize)]
@@ -38,11 +38,11 @@ pub(super) struct Batch {
 enum Item {
     Writer(WriterId),
     Move(ObjectId, Place, Option<u32>, Option<Rotation>, Retry),
-    Other(Errand),
+    Other(Operation),
 }
 
 #[derive(Deserialize)]
-pub(super) enum Errand {
+pub(super) enum Operation {
     Change(Change, Retry, Option<Pace>),
     Touch(ObjectId),
     Read(ObjectId),
@@ -65,8 +65,8 @@ pub(super) struct Pace {
 }
 
 impl Batch {
-    /// When it was sent, and each errand with its writer.
-    pub fn unpack(self) -> (Stamp, Vec<(WriterId, Errand)>) {
+    /// When it was sent, and each operation with its writer.
+    pub fn unpack(self) -> (Stamp, Vec<(WriterId, Operation)>) {
         let (mut requests, mut writer) = (Vec::new(), WriterId(0));
         for item in self.items {
             match item {
@@ -74,16 +74,16 @@ impl Batch {
                 Item::Move(id, place, size_mm, rotation, retry) => {
                     let patch = Patch { place: Some(place), size_mm, rotation, data: None };
                     let change = Change { id, edit: Edit::Update(patch), expected: None };
-                    requests.push((writer, Errand::Change(change, retry, None)));
+                    requests.push((writer, Operation::Change(change, retry, None)));
                 }
-                Item::Other(errand) => requests.push((writer, errand)),
+                Item::Other(operation) => requests.push((writer, operation)),
             }
         }
         (self.sent, requests)
     }
 }
 
-impl Errand {
+impl Operation {
     pub fn object(&self) -> Option<ObjectId> {
         match self {
             Self::Change(change, ..) => Some(change.id),

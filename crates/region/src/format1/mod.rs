@@ -15,5 +15,5 @@ mod tests;
 
 pub(crate) use self::{
     record::{Body, Gait, Receipts, Record},
-    region::{Hint, Outbox, Parcel, Region, Whereabouts},
+    region::{Handoff, Hint, Outbox, Region, Whereabouts},
 };

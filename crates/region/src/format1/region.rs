@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Record,
-    command::{Command, Errand, Shipment},
+    command::{Command, Operation, Shipment},
 };
 use crate::WriterId;
 
@@ -20,7 +20,7 @@ pub(crate) struct Region {
     pub stamp: Stamp,
     pub records: HashMap<ObjectId, Record>,
     pub outbox: Outbox,
-    /// How many parcels have been admitted from each source.
+    /// How many handoffs have been admitted from each source.
     pub inbox: BTreeMap<RegionId, u64>,
     pub whereabouts: Whereabouts,
 }
@@ -28,11 +28,11 @@ pub(crate) struct Region {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outbox {
     pub confirmed: BTreeMap<RegionId, u64>,
-    pub waiting: BTreeMap<RegionId, VecDeque<Parcel>>,
+    pub waiting: BTreeMap<RegionId, VecDeque<Handoff>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Parcel {
+pub(crate) enum Handoff {
     Record { id: ObjectId, record: Box<Record>, departed: Stamp },
     Hints(Vec<(ObjectId, Hint)>),
 }
@@ -65,7 +65,7 @@ impl Region {
                 Command::Sweep => self.sweep(),
                 Command::Pursue { batch, hops_left } => {
                     let (sent, requests) = batch.unpack();
-                    let quarry = requests.first().and_then(|(_, errand)| errand.object());
+                    let quarry = requests.first().and_then(|(_, operation)| operation.object());
                     if hops_left == 0 || quarry.is_none_or(|id| self.answers_for(id)) {
                         self.serve((sent, requests));
                     }
@@ -80,21 +80,21 @@ impl Region {
             || hint.map_or_else(|| self.land.home_of(id), |hint| hint.region) == self.id
     }
 
-    fn serve(&mut self, (sent, requests): (Stamp, Vec<(WriterId, Errand)>)) {
+    fn serve(&mut self, (sent, requests): (Stamp, Vec<(WriterId, Operation)>)) {
         let mut unsettled = None;
-        for (writer, errand) in requests {
-            if let Some(id) = unsettled.take_if(|id| Some(*id) != errand.object()) {
+        for (writer, operation) in requests {
+            if let Some(id) = unsettled.take_if(|id| Some(*id) != operation.object()) {
                 self.settle(id);
             }
-            match errand {
-                Errand::Change(change, retry, pace) if self.answers_for(change.id) => {
+            match operation {
+                Operation::Change(change, retry, pace) if self.answers_for(change.id) => {
                     let (id, record) = (change.id, self.records.entry(change.id).or_default());
                     if record.serve(writer, (change, retry, pace), (sent, self.stamp)) {
                         unsettled = Some(id);
                     }
                 }
-                Errand::Touch(id) => _ = self.records.get_mut(&id).map(|it| it.touch(writer)),
-                Errand::Change(..) | Errand::Read(_) | Errand::Scan => {}
+                Operation::Touch(id) => _ = self.records.get_mut(&id).map(|it| it.touch(writer)),
+                Operation::Change(..) | Operation::Read(_) | Operation::Scan => {}
             }
         }
         unsettled.into_iter().for_each(|id| self.settle(id));
@@ -112,26 +112,26 @@ impl Region {
         if home != self.id {
             self.whereabouts.unreported.entry(home).or_default().insert(id);
         }
-        let parcel = Parcel::Record { id, record, departed: self.stamp };
-        self.outbox.waiting.entry(target).or_default().push_back(parcel);
+        let handoff = Handoff::Record { id, record, departed: self.stamp };
+        self.outbox.waiting.entry(target).or_default().push_back(handoff);
     }
 
-    fn admit(&mut self, Shipment { source, confirmed, first, parcels }: Shipment) {
+    fn admit(&mut self, Shipment { source, confirmed, first, handoffs }: Shipment) {
         let admitted = self.inbox.entry(source).or_default();
-        let (expected, end) = (confirmed.max(*admitted), first + parcels.len() as u64);
+        let (expected, end) = (confirmed.max(*admitted), first + handoffs.len() as u64);
         if !(first..end).contains(&expected) {
             return;
         }
         *admitted = end;
-        for parcel in parcels.into_iter().skip((expected - first) as usize) {
-            match parcel {
-                Parcel::Record { id, record, .. } => {
+        for handoff in handoffs.into_iter().skip((expected - first) as usize) {
+            match handoff {
+                Handoff::Record { id, record, .. } => {
                     if self.records.get(&id).is_none_or(|rival| rival.version <= record.version) {
                         self.whereabouts.away.remove(&id);
                         self.records.insert(id, *record);
                     }
                 }
-                Parcel::Hints(hints) => {
+                Handoff::Hints(hints) => {
                     for (id, hint) in hints {
                         let known = self.whereabouts.away.get_mut(&id);
                         if let Some(known) = known.filter(|known| known.version < hint.version) {
@@ -148,8 +148,8 @@ impl Region {
         let count = admitted.saturating_sub(*confirmed);
         *confirmed += count;
         let Some(queue) = self.outbox.waiting.get_mut(&target) else { return };
-        for parcel in queue.drain(..queue.len().min(count as usize)) {
-            let Parcel::Hints(hints) = parcel else { continue };
+        for handoff in queue.drain(..queue.len().min(count as usize)) {
+            let Handoff::Hints(hints) = handoff else { continue };
             for (id, hint) in hints {
                 if self.whereabouts.away.get(&id) == Some(&hint) {
                     self.whereabouts.away.remove(&id);
@@ -165,12 +165,12 @@ impl Region {
         let Self { whereabouts: Whereabouts { away, unreported }, outbox, .. } = self;
         unreported.retain(|&home, ids| {
             let mut waiting = outbox.waiting.get(&home).into_iter().flatten();
-            if waiting.any(|parcel| matches!(parcel, Parcel::Hints(_))) {
+            if waiting.any(|handoff| matches!(handoff, Handoff::Hints(_))) {
                 return true;
             }
             let hints = Vec::from_iter(ids.iter().filter_map(|id| Some((*id, *away.get(id)?))));
             if !hints.is_empty() {
-                outbox.waiting.entry(home).or_default().push_back(Parcel::Hints(hints));
+                outbox.waiting.entry(home).or_default().push_back(Handoff::Hints(hints));
             }
             false
         });

@@ -2,7 +2,7 @@
 
 use meridian_world::{Data, Land, ObjectId, Pose, RegionId, Stamp, Version};
 
-use super::{Body, Hint, Outbox, Parcel, Receipts, Record, Region, Whereabouts, record::Receipt};
+use super::{Body, Handoff, Hint, Outbox, Receipts, Record, Region, Whereabouts, record::Receipt};
 use crate::{Entry, Unheard, WriterId, receipts};
 
 const CUP: ObjectId = ObjectId(3);
@@ -18,7 +18,7 @@ fn cup() -> Record {
 
 #[test]
 fn a_handoff_that_was_under_way_goes_on_after_the_upgrade() {
-    let parcel = Parcel::Record { id: CUP, record: cup().into(), departed: Stamp(50) };
+    let handoff = Handoff::Record { id: CUP, record: cup().into(), departed: Stamp(50) };
     let hint = Hint { region: NEIGHBOUR, version: Version(9) };
     let old = Region {
         id: RegionId(0),
@@ -27,7 +27,7 @@ fn a_handoff_that_was_under_way_goes_on_after_the_upgrade() {
         records: Default::default(),
         outbox: Outbox {
             confirmed: [(NEIGHBOUR, 4)].into(),
-            waiting: [(NEIGHBOUR, [parcel].into())].into(),
+            waiting: [(NEIGHBOUR, [handoff].into())].into(),
         },
         inbox: [(NEIGHBOUR, 7)].into(),
         whereabouts: Whereabouts {

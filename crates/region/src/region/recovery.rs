@@ -8,7 +8,7 @@ use super::{Region, Unsettled};
 use crate::{
     Affected, Contents, Effects,
     census::Doubtful,
-    handoff::{Inbox, Outbox, Parcel},
+    handoff::{Handoff, Inbox, Outbox},
     whereabouts::Hint,
 };
 
@@ -41,7 +41,7 @@ impl Region {
         for (id, doubtful) in doubtful {
             match self.land.home_of(id) {
                 home if home == self.id => self.census.collect(id, doubtful),
-                home => self.outbox.post(home, Parcel::Doubtful(id, doubtful)),
+                home => self.outbox.post(home, Handoff::Doubtful(id, doubtful)),
             }
         }
         self.claim_records();
@@ -59,7 +59,7 @@ impl Region {
         }
         for (home, mut claims) in self.land.regions().zip(claims).filter(|it| it.0 != self.id) {
             claims.sort_unstable_by_key(|(id, _)| *id);
-            self.outbox.post(home, Parcel::Claims(claims));
+            self.outbox.post(home, Handoff::Claims(claims));
         }
     }
 

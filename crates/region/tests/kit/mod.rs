@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each test file uses its own part")]
 
 use meridian_region::{
-    Admission, Answer, Batch, Command, Contents, Effects, Entry, Errand, Region, Request,
+    Admission, Answer, Batch, Command, Contents, Effects, Entry, Operation, Region, Request,
     Transition, WriterId,
 };
 use meridian_world::{
@@ -57,17 +57,18 @@ pub fn commit(region: &mut Region, command: &Command) -> Heard {
     heard
 }
 
-pub fn batch(writer: u64, errands: impl IntoIterator<Item = Errand>) -> Command {
-    let requests = errands.into_iter().map(|errand| Request { writer: WriterId(writer), errand });
+pub fn batch(writer: u64, operations: impl IntoIterator<Item = Operation>) -> Command {
+    let requests =
+        operations.into_iter().map(|operation| Request { writer: WriterId(writer), operation });
     let requests = requests.collect();
     Command::Serve(Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests })
 }
 
 /// A change to the cup, whose writer may still retry all of its earlier ones.
-pub fn change(sequence: u64, edit: Edit) -> Errand {
+pub fn change(sequence: u64, edit: Edit) -> Operation {
     let as_avatar = matches!(edit, Edit::Login(..));
     let change = Change { id: CUP, edit, expected: None };
-    Errand::Change {
+    Operation::Change {
         change,
         sequence,
         retry_depth: sequence,
@@ -92,13 +93,13 @@ pub fn move_to(region: RegionId) -> Edit {
 
 /// What a region holds, without committing anything.
 pub fn scan(region: &Region) -> Contents {
-    match commit(&mut region.clone(), &batch(0, [Errand::Scan])).answers.pop() {
+    match commit(&mut region.clone(), &batch(0, [Operation::Scan])).answers.pop() {
         Some(Answer::Scanned(contents)) => *contents,
         other => panic!("a scan was answered with {other:?}"),
     }
 }
 
-/// Delivers and confirms every parcel and report, until there are none.
+/// Delivers and confirms every handoff and report, until there are none.
 pub fn settle(regions: &mut [Region]) {
     while let Some(source) =
         regions.iter().position(|r| r.wants_report() || r.targets().count() > 0)
@@ -113,11 +114,11 @@ pub fn settle(regions: &mut [Region]) {
     }
 }
 
-/// Serves `errand` wherever the cup's record is, by following pointers from its home.
-pub fn serve(regions: &mut [Region], writer: u64, errand: Errand) -> Answer {
+/// Serves `operation` wherever the cup's record is, by following pointers from its home.
+pub fn serve(regions: &mut [Region], writer: u64, operation: Operation) -> Answer {
     let mut region = HOME;
     for _ in 0..10 {
-        let command = batch(writer, [errand.clone()]);
+        let command = batch(writer, [operation.clone()]);
         match commit(&mut regions[region.index()], &command).answers.remove(0) {
             Answer::Elsewhere(next) => region = next,
             answer => {

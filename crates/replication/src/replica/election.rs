@@ -11,7 +11,7 @@ use crate::{context::Context, voters::ReplicaId};
 /// Elections that fail double the wait up to this many times, so that slow disks get to vote.
 const MAX_DOUBLINGS: u32 = 3;
 
-pub(super) struct Vigil {
+pub(super) struct ElectionTimer {
     /// The last leader heard, and when.
     heard: Option<(ServerId, Moment)>,
     /// When the wait for the next election began. None: don't wait.
@@ -20,7 +20,7 @@ pub(super) struct Vigil {
     failed_elections: u32,
 }
 
-impl Vigil {
+impl ElectionTimer {
     pub fn new(cx: &mut Context) -> Self {
         let jitter = cx.up_to(cx.config.heartbeat);
         Self { heard: None, waiting_since: Some(cx.now), jitter, failed_elections: 0 }
@@ -34,18 +34,19 @@ impl Vigil {
 
 impl Replica {
     pub fn leader(&self, cx: &Context) -> Option<ReplicaId> {
-        let is_fresh = self.vigil.heard.is_some_and(|(_, at)| cx.now - at < cx.config.lease());
+        let is_fresh =
+            self.election_timer.heard.is_some_and(|(_, at)| cx.now - at < cx.config.lease());
         let leader = self.raft.leader_id;
-        (leader != raft::INVALID_ID && (is_fresh || self.office.is_some()))
+        (leader != raft::INVALID_ID && (is_fresh || self.leader_state.is_some()))
             .then_some(ReplicaId(leader))
     }
 
     /// Notes a message of the current term, which the library has just taken as a follower.
     pub(super) fn note_word_from(&mut self, cx: &Context, from: ReplicaId, kind: MessageType) {
         if from.0 == self.raft.leader_id && !cx.deaf.contains(&from.server()) {
-            self.vigil.heard = Some((from.server(), cx.now));
-            self.vigil.waiting_since = Some(cx.now);
-            self.vigil.failed_elections = 0;
+            self.election_timer.heard = Some((from.server(), cx.now));
+            self.election_timer.waiting_since = Some(cx.now);
+            self.election_timer.failed_elections = 0;
             self.search.end();
         } else if kind == MessageType::MsgRequestVote && from.0 == self.raft.vote {
             self.wait_for_election(cx);
@@ -53,33 +54,36 @@ impl Replica {
     }
 
     pub(super) fn wait_for_election(&mut self, cx: &Context) {
-        self.vigil.waiting_since = Some(cx.now);
+        self.election_timer.waiting_since = Some(cx.now);
     }
 
     pub(super) fn stand_when_due(&mut self, cx: &mut Context) {
         if !self.is_voter() || self.is_being_dropped(self.id()) {
             return;
         }
-        match self.vigil.waiting_since {
+        match self.election_timer.waiting_since {
             Some(since) if cx.now - since < self.patience(cx) => return,
             None if !self.unsaved.is_empty() => return,
             _ => self.wait_for_election(cx),
         }
         // With a write in flight, the last election may be waiting for this very disk.
         if self.unsaved.is_empty() {
-            self.vigil.failed_elections += u32::from(self.raft.state == StateRole::Candidate);
-            self.vigil.jitter = cx.up_to(cx.config.heartbeat);
+            self.election_timer.failed_elections +=
+                u32::from(self.raft.state == StateRole::Candidate);
+            self.election_timer.jitter = cx.up_to(cx.config.heartbeat);
             self.command(MessageType::MsgHup, self.id());
         }
     }
 
     /// The placement's next choice stands first and the others later, so votes rarely split.
     fn patience(&self, cx: &Context) -> Duration {
-        let lost = self.vigil.heard.map(|(server, _)| server);
-        let heir = self.placement.iter().find(|server| Some(**server) != lost);
-        let deference = if heir == Some(&cx.config.me) { 0 } else { 2 };
-        let wait = cx.config.election_timeout + cx.config.heartbeat * deference + self.vigil.jitter;
+        let lost = self.election_timer.heard.map(|(server, _)| server);
+        let standby = self.placement.iter().find(|server| Some(**server) != lost);
+        let deference = if standby == Some(&cx.config.me) { 0 } else { 2 };
+        let wait = cx.config.election_timeout
+            + cx.config.heartbeat * deference
+            + self.election_timer.jitter;
         // One split vote is bad luck, not a sign of slow disks.
-        wait * (1 << self.vigil.failed_elections.saturating_sub(1).min(MAX_DOUBLINGS))
+        wait * (1 << self.election_timer.failed_elections.saturating_sub(1).min(MAX_DOUBLINGS))
     }
 }

@@ -8,7 +8,7 @@ use raft::eraftpb::ConfChangeType;
 
 use super::{
     Replica, change_member,
-    office::{Office, Peer},
+    leader::{LeaderState, Peer},
 };
 use crate::{
     context::Context,
@@ -24,9 +24,10 @@ const MAX_VOTERS: usize = 4;
 impl Replica {
     /// A server that has never held the region may not know where its leader is.
     pub(super) fn invite_newcomers(&self, cx: &mut Context) {
-        let Some(office) = &self.office else { return };
+        let Some(leader_state) = &self.leader_state else { return };
         for &server in &self.placement {
-            if server != cx.config.me && !office.peers.iter().any(|peer| peer.id.server() == server)
+            if server != cx.config.me
+                && !leader_state.peers.iter().any(|peer| peer.id.server() == server)
             {
                 self.send(cx, ReplicaId::any_on(server), Body::Ask(self.report(cx)));
             }
@@ -43,7 +44,8 @@ impl Replica {
             }
             return;
         }
-        let is_established = self.office.as_ref().is_some_and(|office| office.is_established);
+        let is_established =
+            self.leader_state.as_ref().is_some_and(|leader_state| leader_state.is_established);
         let is_in_charge = is_established && self.raft.lead_transferee.is_none();
         if !is_in_charge || self.raft.prs().get(id.0).is_some() || !cx.enrolments.take() {
             return;
@@ -54,9 +56,9 @@ impl Replica {
         }
         let goal = self.log().last().index;
         self.drop_learners(|_, learner| learner.id.server() == server);
-        self.office
+        self.leader_state
             .iter_mut()
-            .for_each(|office| office.peers.push(Peer::new(id, cx.now, Some(goal))));
+            .for_each(|leader_state| leader_state.peers.push(Peer::new(id, cx.now, Some(goal))));
         change_member(&mut self.raft, ConfChangeType::AddLearnerNode, id);
         self.raft.send_append(id.0);
     }
@@ -64,7 +66,7 @@ impl Replica {
     /// Whether this has committed all that it had when it enrolled `to`, and so was still the leader.
     /// An empty disk that was filled by a deposed one would pass for a witness to an old log.
     pub(super) fn may_send_snapshot(&self, to: ReplicaId) -> bool {
-        let mut learners = self.office.iter().flat_map(Office::learners);
+        let mut learners = self.leader_state.iter().flat_map(LeaderState::learners);
         !learners.any(|peer| peer.id == to && peer.goal > Some(self.committed()))
     }
 
@@ -75,12 +77,12 @@ impl Replica {
     }
 
     pub(super) fn drop_learners(&mut self, is_done: impl Fn(&Self, &Peer) -> bool) {
-        let learners = self.office.iter().flat_map(Office::learners);
+        let learners = self.leader_state.iter().flat_map(LeaderState::learners);
         let done: Voters =
             learners.filter(|peer| is_done(self, peer)).map(|peer| peer.id).collect();
-        self.office
+        self.leader_state
             .iter_mut()
-            .for_each(|office| office.peers.retain(|peer| !done.contains(&peer.id)));
+            .for_each(|leader_state| leader_state.peers.retain(|peer| !done.contains(&peer.id)));
         for id in done {
             // If a snapshot has just deposed this leader, it may have made the learner a voter.
             if self.raft.prs().conf().learners().contains(&id.0) {
@@ -102,7 +104,8 @@ impl Replica {
     }
 
     fn next_voters(&self, cx: &Context) -> Option<Voters> {
-        let office = self.office.as_ref().filter(|office| office.is_established)?;
+        let leader_state =
+            self.leader_state.as_ref().filter(|leader_state| leader_state.is_established)?;
         if self.is_changing_voters() || self.raft.lead_transferee.is_some() {
             return None;
         }
@@ -116,7 +119,7 @@ impl Replica {
             self.is_present(cx, peer.id)
                 && peer.goal.is_some_and(|goal| self.matched(peer.id) >= goal)
         };
-        for learner in office.learners().filter(is_ready).map(|peer| peer.id) {
+        for learner in leader_state.learners().filter(is_ready).map(|peer| peer.id) {
             // A voter that is gone leaves first: beside it, a fourth would only raise the majority.
             let predecessor = voter_on(voters, learner.server());
             match predecessor.or(absentee.filter(|_| is_placed(learner))) {
@@ -138,18 +141,22 @@ impl Replica {
     /// Whether this leads just the voters that the placement wants, and all their disks say so.
     /// Until then a recovery may still need the disk of a server that has left.
     pub(super) fn is_settled(&self, cx: &Context) -> bool {
-        let Some(office) = self.office.as_ref().filter(|office| office.is_established) else {
+        let Some(leader_state) =
+            self.leader_state.as_ref().filter(|leader_state| leader_state.is_established)
+        else {
             return false;
         };
         let is_well = |voter: &ReplicaId| {
             self.placement.contains(&voter.server())
                 && self.is_present(cx, *voter)
-                && self.voters_saved_by(*voter) >= office.voters_since
+                && self.voters_saved_by(*voter) >= leader_state.voters_since
         };
         !self.is_changing_voters()
             && self.voters().len() == self.placement.len()
             && self.voters().iter().all(is_well)
-            && office.learners().all(|peer| voter_on(self.voters(), peer.id.server()).is_none())
+            && leader_state
+                .learners()
+                .all(|peer| voter_on(self.voters(), peer.id.server()).is_none())
     }
 
     pub(super) fn is_changing_voters(&self) -> bool {
@@ -163,7 +170,7 @@ impl Replica {
     }
 
     fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
-        let mut peers = self.office.iter().flat_map(|office| &office.peers);
+        let mut peers = self.leader_state.iter().flat_map(|leader_state| &leader_state.peers);
         id == self.id()
             || peers.any(|peer| peer.id == id && cx.now - peer.heard_at < cx.config.lease())
     }

@@ -4,8 +4,8 @@
 //! ours: we never call its `tick`, whose timeouts come from a random source that no seed replays.
 
 mod election;
+mod leader;
 mod membership;
-mod office;
 mod progress;
 mod recovery;
 mod transfer;
@@ -25,8 +25,8 @@ use smallvec::SmallVec;
 
 pub(crate) use self::progress::AfterSave;
 use self::{
-    election::Vigil,
-    office::Office,
+    election::ElectionTimer,
+    leader::LeaderState,
     progress::{Compaction, Unsaved},
     recovery::Search,
 };
@@ -55,14 +55,14 @@ pub(crate) struct Replica {
     /// The commit index in the last write known to be saved.
     saved_commit: u64,
     compaction: Compaction,
-    vigil: Vigil,
+    election_timer: ElectionTimer,
     /// By server, the answers that a candidate got before its own term was saved.
     early_votes: BTreeMap<ServerId, eraftpb::Message>,
     /// The last term for which a leader told it to stand.
     summoned_for: u64,
     search: Search,
     /// Present while the library takes this replica for the leader.
-    office: Option<Office>,
+    leader_state: Option<LeaderState>,
 }
 
 impl Replica {
@@ -80,11 +80,11 @@ impl Replica {
             unsaved: VecDeque::new(),
             saved_commit: 0,
             compaction: Compaction::default(),
-            vigil: Vigil::new(cx),
+            election_timer: ElectionTimer::new(cx),
             summoned_for: 0,
             early_votes: BTreeMap::new(),
             search: Search::default(),
-            office: None,
+            leader_state: None,
         };
         replica.restore_state(cx);
         replica.advance(cx);
@@ -104,7 +104,7 @@ impl Replica {
         self.set_placement(servers);
         self.save(cx, Base::Snapshot(snapshot), Vec::new());
         self.restore_state(cx);
-        self.vigil.expect_first_election(cx, servers[0] == cx.config.me);
+        self.election_timer.expect_first_election(cx, servers[0] == cx.config.me);
     }
 
     pub fn set_placement(&mut self, servers: &[ServerId]) {
@@ -144,8 +144,8 @@ impl Replica {
     }
 
     pub fn handle_timeout(&mut self, cx: &mut Context) {
-        if self.office.is_some() {
-            self.keep_office(cx);
+        if self.leader_state.is_some() {
+            self.keep_leading(cx);
         } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
             self.stand_when_due(cx);
             self.search_when_due(cx);
@@ -154,8 +154,8 @@ impl Replica {
     }
 
     pub fn status(&self, cx: &Context) -> Option<Status> {
-        let role = match &self.office {
-            Some(office) if office.is_established => Role::Leader,
+        let role = match &self.leader_state {
+            Some(leader_state) if leader_state.is_established => Role::Leader,
             _ if self.is_voter() => Role::Voter,
             _ => Role::Learner,
         };
@@ -197,7 +197,7 @@ impl Replica {
             let committed = Position { term: message.commit_term, index: message.commit };
             self.header.horizon = self.header.horizon.max(committed);
         }
-        if self.office.is_some() && term == self.raft.term {
+        if self.leader_state.is_some() && term == self.raft.term {
             self.hear_follower(cx, message);
         } else {
             self.step(message);
@@ -217,7 +217,7 @@ impl Replica {
     }
 
     fn delete_copy(&mut self, cx: &mut Context, header: Header) {
-        self.leave_office(cx);
+        self.stop_leading(cx);
         if !self.log().is_blank() {
             let region = self.region;
             cx.events.retain(|event| *event != Event::WantSnapshot { region });
@@ -231,7 +231,7 @@ impl Replica {
 
     /// Ends this replica's life as a restart would, and keeps its log under a new id in `term`.
     fn retire(&mut self, cx: &mut Context, term: u64) {
-        self.leave_office(cx);
+        self.stop_leading(cx);
         let header = Header { term, commit: self.committed(), ..self.header };
         let (applied, log) = (self.applied(), mem::take(self.raft.mut_store()));
         self.begin_life(cx, log, header);
@@ -245,7 +245,7 @@ impl Replica {
         self.unsaved.clear();
         self.early_votes.clear();
         self.saved_commit = 0;
-        self.vigil = Vigil::new(cx);
+        self.election_timer = ElectionTimer::new(cx);
         self.search.begin_life();
     }
 

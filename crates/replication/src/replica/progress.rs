@@ -159,7 +159,8 @@ impl Replica {
             return;
         }
         let mut new_voters: Option<Voters> = None;
-        let is_leading = self.office.as_ref().is_some_and(|office| office.is_established);
+        let is_leading =
+            self.leader_state.as_ref().is_some_and(|leader_state| leader_state.is_established);
         let published_early = is_leading && cx.config.has_bug(Bug::PublishBeforeCommit);
         for entry in self.raft.store().after(applied).take((committed - applied) as usize) {
             self.compaction.bytes_left =
@@ -168,7 +169,9 @@ impl Replica {
                 Payload::Opening => {}
                 Payload::Data(_) if published_early => {}
                 Payload::Data(data) => {
-                    self.office.iter_mut().for_each(|office| office.note_committed(data.len()));
+                    self.leader_state
+                        .iter_mut()
+                        .for_each(|leader_state| leader_state.note_committed(data.len()));
                     cx.events.push_back(Event::Committed { region, entry: data.clone() });
                 }
                 Payload::Voters(voters) => new_voters = Some(voters.clone()),
@@ -188,7 +191,7 @@ impl Replica {
     }
 
     fn apply_voters(&mut self, cx: &mut Context, voters: &[ReplicaId]) {
-        if self.office.is_some() && !voters.contains(&self.id()) {
+        if self.leader_state.is_some() && !voters.contains(&self.id()) {
             self.step_down(cx);
         }
         set_voters(&mut self.raft, voters);
@@ -220,7 +223,7 @@ impl Replica {
                 | MessageType::MsgRequestVoteResponse => self.send_when_saved(cx, to, |_| body),
                 MessageType::MsgSnapshot => {
                     if self.may_send_snapshot(to)
-                        && self.office.as_mut().is_none_or(|it| it.take_turn_for_snapshot(to))
+                        && self.leader_state.as_mut().is_none_or(|it| it.take_turn_for_snapshot(to))
                     {
                         self.send(cx, to, body);
                     }

@@ -117,7 +117,7 @@ impl Replica {
     }
 
     pub(super) fn handle_report(&mut self, cx: &mut Context, report: Report) {
-        if self.office.is_some() {
+        if self.leader_state.is_some() {
             self.receive_stranger(cx, report);
         } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
             let server = report.replica.server();
@@ -178,14 +178,15 @@ impl Replica {
         self.raft.become_leader();
         let inherited_index = fence.position.index;
         let reopening = Reopening { inherited_index, awaited: promised, withheld_acks: Vec::new() };
-        self.take_office(cx, &voters, Some(reopening));
+        self.start_leading(cx, &voters, Some(reopening));
         self.append(Payload::Voters(voters));
     }
 
     /// Passes an acknowledgement to the library, but none that could commit a reopening early.
     pub(super) fn count_ack(&mut self, mut ack: eraftpb::Message) {
         let last_index = self.log().last().index;
-        let Some(reopening) = self.office.as_mut().and_then(|office| office.reopening.as_mut())
+        let Some(reopening) =
+            self.leader_state.as_mut().and_then(|leader_state| leader_state.reopening.as_mut())
         else {
             return self.step(ack);
         };

@@ -1,4 +1,4 @@
-//! How a leader passes its office on, so that the region hardly pauses.
+//! How a leader passes its leadership on, so that the region hardly pauses.
 //!
 //! It waits for the lull after a commit, and then tells its successor to stand. The successor asks
 //! for votes while it saves its new term, and leads two fsyncs later.
@@ -13,7 +13,7 @@ use raft::{
 
 use super::{
     Replica,
-    office::{Office, Peer},
+    leader::{LeaderState, Peer},
 };
 use crate::{context::Context, voters::ReplicaId};
 
@@ -24,7 +24,7 @@ const WAIT_FOR_FIRST_CHOICE: Duration = Duration::from_secs(3);
 /// After a transfer that failed, and so paused the region, the next waits this long.
 const BACKOFF: Duration = Duration::from_secs(5);
 
-/// How far a leader has come in passing its office on.
+/// How far a leader has come in passing its leadership on.
 #[derive(Clone, Copy)]
 pub(super) enum Transfer {
     /// None may begin before then.
@@ -38,13 +38,15 @@ pub(super) enum Transfer {
 impl Replica {
     /// Takes the next step, once a heartbeat.
     pub(super) fn transfer_when_due(&mut self, cx: &mut Context) {
-        let Some(office) = self.office.as_mut().filter(|office| office.is_established) else {
+        let Some(leader_state) =
+            self.leader_state.as_mut().filter(|leader_state| leader_state.is_established)
+        else {
             return;
         };
         if self.placement.contains(&cx.config.me) {
-            office.wanted_at = cx.now;
+            leader_state.wanted_at = cx.now;
         }
-        let next = match (office.transfer, self.successor(cx)) {
+        let next = match (leader_state.transfer, self.successor(cx)) {
             (Transfer::Begun { successor, at }, _) => self.press_transfer(cx, successor, at),
             (Transfer::Resting { until }, _) if cx.now < until => return,
             (_, None) => Transfer::Resting { until: cx.now },
@@ -61,7 +63,7 @@ impl Replica {
     /// Just after a commit, the successor has the longest before the next entry is due.
     pub(super) fn transfer_in_lull(&mut self, cx: &mut Context) {
         let Some(Transfer::Intended { successor, after }) =
-            self.office.as_ref().map(|it| it.transfer)
+            self.leader_state.as_ref().map(|it| it.transfer)
         else {
             return;
         };
@@ -98,13 +100,13 @@ impl Replica {
     }
 
     fn set_transfer(&mut self, transfer: Transfer) {
-        self.office.iter_mut().for_each(|office| office.transfer = transfer);
+        self.leader_state.iter_mut().for_each(|leader_state| leader_state.transfer = transfer);
     }
 
     /// The placement's first choice, or any of its choices if this server shouldn't or can't go on.
     fn successor(&self, cx: &Context) -> Option<ReplicaId> {
-        let Office { peers, wanted_at, .. } =
-            self.office.as_ref().filter(|_| !self.is_changing_voters())?;
+        let LeaderState { peers, wanted_at, .. } =
+            self.leader_state.as_ref().filter(|_| !self.is_changing_voters())?;
         let can_stay = cx.now - *wanted_at < WAIT_FOR_FIRST_CHOICE && !cx.is_disk_behind();
         let choices = match self.placement.first() {
             Some(first) if can_stay => usize::from(!cx.unready.contains(first)),

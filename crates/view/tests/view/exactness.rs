@@ -315,7 +315,7 @@ fn a_view_with_no_objects_gives_its_keys_up_once_it_has_no_viewers_and_then_work
     (1..100).for_each(|id| stage.put(id, east(0)));
     let mut client = stage.connect(AVATAR, 0, Set::default());
     (0..10).for_each(|_| stage.step([&mut client]));
-    (1..100).for_each(|id| _ = stage.remove(id));
+    (1..100).for_each(|id| stage.remove(id));
     (0..300).for_each(|_| stage.step([]));
     assert_eq!(stage.view.objects_from(0).count(), 99);
     stage.view.remove_viewer(client.viewer);

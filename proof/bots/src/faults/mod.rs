@@ -1,9 +1,9 @@
 //! Faults: those that a plan injects into a local cluster, and those that someone else did.
 
+mod injector;
 mod operator;
 mod plan;
 pub mod proxy;
-mod saboteur;
 
 use std::{
     fs,
@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use meridian_checker::{Excuse, Fault, Scope};
 use meridian_world::Moment;
 
-pub use self::{plan::FaultPlan, saboteur::Saboteur};
+pub use self::{injector::FaultInjector, plan::FaultPlan};
 use crate::clock::Clock;
 
 /// What was done to a cluster, as the checker must be told.

@@ -2,10 +2,10 @@
 
 mod backlog;
 mod bot;
+mod bot_group;
 mod eyes;
 mod lines;
 mod network;
-mod troupe;
 
 use std::{
     fs,
@@ -24,7 +24,7 @@ use meridian_protocol::frame::{Set, Skimmer};
 use meridian_world::Moment;
 
 pub(crate) use self::backlog::{Backlog, MAX_UNREAD};
-use self::troupe::Troupe;
+use self::bot_group::BotGroup;
 use crate::{
     clock::{Clock, after},
     link::{GREETING, Link, Order, Phase, Pulse, Role, Share, Totals, Word},
@@ -93,8 +93,8 @@ fn play(share: Share, clock: Clock, history: Option<&Path>, link: &mut Link) -> 
     };
     let totals = match share.role {
         Role::Meter => run(Metering::new(&share), clock, link),
-        Role::Witnesses => run(Troupe::<Set>::new(share, clock, recorder.clone())?, clock, link),
-        _ => run(Troupe::<Skimmer>::new(share, clock, recorder.clone())?, clock, link),
+        Role::Witnesses => run(BotGroup::<Set>::new(share, clock, recorder.clone())?, clock, link),
+        _ => run(BotGroup::<Skimmer>::new(share, clock, recorder.clone())?, clock, link),
     }?;
     if let Some(recorder) = recorder {
         recorder.finish()?;

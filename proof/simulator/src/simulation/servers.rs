@@ -213,7 +213,7 @@ impl Simulation<'_> {
             ("commands for a deposed owner", host.dropped_commands),
             ("packets relayed round a cut", host.relayed_packets),
             ("batches retried", front.gateway.retried_batches),
-            ("errands that missed their object", front.gateway.misses),
+            ("operations that missed their object", front.gateway.misses),
             ("clients: redirected", front.sessions.redirects),
             ("viewers: resumed on a new connection", front.sessions.resumes),
             ("viewers: held back by their floor", front.views.holdbacks),

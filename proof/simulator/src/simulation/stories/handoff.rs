@@ -94,8 +94,8 @@ fn progress(simulation: &Simulation, giant: ObjectId) -> Option<Progress> {
     if source.owned().any(|object| object.id == giant) {
         return Some(Progress { step: Step::Departure, is_committing: is_source_busy });
     }
-    let parcel = source.departed().find(|object| object.id == giant)?;
-    Some(if target.admitted(SOURCE) > parcel.departure?.sequence {
+    let handoff = source.departed().find(|object| object.id == giant)?;
+    Some(if target.admitted(SOURCE) > handoff.departure?.sequence {
         Progress { step: Step::Confirmation, is_committing: is_source_busy }
     } else {
         Progress { step: Step::Admission, is_committing: is_target_busy }

@@ -12,7 +12,7 @@ const MOST: usize = 128;
 
 /// It is drawn up when it is needed, and thrown away when it may have become untrue.
 #[derive(Debug, Default)]
-pub(crate) struct Landmarks(Option<List>);
+pub(crate) struct LargeObjects(Option<List>);
 
 #[derive(Debug)]
 pub(crate) struct List {
@@ -22,7 +22,7 @@ pub(crate) struct List {
     pub others_size_mm: u32,
 }
 
-impl Landmarks {
+impl LargeObjects {
     /// It must hear of every transition in its region.
     #[inline]
     pub fn note(&mut self, transition: &Transition<'_>) {

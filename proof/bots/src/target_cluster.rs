@@ -11,9 +11,9 @@ use crate::{Credentials, FaultPlan, faults::proxy::Proxy};
 
 /// Which servers to measure.
 #[derive(Clone, Debug)]
-pub enum Venue {
+pub enum TargetCluster {
     /// New ones, on this machine.
-    Local(LocalVenue),
+    Local(ClusterOptions),
     /// Those of a running cluster, whose world is the script's and is still empty.
     Joined {
         /// Objects are driven through these servers, so name them all.
@@ -29,7 +29,7 @@ pub enum Venue {
 
 /// How to start servers for one run.
 #[derive(Clone, Debug)]
-pub struct LocalVenue {
+pub struct ClusterOptions {
     /// How many.
     pub servers: usize,
     /// A new folder for their data and logs.
@@ -46,8 +46,8 @@ pub struct LocalVenue {
     pub faults: FaultPlan,
 }
 
-impl Venue {
-    /// What gets bots in, once a local venue has been opened as `cluster`.
+impl TargetCluster {
+    /// What gets bots in, once a local cluster has been opened as `cluster`.
     pub(crate) fn credentials(&self, cluster: Option<&LocalCluster>) -> Result<Credentials> {
         match (self, cluster.filter(|it| it.is_secure()).map(LocalCluster::keys)) {
             (Self::Joined { credentials, .. }, _) => Ok(credentials.clone()),
@@ -57,7 +57,7 @@ impl Venue {
     }
 }
 
-impl LocalVenue {
+impl ClusterOptions {
     /// Starts the servers, behind a proxy if the fault plan needs one.
     pub(crate) fn open(
         &self,

@@ -34,7 +34,7 @@ struct Outage {
     ways: Vec<Way>,
 }
 
-pub struct Saboteur {
+pub struct FaultInjector {
     clock: Clock,
     proxy: Option<Proxy>,
     steps: VecDeque<(Moment, Step)>,
@@ -53,7 +53,7 @@ pub struct Saboteur {
     injected: Injected,
 }
 
-impl Saboteur {
+impl FaultInjector {
     pub fn new(clock: Clock, proxy: Option<Proxy>, busiest_region: RegionId, seed: u64) -> Self {
         Self {
             clock,

@@ -1,4 +1,4 @@
-//! A leader's time in office: it takes proposals for as long as a majority answers it.
+//! A leader's term: it takes proposals for as long as a majority answers it.
 
 use std::mem;
 
@@ -17,7 +17,7 @@ use crate::{
     voters::{ReplicaId, Voters, is_majority},
 };
 
-pub(super) struct Office {
+pub(super) struct LeaderState {
     term: u64,
     /// Whether an entry of this term is committed, and the caller told.
     pub is_established: bool,
@@ -64,7 +64,7 @@ impl Peer {
     }
 }
 
-impl Office {
+impl LeaderState {
     pub fn note_committed(&mut self, size_bytes: usize) {
         self.uncommitted_bytes = self.uncommitted_bytes.saturating_sub(size_bytes);
     }
@@ -83,15 +83,17 @@ impl Office {
 
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
-        let office = self.office.as_mut().filter(|office| office.is_established);
-        let office = office.ok_or(ProposeError::NotLeader)?;
+        let leader_state =
+            self.leader_state.as_mut().filter(|leader_state| leader_state.is_established);
+        let leader_state = leader_state.ok_or(ProposeError::NotLeader)?;
         if self.raft.lead_transferee.is_some() {
             return Err(ProposeError::Transferring);
         }
-        if office.uncommitted_bytes >= cx.config.max_uncommitted_bytes || cx.is_disk_behind() {
+        if leader_state.uncommitted_bytes >= cx.config.max_uncommitted_bytes || cx.is_disk_behind()
+        {
             return Err(ProposeError::Full);
         }
-        office.uncommitted_bytes += entry.len();
+        leader_state.uncommitted_bytes += entry.len();
         if cx.config.has_bug(Bug::PublishBeforeCommit) {
             cx.events.push_back(Event::Committed { region: self.region, entry: entry.clone() });
         }
@@ -109,24 +111,28 @@ impl Replica {
         self.raft.bcast_append();
     }
 
-    /// Takes or leaves office, if the library has changed this replica's role.
+    /// Starts or stops leading, if the library has changed this replica's role.
     pub(super) fn follow_role(&mut self, cx: &mut Context) {
         let is_leader = self.raft.state == StateRole::Leader;
-        if self.office.as_ref().is_some_and(|office| !is_leader || office.term != self.raft.term) {
+        if self
+            .leader_state
+            .as_ref()
+            .is_some_and(|leader_state| !is_leader || leader_state.term != self.raft.term)
+        {
             self.step_down(cx);
-        } else if is_leader && self.office.is_none() {
-            self.take_office(cx, &Voters::from(self.voters()), None);
+        } else if is_leader && self.leader_state.is_none() {
+            self.start_leading(cx, &Voters::from(self.voters()), None);
         }
     }
 
-    pub(super) fn take_office(
+    pub(super) fn start_leading(
         &mut self,
         cx: &Context,
         voters: &[ReplicaId],
         reopening: Option<Reopening>,
     ) {
         self.search.end();
-        self.office = Some(Office {
+        self.leader_state = Some(LeaderState {
             term: self.raft.term,
             is_established: false,
             reopening,
@@ -141,28 +147,30 @@ impl Replica {
         self.seat_voters(cx, voters);
     }
 
-    /// Makes the office's peers the given voters, and such learners as aren't among them.
+    /// Makes the leader's peers the given voters, and such learners as aren't among them.
     pub(super) fn seat_voters(&mut self, cx: &Context, voters: &[ReplicaId]) {
         let (me, last_index) = (self.id(), self.log().last().index);
-        let Some(office) = &mut self.office else { return };
-        office.voters_since = last_index;
-        office.peers.retain(|peer| peer.goal.is_some() || voters.contains(&peer.id));
+        let Some(leader_state) = &mut self.leader_state else { return };
+        leader_state.voters_since = last_index;
+        leader_state.peers.retain(|peer| peer.goal.is_some() || voters.contains(&peer.id));
         for &voter in voters.iter().filter(|voter| **voter != me) {
-            match office.peers.iter_mut().find(|peer| peer.id == voter) {
+            match leader_state.peers.iter_mut().find(|peer| peer.id == voter) {
                 Some(peer) => peer.goal = None,
-                None => office.peers.push(Peer::new(voter, cx.now, None)),
+                None => leader_state.peers.push(Peer::new(voter, cx.now, None)),
             }
         }
     }
 
     pub(super) fn establish_when_committed(&mut self, cx: &mut Context) {
-        let Some(office) = self.office.as_mut().filter(|office| !office.is_established) else {
+        let Some(leader_state) =
+            self.leader_state.as_mut().filter(|leader_state| !leader_state.is_established)
+        else {
             return;
         };
         if self.raft.apply_to_current_term() {
-            office.is_established = true;
+            leader_state.is_established = true;
             cx.counters.leaderships += 1;
-            cx.counters.recoveries_completed += u64::from(office.reopening.take().is_some());
+            cx.counters.recoveries_completed += u64::from(leader_state.reopening.take().is_some());
             let was_handed_over = self.summoned_for == self.raft.term;
             let (region, lineage) = (self.region, self.header.lineage);
             cx.events.push_back(Event::Leading { region, was_handed_over, lineage });
@@ -170,7 +178,7 @@ impl Replica {
     }
 
     pub(super) fn step_down(&mut self, cx: &mut Context) {
-        if self.office.as_ref().is_some_and(|office| office.reopening.is_some()) {
+        if self.leader_state.as_ref().is_some_and(|leader_state| leader_state.reopening.is_some()) {
             // Its voters were never committed, so it must not stand for election among them.
             cx.counters.recoveries_abandoned += 1;
             self.save_log(cx);
@@ -179,13 +187,13 @@ impl Replica {
         if self.raft.state == StateRole::Leader {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
-        self.leave_office(cx);
+        self.stop_leading(cx);
         self.wait_for_election(cx);
     }
 
-    pub(super) fn leave_office(&mut self, cx: &mut Context) {
+    pub(super) fn stop_leading(&mut self, cx: &mut Context) {
         self.drop_learners(|_, _| true);
-        if self.office.take().is_some_and(|office| office.is_established) {
+        if self.leader_state.take().is_some_and(|leader_state| leader_state.is_established) {
             cx.events.push_back(Event::Deposed { region: self.region });
         }
     }
@@ -193,7 +201,8 @@ impl Replica {
     /// Takes a message of this leader's own term.
     pub(super) fn hear_follower(&mut self, cx: &Context, message: eraftpb::Message) {
         let from = ReplicaId(message.from);
-        let mut peers = self.office.iter_mut().flat_map(|office| &mut office.peers);
+        let mut peers =
+            self.leader_state.iter_mut().flat_map(|leader_state| &mut leader_state.peers);
         if let Some(peer) = peers.find(|peer| peer.id == from) {
             peer.heard_at = cx.now;
             // The library sends a lagging follower up to a megabyte for each answer to a heartbeat,
@@ -222,13 +231,15 @@ impl Replica {
             && self.voters().contains(&voter)
     }
 
-    pub(super) fn keep_office(&mut self, cx: &mut Context) {
-        let Some(office) = self.office.as_mut().filter(|office| cx.now >= office.next_beat) else {
+    pub(super) fn keep_leading(&mut self, cx: &mut Context) {
+        let Some(leader_state) =
+            self.leader_state.as_mut().filter(|leader_state| cx.now >= leader_state.next_beat)
+        else {
             return;
         };
         // All groups beat together, so that one packet to each server carries them all.
         let beat_us = cx.config.heartbeat.as_micros() as u64;
-        office.next_beat = Moment((cx.now.0 / beat_us + 1) * beat_us);
+        leader_state.next_beat = Moment((cx.now.0 / beat_us + 1) * beat_us);
         if self.has_quorum(cx) {
             self.review_peers(cx);
             self.invite_newcomers(cx);
@@ -242,18 +253,18 @@ impl Replica {
     }
 
     fn has_quorum(&self, cx: &Context) -> bool {
-        let Some(office) = &self.office else { return false };
-        let voters = || office.peers.iter().filter(|peer| peer.goal.is_none());
+        let Some(leader_state) = &self.leader_state else { return false };
+        let voters = || leader_state.peers.iter().filter(|peer| peer.goal.is_none());
         let is_present = |peer: &&Peer| !peer.is_gone(cx);
         let (present, all) = (voters().filter(is_present).count() + 1, voters().count() + 1);
-        if office.reopening.is_some() { present == all } else { is_majority(present, all) }
+        if leader_state.reopening.is_some() { present == all } else { is_majority(present, all) }
     }
 
     fn review_peers(&mut self, cx: &Context) {
         let last_index = self.log().last().index;
-        let Some(office) = &mut self.office else { return };
-        let mark = mem::replace(&mut office.last_index_at_beat, last_index);
-        for peer in &mut office.peers {
+        let Some(leader_state) = &mut self.leader_state else { return };
+        let mark = mem::replace(&mut leader_state.last_index_at_beat, last_index);
+        for peer in &mut leader_state.peers {
             let matched = self.raft.prs().get(peer.id.0).map_or(0, |progress| progress.matched);
             let keeps_up = matched >= mark && cx.now - peer.heard_at < cx.config.heartbeat * 2;
             (peer.has_answered_beat, peer.has_had_snapshot) = (false, false);

@@ -35,7 +35,7 @@ const KNOWN_SERVERS: usize = 4;
 /// One connection would take over a minute to read four million objects back.
 const SCANNERS: usize = 16;
 
-pub struct Troupe<E> {
+pub struct BotGroup<E> {
     share: Share,
     clock: Clock,
     schedule: Schedule,
@@ -58,7 +58,7 @@ pub struct Troupe<E> {
     has_begun_scan: bool,
 }
 
-impl<E: Eyes> Troupe<E> {
+impl<E: Eyes> BotGroup<E> {
     pub fn new(share: Share, clock: Clock, recorder: Option<Recorder>) -> Result<Self> {
         let tracks = &share.script.tracks;
         let guarded =
@@ -246,7 +246,7 @@ impl<E: Eyes> Troupe<E> {
     }
 }
 
-impl<E: Eyes> Work for Troupe<E> {
+impl<E: Eyes> Work for BotGroup<E> {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Start(start) => self.start = Some(start),

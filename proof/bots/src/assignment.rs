@@ -20,13 +20,13 @@ const LANES_FOR_RIVALS: usize = 3;
 type Actor<'a> = &'a [Track];
 
 /// A script's ids, by the role of the workers that will play them.
-pub struct Casting<'a> {
+pub struct Assignment<'a> {
     script: &'a Script,
     /// Each role, its actors, and how many workers it gets.
     roles: [(Role, Vec<Actor<'a>>, usize); 3],
 }
 
-impl<'a> Casting<'a> {
+impl<'a> Assignment<'a> {
     /// Casts for exactly `workers` workers, or for as many as the load needs.
     pub fn new(
         script: &'a Script,
@@ -175,8 +175,9 @@ mod tests {
     #[test]
     fn every_track_is_dealt_once_and_an_id_stays_with_one_worker() {
         let script = Recipe { scale: 0.05, ..Recipe::new(Workload::Churn) }.generate().unwrap();
-        let casting = Casting::new(&script, &Witnesses(50).choose(&script, 1), Some(9)).unwrap();
-        let shares = casting.shares(&["a".into(), "b".into()], |region| region.index() % 2);
+        let assignment =
+            Assignment::new(&script, &Witnesses(50).choose(&script, 1), Some(9)).unwrap();
+        let shares = assignment.shares(&["a".into(), "b".into()], |region| region.index() % 2);
         assert_eq!(shares.len(), 9);
 
         let (mut workers, mut dealt) = (HashMap::default(), Vec::new());
