@@ -168,9 +168,15 @@ impl Running {
     /// Does what `meridian recover` has asked of this server.
     fn follow_orders(&self) {
         let probe = self.server.probe();
-        for (region, revision) in self.membership.recoveries() {
-            let forced = probe.with_host(move |host| host.force_recovery(region, revision));
-            tracing::warn!(%region, ?forced, "an operator has ordered recovery from this copy");
+        let recoveries = self.membership.recoveries();
+        if !recoveries.is_empty() {
+            // All at once, so that the other regions hear of them together and take one census.
+            probe.with_host(move |host| {
+                for (region, revision) in recoveries {
+                    let forced = host.force_recovery(region, revision);
+                    tracing::warn!(%region, ?forced, "an operator has ordered recovery from this copy");
+                }
+            });
         }
         for KeptCopy { region, lineage, last_entry } in self.membership.dropped_copies() {
             let copy = meridian_replication::KeptCopy { region, lineage, last_entry };

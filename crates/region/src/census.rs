@@ -41,12 +41,32 @@ pub struct Affected {
     pub superseded: Vec<ObjectId>,
 }
 
+/// Whether a region has heard of recoveries since it entered its epoch.
+///
+/// A power cut has hundreds of regions recovered at once, and a census costs a message to every
+/// region. So a region stays in its epoch until the news has stopped coming. That is as safe as if
+/// the news had been slow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum News {
+    #[default]
+    None,
+    /// It has heard of one since its last report.
+    Fresh,
+    /// It has made a report since it last heard of one.
+    Settled,
+}
+
 /// One region's part in the censuses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Census {
     /// The newest lineage known of each region that was ever recovered by force. Each region
     /// announces its own, so all come to know the same.
     lineages: BTreeMap<RegionId, u64>,
+    /// Their sum.
+    newest_epoch: u64,
+    news: News,
+    /// As of the epoch that the region is in.
+    version_floor: Version,
     /// The regions that this home has yet to hear from in this epoch.
     awaited: BTreeSet<RegionId>,
     /// The newest doubtful record so far of each of this home's ids.
@@ -57,34 +77,49 @@ pub(crate) struct Census {
 }
 
 impl Census {
-    /// Rises with every forced recovery that this region hears of, by 2^31 at least.
-    pub fn epoch(&self) -> u64 {
-        self.lineages.values().fold(0, |sum, lineage| sum.saturating_add(*lineage))
+    /// The epoch that follows from all that this region has heard. Each forced recovery raises it
+    /// by 2^31 at least.
+    pub fn newest_epoch(&self) -> u64 {
+        self.newest_epoch
     }
 
     /// Above every version that a lost part of a log can have given out, unless one object had
     /// 4 billion changes since the recovery before. It is a multiple of 2^32.
     pub fn version_floor(&self) -> Version {
-        Version(self.lineages.values().max().map_or(0, |lineage| lineage >> 32 << 32))
+        self.version_floor
     }
 
     pub fn lineage_of(&self, region: RegionId) -> u64 {
         self.lineages.get(&region).copied().unwrap_or(0)
     }
 
-    /// Notes `region`'s lineage, and returns whether that begins a new epoch.
+    /// Notes `region`'s lineage, and returns whether that is news.
     pub fn learn(&mut self, region: RegionId, lineage: u64) -> bool {
-        let is_new = lineage > self.lineage_of(region);
-        if is_new {
-            self.lineages.insert(region, lineage);
+        let Some(rise @ 1..) = lineage.checked_sub(self.lineage_of(region)) else { return false };
+        self.lineages.insert(region, lineage);
+        (self.newest_epoch, self.news) = (self.newest_epoch.saturating_add(rise), News::Fresh);
+        true
+    }
+
+    pub fn news(&self) -> News {
+        self.news
+    }
+
+    /// Counts one of the owner's regular reports, and returns whether it is time to begin.
+    pub fn count_report(&mut self) -> bool {
+        let is_due = self.news == News::Settled;
+        if self.news == News::Fresh {
+            self.news = News::Settled;
         }
-        is_new
+        is_due
     }
 
     /// Starts to wait for all other regions. Doubtful records from an unfinished census stay.
     pub fn begin(&mut self, me: RegionId, land: &Land, has_lost_its_past: bool) {
         self.awaited = land.regions().filter(|&region| region != me).collect();
         self.is_incomplete |= has_lost_its_past;
+        self.news = News::None;
+        self.version_floor = Version(self.lineages.values().max().map_or(0, |it| it >> 32 << 32));
     }
 
     pub fn awaited(&self) -> &BTreeSet<RegionId> {

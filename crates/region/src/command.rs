@@ -75,7 +75,7 @@ pub enum Command {
         /// How many parcels it has ever admitted from here.
         admitted: u64,
     },
-    /// Tell homes where their objects went.
+    /// Tell homes where their objects went. After a forced recovery, this also paces the census.
     Report,
     /// Count one more round of silence against each avatar, and remove those past their grace.
     Sweep,

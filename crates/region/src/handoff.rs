@@ -39,7 +39,7 @@ pub struct Shipment {
     pub(crate) source: RegionId,
     /// The source's own, which is how others hear that it was recovered.
     pub(crate) lineage: u64,
-    epoch: u64,
+    pub(crate) epoch: u64,
     first: u64,
     parcels: Vec<Parcel>,
 }
@@ -83,6 +83,8 @@ pub(crate) struct Outbox {
     confirmed: BTreeMap<RegionId, u64>,
     /// Only targets with something waiting have a queue.
     waiting: BTreeMap<RegionId, VecDeque<Parcel>>,
+    /// How many of the waiting parcels are [`Parcel::Claims`].
+    claims: usize,
 }
 
 impl Outbox {
@@ -112,6 +114,7 @@ impl Outbox {
     }
 
     pub fn post(&mut self, target: RegionId, parcel: Parcel) {
+        self.claims += usize::from(matches!(parcel, Parcel::Claims(_)));
         self.waiting.entry(target).or_default().push_back(parcel);
     }
 
@@ -124,15 +127,20 @@ impl Outbox {
         let count = (admitted - self.confirmed(target)) as usize;
         self.confirmed.insert(target, admitted);
         let Some(queue) = self.waiting.get_mut(&target) else { return Vec::new() };
-        let done = queue.drain(..count).collect();
+        let done: Vec<_> = queue.drain(..count).collect();
+        self.claims -= done.iter().filter(|parcel| matches!(parcel, Parcel::Claims(_))).count();
         if queue.is_empty() {
             self.waiting.remove(&target);
         }
         done
     }
 
-    pub fn targets(&self) -> impl Iterator<Item = RegionId> {
-        self.waiting.keys().copied()
+    pub fn targets_from(&self, first: RegionId) -> impl Iterator<Item = RegionId> {
+        self.waiting.range(first..).map(|(target, _)| *target)
+    }
+
+    pub fn unconfirmed_claims(&self) -> usize {
+        self.claims
     }
 
     pub fn has_hints_for(&self, target: RegionId) -> bool {
@@ -185,9 +193,8 @@ impl Inbox {
         self.admitted.get(&source).copied().unwrap_or(self.epoch)
     }
 
-    /// Whether `shipment` was made in this inbox's epoch.
-    pub fn is_for(&self, shipment: &Shipment) -> bool {
-        shipment.epoch == self.epoch
+    pub fn epoch(&self) -> u64 {
+        self.epoch
     }
 
     /// Counts and returns the parcels of `shipment` that are next in line.
@@ -229,7 +236,7 @@ impl From<format1::Outbox> for Outbox {
     fn from(format1::Outbox { confirmed, waiting }: format1::Outbox) -> Self {
         let upgrade = |queue: VecDeque<_>| queue.into_iter().map(Parcel::from).collect();
         let waiting = waiting.into_iter().map(|(target, queue)| (target, upgrade(queue))).collect();
-        Self { epoch: 0, confirmed, waiting }
+        Self { epoch: 0, confirmed, waiting, claims: 0 }
     }
 }
 

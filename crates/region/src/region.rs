@@ -13,7 +13,7 @@ pub use self::snapshot::SnapshotPart;
 use crate::{
     Answer, Batch, Command, Contents, Departure, Effects, Entry, Errand, Request, Shipment,
     Transition,
-    census::Census,
+    census::{Census, News},
     format::Stored,
     format1,
     handoff::{Inbox, Outbox, Parcel},
@@ -94,11 +94,11 @@ impl Region {
                 Command::Serve(batch) => self.serve(batch, effects),
                 Command::Admit(shipment) => self.admit(shipment, effects),
                 Command::Confirm { target, admitted } => self.confirm(target, admitted),
-                Command::Report => self.report(),
+                Command::Report => self.report(effects),
                 Command::Sweep => self.sweep(effects),
                 Command::Collect => self.collect(),
                 Command::Pursue { batch, hops_left } => self.pursue(batch, hops_left, effects),
-                Command::Recover { lineage } => self.hear_of_recovery(self.id, lineage, effects),
+                Command::Recover { lineage } => self.recover(lineage, effects),
             }
         }
     }
@@ -236,8 +236,7 @@ impl Region {
     }
 
     fn admit(&mut self, shipment: Shipment, effects: &mut impl Effects) {
-        self.hear_of_recovery(shipment.source, shipment.lineage, effects);
-        if !self.inbox.is_for(&shipment) {
+        if !self.is_current(&shipment, effects) {
             // Whichever of the two is behind will hear of the recovery that it has missed.
             return;
         }
@@ -283,7 +282,10 @@ impl Region {
         }
     }
 
-    fn report(&mut self) {
+    fn report(&mut self, effects: &mut impl Effects) {
+        if self.census.count_report() {
+            self.enter_newest_epoch(false, effects);
+        }
         for home in self.homes_to_report_to().collect::<Vec<_>>() {
             let hints = self.whereabouts.take_report(home);
             if !hints.is_empty() {
@@ -367,7 +369,12 @@ impl Region {
 
     /// The regions for which parcels are waiting, each with how many it has confirmed so far.
     pub fn targets(&self) -> impl Iterator<Item = (RegionId, u64)> {
-        self.outbox.targets().map(|target| (target, self.outbox.confirmed(target)))
+        self.targets_from(RegionId(0))
+    }
+
+    /// Those from `first` on.
+    pub fn targets_from(&self, first: RegionId) -> impl Iterator<Item = (RegionId, u64)> {
+        self.outbox.targets_from(first).map(|target| (target, self.outbox.confirmed(target)))
     }
 
     /// The parcels waiting for `target`, from number `from` on.
@@ -382,7 +389,7 @@ impl Region {
 
     /// Whether a [`Command::Report`] would do anything.
     pub fn wants_report(&self) -> bool {
-        self.homes_to_report_to().next().is_some()
+        self.homes_to_report_to().next().is_some() || self.census.news() != News::None
     }
 
     /// Whether a [`Command::Sweep`] would do anything.

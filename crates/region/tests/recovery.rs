@@ -11,6 +11,13 @@ fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
     commit(&mut world[to.index()], &Command::Admit(shipment));
 }
 
+/// Has a region hear of the home's recovery, and act on it.
+fn announce(world: &mut [Region], to: RegionId) {
+    ship(world, HOME, to);
+    commit(&mut world[to.index()], &Command::Report);
+    ship(world, HOME, to);
+}
+
 fn ask(world: &mut [Region], region: RegionId, errand: Errand) -> Answer {
     commit(&mut world[region.index()], &batch(1, [errand])).answers.remove(0)
 }
@@ -23,7 +30,7 @@ fn recovered_home() -> Vec<Region> {
     serve(&mut world, 1, change(2, move_to(A)));
     world[HOME.index()] = old_copy;
     commit(&mut world[HOME.index()], &Command::Recover { lineage: 1 << 32 });
-    ship(&mut world, HOME, A);
+    announce(&mut world, A);
     world
 }
 
@@ -49,7 +56,7 @@ fn a_deletion_is_not_collected_while_an_old_record_could_still_undo_it() {
         let entry = Entry::encode(Stamp(half_minutes * 30_000_000), &Command::Collect.encode());
         world[HOME.index()].apply(&entry, &mut Unheard);
     }
-    ship(world, HOME, B);
+    announce(world, B);
     ship(world, B, HOME);
     assert_eq!(world[HOME.index()].affected().superseded, [CUP]);
     assert_eq!(ask(world, HOME, Errand::Read(CUP)), Answer::Read(None));

@@ -6,24 +6,36 @@ use meridian_world::{ObjectId, RegionId};
 
 use super::{Region, Unsettled};
 use crate::{
-    Affected, Contents, Effects,
-    census::Doubtful,
+    Affected, Contents, Effects, Shipment,
+    census::{Doubtful, News},
     handoff::{Inbox, Outbox, Parcel},
     whereabouts::Hint,
 };
 
 impl Region {
-    /// Takes word that `region`, which may be this one, was recovered by force as `lineage`.
-    pub(super) fn hear_of_recovery(
+    /// Takes word that this region's own log was recovered by force.
+    pub(super) fn recover(&mut self, lineage: u64, effects: &mut impl Effects) {
+        if self.census.learn(self.id, lineage) {
+            self.enter_newest_epoch(true, effects);
+        }
+    }
+
+    /// Notes its sender's lineage, and returns whether `shipment` belongs to this region's epoch.
+    pub(super) fn is_current(&mut self, shipment: &Shipment, effects: &mut impl Effects) -> bool {
+        self.census.learn(shipment.source, shipment.lineage);
+        if self.census.news() == News::Settled && shipment.epoch == self.census.newest_epoch() {
+            // The sender has heard the same, and has waited long enough for both.
+            self.enter_newest_epoch(false, effects);
+        }
+        shipment.epoch == self.epoch()
+    }
+
+    pub(super) fn enter_newest_epoch(
         &mut self,
-        region: RegionId,
-        lineage: u64,
+        has_lost_its_past: bool,
         effects: &mut impl Effects,
     ) {
-        if !self.census.learn(region, lineage) {
-            return;
-        }
-        let (epoch, has_lost_its_past) = (self.census.epoch(), region == self.id);
+        let epoch = self.census.newest_epoch();
         self.census.begin(self.id, &self.land, has_lost_its_past);
         // An id of which nothing is known here may have had versions in the part that is lost.
         self.horizon.cover(self.census.version_floor());
@@ -108,9 +120,14 @@ impl Region {
         self.census.lineage_of(self.id)
     }
 
-    /// Rises with each forced recovery, of any region, that this one hears of.
+    /// Rises with each forced recovery, of any region, once this one has acted on it.
     pub fn epoch(&self) -> u64 {
-        self.census.epoch()
+        self.inbox.epoch()
+    }
+
+    /// How many homes have yet to confirm that they have heard from this region in its epoch.
+    pub fn unconfirmed_claims(&self) -> usize {
+        self.outbox.unconfirmed_claims()
     }
 
     /// The regions that this one must still hear from, since the last forced recovery.
