@@ -41,10 +41,10 @@ they stand for, so a retry of a lost change is made again, which is right.
 
 | design | runs that failed, of 288 with a forced recovery |
 | --- | --- |
-| A restored object keeps its version, and every object's *next* version leaps | 15 |
-| **An object leaps as it is restored** | 0 |
+| A restored object keeps its version, and every object's *next* version leaps (57a6733) | 12 |
+| **An object leaps as it is restored** (bd1eaf0) | 0 |
 
-The first is in the commit "After a forced recovery, the regions take a census of their records". It fails because a
+The first fails because a
 client that changes server names a version that it has *at least*, and the server sends only what has changed since. If the
 client holds a lost version, it keeps that state or its data for good. It also shows viewers an older version after a newer one.
 
@@ -53,7 +53,7 @@ client holds a lost version, it keeps that state or its data for good. It also s
 `region/src/census.rs` describes the steps. In short:
 
 1. The new owner's first entry tells the region that it was recovered. It sends no handoff before then.
-2. Each shipment names its sender's lineage, so every region hears of it, and enters a new epoch. Shipments
+2. Each shipment names its sender's lineage, so every region hears of it, and enters a new epoch a second or two later. Shipments
    are admitted only within one epoch, so no record is on its way while the regions are counted.
 3. Each region tells each home which records it holds. The recovered region's records, and any that were in an
    outbox, are doubtful, and go to their homes.
@@ -68,16 +68,28 @@ counter. But a recovered region's counter has gone back too, so it could join an
 ## Evidence
 
 - **The model** (`region/tests/recovery_model.rs`) puts a region back to any earlier state, with every message ever sent deliverable
-  at any later time. It tries all 19,321 and 19,585 states of two stories with two regions and one recovery. With three regions and three
-  recoveries it takes random walks: 150 in each test run, and it passed 20,000 with `WALKS=20000`. With the census left out, it finds two owners,
+  at any later time. It tries all 41,455 and 41,743 states of two stories with two regions and one recovery. With three regions and three
+  recoveries it takes random walks: 150 in each test run, and it passed 10,000 with `WALKS=10000`. With the census left out, it finds two owners,
   a version made twice, and a later change lost.
 - **The simulator** has forced recovery in half of the storms from seed 100,000,000 on. Earlier seeds draw what they always did.
-  `simulate 100000000 --count 20000` passed. It forced 29,826 recoveries in 5,624 runs, which accepted 5.6 million changes afterwards.
+  `simulate 100040000 --count 12000` passed. It forced 18,011 recoveries in 3,438 runs, which accepted 3.5 million changes afterwards. Before the census
+  was paced, the 32,000 seeds from 100000000 passed too. With the census switched off, 8 of the 100 seeds that the tests run fail.
   The usual checker traces one chain of versions for each object, which a loss breaks. So these runs have a smaller one,
   `checker/src/truth/recovered.rs`, which judges no deadlines.
 
+- **At full size**, on real processes. Eight servers held 100,000 objects, all were killed, and seven were started again. The table gives the time that
+  `recover --if-safe` then took, in a debug build on a busy machine. Whenever it finished, `export` found every object.
+
+  | regions (stopped) | a census for each recovery heard of | one when the news has stopped | that, and 8 regions at a time |
+  | --- | --- | --- | --- |
+  | 64 (24) | 7.6 s | not run | 7.6 s |
+  | 1,024 (384) | gave up after 82 s | gave up | 10.2, 12.8 and 12.8 s |
+
 ## Wrong guesses
 
+- A census seemed cheap, since regions already report to all homes. But with 1,024 regions it is a million messages, and it began again for each of the 384 recoveries.
+  Waiting for the news to stop was not enough. An owner looked through its whole outbox after every entry, which kept the hosts so busy that they lost touch with
+  each other. In a census it now looks at eight targets every 20 ms.
 - Leaping only at the next change looked gentler, and passed the one older test of forced recovery as it stood. The simulator's viewers showed that it was wrong.
   That test [had to change](test-changes.md#forced-recovery).
 - The model's lineages were 1, 2 and 3 at first, with no random part. Its 481st walk lost an object, because one region's epoch was 1 + 2 and another's was 3.
@@ -91,4 +103,5 @@ counter. But a recovered region's counter has gone back too, so it could join an
   lost two servers of three stopped, which is what the operator is trying to end.
 - If the missing servers are in fact running, out of the operator's sight, what they acknowledge is lost when they are heard again.
 - An id is listed as gone only if its home remembers it.
-- A census costs a message for each pair of regions, and starts again with each recovery that is heard of. It has not been run with 1,024 regions.
+- A census costs a message for each pair of regions. While it is sent, which takes about 3 s with 1,024 regions, handoffs wait their turn among those messages.
+  It has not been run under a heavy load.

@@ -85,7 +85,7 @@ later versions. In that one, a viewer would be sent an older version after a new
 [could keep the lost state for good](forced-recovery.md#options). So a restored object's version now leaps by a multiple of 2^32, and the test failed.
 
 The test now asks that the version's lower 32 bits be the old version, that the upper ones have leapt, and that the pose be that of the old version. So it still fails
-if a single change is lost. Its faults, timing and workload are the same. The commit is "The test of recovery from one survivor expects the version to leap".
+if a single change is lost. Its faults, timing and workload are the same. The commit is 1707ba5.
 **A second reader has yet to check it.**
 
 ## Wrong guesses
