@@ -10,6 +10,7 @@
 //! it, or until it has been read by id.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
@@ -196,7 +197,7 @@ impl<K: Copy> Merge<K> {
         let (id, version, pose, data, departure) = match e {
             Event::Gone(id, last) => return self.take_gone(now, (id, last), page.stamp, scene),
             Event::Present { id, version, pose, data, departure } => {
-                (id, version, pose, data, departure)
+                (id, version, pose, data.map(Cow::into_owned), departure)
             }
         };
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
@@ -216,7 +217,6 @@ impl<K: Copy> Merge<K> {
             if stamp < known.stamp || (data.is_none() && known.teller != page.region) {
                 return;
             }
-            let data = data.map(Data::from);
             if let Some(key) = known.key {
                 scene.update(key, version, pose, data, source);
             } else if let Some((old, Wait { floor, .. })) = self.withheld.remove(id) {
@@ -241,7 +241,7 @@ impl<K: Copy> Merge<K> {
                 Some(&Grave::By(gone)) => self.floor.max(gone),
                 _ => self.floor,
             };
-            let object = Object { id, version, pose, data: data.into() };
+            let object = Object { id, version, pose, data };
             if stamp >= floor {
                 told.key = Some(scene.insert(object, source));
             } else {

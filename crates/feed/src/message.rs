@@ -1,8 +1,10 @@
 //! What mirrors and publishers say to each other.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
-use meridian_world::{Land, MAX_DATA_BYTES, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{Data, Land, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation};
@@ -102,14 +104,14 @@ pub(crate) enum PageKind {
     Continued(Stamp),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Event<'a> {
     Present {
         id: ObjectId,
         version: Version,
         pose: Pose,
         /// Left out if this region's feed has already carried it.
-        data: Option<&'a [u8]>,
+        data: Option<Cow<'a, Data>>,
         departure: Option<Departure>,
     },
     /// Deleted, or out of reach, as of this version.
@@ -123,7 +125,7 @@ impl<'a> Event<'a> {
         match after.filter(|_| reaches) {
             None => Self::Gone(id, Observation { version, pose: after.map(|(pose, _)| pose) }),
             Some((pose, data)) => {
-                let data = (sets_data || !reached).then_some(&**data);
+                let data = (sets_data || !reached).then_some(Cow::Borrowed(data));
                 Self::Present { id, version, pose, data, departure }
             }
         }
@@ -139,7 +141,7 @@ impl<'a> Event<'a> {
             Self::Gone(_, last) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {
                 pose.fits(land)
-                    && data.is_none_or(|data| data.len() <= MAX_DATA_BYTES)
+                    && data.as_ref().is_none_or(|data| data.fits())
                     && departure.is_none_or(|departure| land.has(departure.target))
             }
         }

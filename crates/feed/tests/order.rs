@@ -157,9 +157,11 @@ impl Run {
         let edit = match self.random.random_range(0..8) {
             0 => Edit::Delete,
             1 | 2 => Edit::Create(Pose { place, size_mm, ..Pose::default() }, data),
-            3 => {
-                Edit::Update(Patch { size_mm: Some(size_mm), data: Some(data), ..Patch::default() })
-            }
+            3 => Edit::Update(Patch {
+                size_mm: Some(size_mm),
+                data: Some(data.bytes().clone()),
+                ..Patch::default()
+            }),
             _ => Edit::Update(Patch { place: Some(place), ..Patch::default() }),
         };
         let id = ObjectId(self.random.random_range(1..=IDS));

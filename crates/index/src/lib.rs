@@ -53,7 +53,7 @@ pub use edges::Edge;
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
 pub use index::{Index, LOTS};
-pub use lanes::prefetch;
+pub use lanes::{prefetch, prefetch_at};
 pub use mask::{Mask, Slot};
 pub use rank::Order;
 

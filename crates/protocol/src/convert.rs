@@ -1,8 +1,8 @@
 //! Between the world's types and the schema's.
 
 use meridian_world::{
-    Change, Edit, Land, Object, ObjectId, Outcome, Patch, Place, Pose, Refusal, Rotation, Version,
-    World,
+    Change, Data, Edit, Extras, ExtrasPatch, Land, Object, ObjectId, Outcome, Patch, Place, Pose,
+    Refusal, Rotation, Version, World,
 };
 
 use crate::{
@@ -36,6 +36,7 @@ impl From<wire::Rotation> for Rotation {
 
 impl From<&Object> for wire::Object {
     fn from(object: &Object) -> Self {
+        let extras = object.data.extras();
         Self {
             id: object.id.0,
             version: object.version.0,
@@ -43,6 +44,7 @@ impl From<&Object> for wire::Object {
             size_mm: object.pose.size_mm,
             rotation: Some(object.pose.rotation.into()),
             data: object.data.to_vec(),
+            is_avatar: extras.is_avatar,
         }
     }
 }
@@ -54,7 +56,8 @@ impl From<wire::Object> for Object {
             size_mm: object.size_mm,
             rotation: object.rotation.unwrap_or_default().into(),
         };
-        let data = object.data.as_slice().into();
+        let extras = Extras { is_avatar: object.is_avatar };
+        let data = Data::from(&object.data[..]).with_extras(extras);
         Self { id: ObjectId(object.id), version: Version(object.version), pose, data }
     }
 }
@@ -118,12 +121,17 @@ impl TryFrom<wire::Change> for Change {
             size_mm: change.size_mm,
             rotation: change.rotation.map(Into::into),
             data: change.data.as_deref().map(Into::into),
+            extras: ExtrasPatch {}.boxed(),
         };
-        let whole = |patch: Patch, edit: fn(_, _) -> Edit| match (patch.place, patch.size_mm) {
-            (Some(_), Some(_)) => {
-                Ok(edit(patch.applied_to(Pose::default()), patch.data.unwrap_or_default()))
+        let whole = |patch: Patch, edit: fn(_, _) -> Edit| {
+            if patch.place.is_none() || patch.size_mm.is_none() {
+                return Err("a creation or a login needs a place and a size");
             }
-            _ => Err("a creation or a login needs a place and a size"),
+            let pose = patch.applied_to(Pose::default());
+            let mut data = Data::from(patch.data.unwrap_or_default());
+            // Whatever is wrong with them is refused later, when the whole change is validated.
+            patch.extras.inspect(|it| data.edit_extras(|extras| _ = it.apply_to(extras)));
+            Ok(edit(pose, data))
         };
         let edit = match Verb::try_from(change.verb).map_err(|_| "a change's verb is unknown")? {
             Verb::Update => Edit::Update(patch),

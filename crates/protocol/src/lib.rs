@@ -3,11 +3,13 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod convert;
+mod features;
 pub mod frame;
 #[cfg(test)]
 mod fuzz;
 mod message;
 
+pub use features::Features;
 pub use message::{Malformed, join_notice, split_message};
 
 /// The version of the protocol that this crate speaks.

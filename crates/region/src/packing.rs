@@ -55,7 +55,8 @@ impl Move {
         let Change { id, edit: Edit::Update(ref patch), expected: None } = *change else {
             return None;
         };
-        let Patch { place: Some(place), size_mm, rotation, data: None } = *patch else {
+        let Patch { place: Some(place), size_mm, rotation, data: None, extras: None } = *patch
+        else {
             return None;
         };
         Some(Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar })
@@ -64,7 +65,8 @@ impl Move {
     #[inline]
     fn into_operation(self) -> Operation {
         let Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar } = self;
-        let edit = Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None });
+        let edit =
+            Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None, extras: None });
         let change = Change { id, edit, expected: None };
         Operation::Change {
             change,

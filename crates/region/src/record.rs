@@ -1,8 +1,8 @@
 //! All that is known of one id, and how a change alters it.
 
 use meridian_world::{
-    Change, Data, Edit, Land, MAX_DATA_BYTES, Object, ObjectId, Outcome, Place, Pose, Refusal,
-    RegionId, Stamp, Version,
+    Change, Data, Edit, Land, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId, Stamp,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,13 @@ pub(crate) struct Login {
     pub silent_sweeps: u8,
 }
 
+impl Body {
+    fn new(pose: Pose, mut data: Data, login: Option<Login>) -> Self {
+        data.edit_extras(|extras| extras.is_avatar = login.is_some());
+        Self { pose, data, login }
+    }
+}
+
 impl Record {
     /// The region in which this record belongs.
     pub fn residence(&self, id: ObjectId, land: &Land) -> RegionId {
@@ -39,7 +46,7 @@ impl Record {
     }
 
     pub fn fits(&self, land: &Land) -> bool {
-        let fits = |body: &Body| body.pose.fits(land) && body.data.len() <= MAX_DATA_BYTES;
+        let fits = |body: &Body| body.pose.fits(land) && body.data.fits();
         self.body.iter().all(fits) && self.gait.iter().all(|gait| land.contains(gait.place))
     }
 
@@ -90,18 +97,16 @@ impl Record {
         }
         match (&change.edit, &mut self.body) {
             (Edit::Create(pose, data), None) => {
-                self.body = Some(Body { pose: *pose, data: data.clone(), login: None });
+                self.body = Some(Body::new(*pose, data.clone(), None));
             }
             (Edit::Login(pose, data), None | Some(Body { login: Some(_), .. })) => {
                 let login = Some(Login { writer, silent_sweeps: 0 });
-                self.body = Some(Body { pose: *pose, data: data.clone(), login });
+                self.body = Some(Body::new(*pose, data.clone(), login));
             }
             (Edit::Create(..) | Edit::Login(..), Some(_)) => return Err(Refusal::DuplicateId),
             (Edit::Update(patch), Some(body)) => {
+                patch.apply_to_data(&mut body.data)?;
                 body.pose = patch.applied_to(body.pose);
-                if let Some(data) = &patch.data {
-                    body.data = data.clone();
-                }
             }
             (Edit::Update(_) | Edit::Delete, _) => self.body = None,
         }
@@ -143,7 +148,7 @@ impl From<format1::Record> for Record {
     fn from(old: format1::Record) -> Self {
         let body = old.body.map(|format1::Body { pose, data, login }| {
             let login = login.map(|(writer, silent_sweeps)| Login { writer, silent_sweeps });
-            Body { pose, data, login }
+            Body::new(pose, data.into(), login)
         });
         let gait = old.gait.map(|gait| Box::new(gait.into()));
         Self { version: old.version, body, receipts: old.receipts.into(), gait }

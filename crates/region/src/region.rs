@@ -190,7 +190,7 @@ impl Region {
         if let Some(outcome) = record.receipts.recall(writer, sequence, Batch::born(sent, age_ms)) {
             return Answer::Changed(outcome, record.residence(id, &self.land));
         }
-        let (before, sets_data) = (record.pose(), change.edit.data().is_some());
+        let (before, sets_data) = (record.pose(), change.edit.sets_data());
         let outcome = match is_over_limit {
             true => Err(Refusal::OverLimit),
             false => record.change(

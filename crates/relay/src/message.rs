@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meridian_gateway::ConnectionId;
 use meridian_region::WriterId;
-use meridian_view::{HeldSet, Known, Observation};
+use meridian_view::{Features, HeldSet, Known, Observation};
 use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,8 @@ pub struct Terms {
     pub budget_bytes_per_s: u32,
     /// The steps from one of its frames to the next.
     pub steps_per_tick: u32,
+    /// The optional parts of the protocol that it understands.
+    pub features: Features,
 }
 
 /// From a view to its session.

@@ -3,7 +3,7 @@
 use meridian_balancer::OverloadLevel;
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
-    PROTOCOL,
+    Features, PROTOCOL,
     wire::{self, Notice, close::Reason},
 };
 use meridian_region::WriterId;
@@ -62,19 +62,20 @@ pub(crate) fn welcome(
         return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));
     }
 
+    let features = Features::known(hello.features);
     notice.servers = cx.urls(cx.balancer.fallbacks());
     notice.welcome = Some(wire::Welcome {
         ticket: shared.signer.sign_ticket(Ticket { bearer: Some(bearer), ..ticket }),
         world: Some((&cx.map.world).into()),
         window: who.window(),
         copies: cx.map.copies() as u32,
-        features: 0,
+        features: features.bits(),
     });
     let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
     let mut viewing = avatar.map(|avatar| {
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
-        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip);
+        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, features);
         viewing.fit_tick(&shared.view);
         viewing
     });

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use meridian_gateway::{ConnectionId, Subject};
-use meridian_protocol::wire::{self, close::Reason};
+use meridian_protocol::{
+    Features,
+    wire::{self, close::Reason},
+};
 use meridian_region::{Operation, WriterId};
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ToView, ViewId};
 use meridian_view::{Config, HeldSet, Observation};
@@ -44,9 +47,17 @@ impl Viewing {
         (connection, writer): (ConnectionId, WriterId),
         avatar: Avatar,
         round_trip: RoundTrip,
+        features: Features,
     ) -> Self {
         let link = ViewLink::Unwatched { until: now + HANDSHAKE };
-        Self { connection, writer, avatar, round_trip, link, terms: Terms::default() }
+        Self {
+            connection,
+            writer,
+            avatar,
+            round_trip,
+            link,
+            terms: Terms { features, ..Terms::default() },
+        }
     }
 
     pub fn link(&self) -> &ViewLink {

@@ -140,6 +140,7 @@ impl HostedView {
     ) -> bool {
         (self.credit, self.is_rationed) = (credit, is_overloaded);
         self.steps_per_tick = terms.steps_per_tick.clamp(1, config.steps_per_tick);
+        self.viewer.set_features(terms.features);
         self.viewer.set_steps_per_tick(self.steps_per_tick);
         self.viewer.set_budget(match terms.budget_bytes_per_s {
             0 | OVERLOADED_BUDGET_BYTES_PER_S.. if is_overloaded => OVERLOADED_BUDGET_BYTES_PER_S,

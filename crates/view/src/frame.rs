@@ -199,7 +199,7 @@ impl View {
             carry,
         });
         let enters = moves.enters.iter().zip(self.objects.entries_with_data(&moves.enters));
-        let mut writer = Writer::new(out, avatar.version)
+        let mut writer = Writer::new(out, avatar.version, viewer.features)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
             .rebinds(rebinds)

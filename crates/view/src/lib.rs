@@ -28,6 +28,7 @@ pub use held::{DigestKey, HeldSet, Known};
 pub use inspection::Prospect;
 pub use meridian_feed::{Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};
+pub use meridian_protocol::Features;
 pub use readings::Reading;
 pub use view::View;
 pub use viewer::Viewer;

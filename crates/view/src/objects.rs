@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use meridian_feed::Observation;
-use meridian_index::prefetch;
+use meridian_index::{prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
 use meridian_world::{Data, HashMap, Object, ObjectId, Pose, Version};
 
@@ -14,6 +14,8 @@ use crate::{Key, Source, Step, records::History};
 pub(crate) const LINGER: Step = 256;
 /// How far ahead of their use entries are fetched.
 const AHEAD: usize = 16;
+/// A blob's count and length, and a few dozen bytes.
+const USUAL_BLOB_BYTES: usize = 48;
 
 /// An object, in two cache lines.
 #[derive(Debug)]
@@ -25,6 +27,8 @@ pub(crate) struct Entry {
     /// Its data has been as it is since this version, if not before.
     pub data_version: Version,
 }
+
+const _: () = assert!(size_of::<Entry>() == 128);
 
 /// When a key was given to its object, and when that was removed, if it has been.
 #[derive(Clone, Copy, Debug)]
@@ -108,7 +112,9 @@ impl Objects {
     /// The same, with their data fetched too, as soon as the entries have come to say where it is.
     #[inline]
     pub fn entries_with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
-        let prefetch_data = |&key: &Key| prefetch(&*self.entry(key).object.data);
+        let prefetch_data = |&key: &Key| {
+            prefetch_at(self.entry(key).object.data.bytes().address(), USUAL_BLOB_BYTES)
+        };
         keys.iter().take(AHEAD / 2).for_each(prefetch_data);
         self.entries(keys, |&key| key).enumerate().map(move |(at, entry)| {
             keys.get(at + AHEAD / 2).into_iter().for_each(prefetch_data);

@@ -8,7 +8,7 @@ use meridian_world::{
 };
 
 use crate::{
-    Config, DigestKey, HeldSet, Key, Known, Reading, Source, Step, Viewer,
+    Config, DigestKey, Features, HeldSet, Key, Known, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds},
     objects::{LINGER, Objects},
     ration::{Delays, Ration},
@@ -142,6 +142,7 @@ impl View {
             avatar,
             avatar_key: None,
             avatar_slot: 0,
+            features: Features::ALL,
             admission: Admission::new(held, self.now),
             ration: Ration::new(self.config, 0, self.now),
             digest: self.digest_key.digest(held),

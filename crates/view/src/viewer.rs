@@ -3,7 +3,7 @@
 use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
-use crate::{Key, Step, admission::Admission, ration::Ration, stagger::Turn};
+use crate::{Features, Key, Step, admission::Admission, ration::Ration, stagger::Turn};
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
 #[derive(Debug)]
@@ -12,6 +12,7 @@ pub struct Viewer {
     /// Where the avatar was last found, in the mirror and in the eye's list.
     pub(crate) avatar_key: Option<Key>,
     pub(crate) avatar_slot: Slot,
+    pub(crate) features: Features,
     pub(crate) admission: Admission,
     pub(crate) ration: Ration,
     /// Of the ids that the client holds.
@@ -55,6 +56,11 @@ impl Viewer {
     pub fn prefetch(&self) {
         [self.eye.seen(), &self.owed].into_iter().for_each(Mask::prefetch);
         self.ration.prefetch();
+    }
+
+    /// Says which optional parts of frames its client understands. At first that is all of them.
+    pub fn set_features(&mut self, features: Features) {
+        self.features = features;
     }
 
     /// Lowers the budget. 0, or anything above the default, means the default.

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Data, Land, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Place, Pose, Rotation, Version};
+use crate::{
+    Blob, Data, ExtrasPatch, Land, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Place, Pose, Rotation,
+    Version,
+};
 
 /// One request to alter one object.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,8 +40,10 @@ pub struct Patch {
     pub size_mm: Option<u32>,
     /// A new rotation.
     pub rotation: Option<Rotation>,
-    /// New data.
-    pub data: Option<Data>,
+    /// New opaque bytes.
+    pub data: Option<Blob>,
+    /// Changes to the extras.
+    pub extras: Option<Box<ExtrasPatch>>,
 }
 
 impl Patch {
@@ -50,6 +55,20 @@ impl Patch {
             size_mm: self.size_mm.unwrap_or(pose.size_mm),
             rotation: self.rotation.unwrap_or(pose.rotation),
         }
+    }
+
+    /// Sets this patch's bytes and extras in `data`, or refuses and changes nothing.
+    #[inline]
+    pub fn apply_to_data(&self, data: &mut Data) -> Result<(), Refusal> {
+        if let Some(patch) = &self.extras {
+            let mut extras = data.extras().clone();
+            patch.apply_to(&mut extras)?;
+            *data = data.clone().with_extras(extras);
+        }
+        if let Some(bytes) = &self.data {
+            data.set_bytes(bytes.clone());
+        }
+        Ok(())
     }
 }
 
@@ -72,12 +91,26 @@ impl Edit {
         }
     }
 
-    /// The data that this edit sets, if it sets any.
-    pub fn data(&self) -> Option<&Data> {
+    /// The opaque bytes that this edit sets, if it sets any.
+    pub fn data(&self) -> Option<&Blob> {
         match self {
-            Self::Create(_, data) | Self::Login(_, data) => Some(data),
+            Self::Create(_, data) | Self::Login(_, data) => Some(data.bytes()),
             Self::Update(patch) => patch.data.as_ref(),
             Self::Delete => None,
+        }
+    }
+
+    /// Whether it sets the opaque bytes or any extras.
+    #[inline]
+    pub fn sets_data(&self) -> bool {
+        self.data().is_some() || matches!(self, Self::Update(Patch { extras: Some(_), .. }))
+    }
+
+    fn validate_extras(&self) -> Result<(), Refusal> {
+        match self {
+            Self::Create(_, data) | Self::Login(_, data) => data.extras().validate(),
+            Self::Update(Patch { extras: Some(patch), .. }) => patch.validate(),
+            Self::Update(_) | Self::Delete => Ok(()),
         }
     }
 }
@@ -94,7 +127,7 @@ impl Change {
         } else if self.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
             Err(Refusal::DataTooLong)
         } else {
-            Ok(())
+            self.edit.validate_extras()
         }
     }
 }

@@ -6,6 +6,8 @@
 
 mod change;
 mod config;
+mod data;
+mod extras;
 #[cfg(test)]
 mod fuzz;
 mod land;
@@ -18,8 +20,10 @@ mod workers;
 
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
+pub use data::{Blob, Data, MAX_DATA_BYTES};
+pub use extras::{Extras, ExtrasPatch};
 pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
-pub use object::{Data, MAX_DATA_BYTES, MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
+pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
 pub use place::{Area, Place};
 pub use rule::{Sight, Threshold, ThresholdError};
 pub use time::{Moment, Stamp};

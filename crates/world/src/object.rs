@@ -1,15 +1,11 @@
 //! What an object is.
 
-use std::{ops::Deref, sync::Arc};
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Land, Place, number};
+use crate::{Data, Land, Place, number};
 
 /// The largest legal size. The smallest is 1 mm.
 pub const MAX_SIZE_MM: u32 = 500_000;
-/// The most opaque data that one object may carry.
-pub const MAX_DATA_BYTES: usize = 1024;
 
 number! {
     /// An object's name, chosen by the client that creates it.
@@ -63,31 +59,6 @@ impl Pose {
     }
 }
 
-/// Bytes that mean something only to the game. Cheap to clone.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
-pub struct Data(Arc<[u8]>);
-
-impl Serialize for Data {
-    /// In one piece. The derived code would go byte by byte.
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
-    }
-}
-
-impl From<&[u8]> for Data {
-    fn from(bytes: &[u8]) -> Self {
-        Self(bytes.into())
-    }
-}
-
-impl Deref for Data {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
 /// One version of one object.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Object {
@@ -97,6 +68,6 @@ pub struct Object {
     pub version: Version,
     /// Its place, size and rotation.
     pub pose: Pose,
-    /// Its opaque data.
+    /// Its opaque bytes and its extras.
     pub data: Data,
 }

@@ -112,11 +112,12 @@ impl Iterator for Changes {
                 place: Some(pose.place),
                 size_mm: Some(pose.size_mm),
                 rotation: Some(pose.rotation),
-                data: None,
+                ..Patch::default()
             }),
-            (Step::Rewrite { bytes }, _) => {
-                Edit::Update(Patch { data: Some(data(id, t_ms, bytes)), ..Patch::default() })
-            }
+            (Step::Rewrite { bytes }, _) => Edit::Update(Patch {
+                data: Some(data(id, t_ms, bytes).bytes().clone()),
+                ..Patch::default()
+            }),
             (Step::Leave, _) => Edit::Delete,
         };
         self.done += 1;

@@ -40,7 +40,7 @@ impl<S: Holder> Session<S> {
             avatar: self.config.avatar.map_or(0, |(avatar, _)| avatar.0),
             near: self.config.avatar.map(|(_, near)| near.into()),
             transfer: self.transfer.iter().flat_map(Transfer::key).copied().collect(),
-            features: 0,
+            features: meridian_protocol::Features::ALL.bits(),
         };
         self.actions.push_back(request(id, Kind::Hello(hello)));
         if let Some(transfer) = &mut self.transfer {

@@ -1,5 +1,7 @@
 //! What a mirror makes of pages.
 
+use std::borrow::Cow;
+
 use meridian_region::Departure;
 use meridian_world::*;
 
@@ -71,12 +73,18 @@ fn page(region: u32, stamp: u64, kind: PageKind, events: &[Event]) -> Page {
 }
 
 fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
-    Event::Present { id: ObjectId(7), version: Version(1), pose, data: Some(data), departure }
+    Event::Present {
+        id: ObjectId(7),
+        version: Version(1),
+        pose,
+        data: Some(Cow::Owned(data.into())),
+        departure,
+    }
 }
 
 fn present(id: u64, version: u64) -> Event<'static> {
     let (id, version) = (ObjectId(id), Version(version));
-    Event::Present { id, version, pose: POSE, data: Some(&[]), departure: None }
+    Event::Present { id, version, pose: POSE, data: Some(Cow::default()), departure: None }
 }
 
 fn deleted(id: u64, version: u64) -> Event<'static> {

@@ -46,6 +46,16 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// The same for the first `bytes` at `start`, which are at most a cache line's worth.
+#[inline]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "it does nothing"))]
+pub fn prefetch_at(start: *const u8, bytes: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for at in [0, bytes - 1] {
+        x86::prefetch(start.wrapping_add(at).cast());
+    }
+}
+
 /// An instruction set, with the few operations that `pulp` lacks, here as plain loops.
 pub(crate) trait Lanes: Simd {
     /// One bit for each lane in which `left <= right`.

@@ -1,6 +1,8 @@
 //! The numbers and groups of numbers that frames are made of.
 
-use meridian_world::{MAX_DATA_BYTES, Place, Pose, Rotation, Version};
+use meridian_world::{Place, Pose, Rotation, Version};
+
+use super::extras::Outgoing;
 
 /// What is wrong with a frame. It becomes a [`crate::Malformed`] off the hot path.
 pub(super) type Problem = &'static str;
@@ -61,18 +63,14 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub fn data(&mut self) -> Result<&'a [u8], Problem> {
-        let length = self.varint32()? as usize;
-        if length > MAX_DATA_BYTES {
-            return Err("an object in a frame has over 1,024 bytes of data");
-        }
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8], Problem> {
         self.0.split_off(..length).ok_or(CUT_SHORT)
     }
 
     /// Passes over a section of a kind that a later release may define.
     pub fn skip_extension(&mut self) -> Result<(), Problem> {
         let (_kind, length) = (self.varint32()?, self.varint32()?);
-        self.0.split_off(..length as usize).map(drop).ok_or(CUT_SHORT)
+        self.take(length as usize).map(drop)
     }
 }
 
@@ -149,18 +147,21 @@ impl Pack for Packer<'_> {
 impl Packer<'_> {
     /// Appends the record that `pack` makes to `frame`, ending it with `data` if there is any.
     #[inline(always)]
-    pub fn append(frame: &mut Vec<u8>, data: Option<&[u8]>, pack: impl FnOnce(&mut Packer)) {
+    pub fn append(frame: &mut Vec<u8>, data: Option<Outgoing>, pack: impl FnOnce(&mut Packer)) {
         let start = frame.len();
         frame.extend_from_slice(&[0; RECORD_ROOM]);
         let bytes = frame.last_chunk_mut().expect("it has just grown by so much");
         let mut packer = Packer { bytes, length: 0 };
         pack(&mut packer);
         if let Some(data) = data {
-            packer.varint(data.len() as u64);
+            packer.varint(data.head());
         }
         let end = start + packer.length;
         frame.truncate(end);
-        frame.extend_from_slice(data.unwrap_or_default());
+        if let Some(data) = data {
+            frame.extend_from_slice(data.bytes);
+            data.append_extras(frame);
+        }
     }
 
     #[inline(always)]

@@ -5,14 +5,29 @@ use meridian_world::{ObjectId, Pose, Version};
 use super::{
     Carry, Handle,
     bytes::{Problem, Reader},
+    extras::Incoming,
 };
 
 /// One record from the sections before the updates.
 pub(super) enum Move<'a> {
-    Drop { position: u32 },
-    Leave { handle: Handle },
-    Rebind { position: u32, handle: Handle, state: Option<(Version, Pose)>, data: Option<&'a [u8]> },
-    Enter { handle: Handle, id: ObjectId, state: (Version, Pose), data: &'a [u8] },
+    Drop {
+        position: u32,
+    },
+    Leave {
+        handle: Handle,
+    },
+    Rebind {
+        position: u32,
+        handle: Handle,
+        state: Option<(Version, Pose)>,
+        data: Option<Incoming<'a>>,
+    },
+    Enter {
+        handle: Handle,
+        id: ObjectId,
+        state: (Version, Pose),
+        data: Incoming<'a>,
+    },
 }
 
 /// Reads a frame up to its updates. Returns the avatar's version, and how many updates follow.
@@ -35,12 +50,13 @@ pub(super) fn read_moves<'a>(
             return Err("a rebind is of an unknown kind");
         }
         let state = (carry >= Carry::State as u32).then(|| reader.state()).transpose()?;
-        let data = (carry == Carry::StateAndData as u32).then(|| reader.data()).transpose()?;
+        let data =
+            (carry == Carry::StateAndData as u32).then(|| Incoming::read(reader)).transpose()?;
         on_move(Move::Rebind { position, handle, state, data })?;
     }
     for _ in 0..reader.varint32()? {
         let (handle, id) = (reader.varint32()?, ObjectId(reader.varint()?));
-        on_move(Move::Enter { handle, id, state: reader.state()?, data: reader.data()? })?;
+        on_move(Move::Enter { handle, id, state: reader.state()?, data: Incoming::read(reader)? })?;
     }
     Ok((avatar_version, reader.varint32()?))
 }

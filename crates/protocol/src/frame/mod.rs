@@ -4,6 +4,7 @@
 //! [`Set`], or to a [`Skimmer`] if it only needs to know which objects it holds.
 
 mod bytes;
+mod extras;
 mod members;
 mod set;
 mod skimmer;

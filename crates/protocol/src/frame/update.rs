@@ -8,6 +8,7 @@ use meridian_world::{Object, Pose, Version};
 use super::{
     Handle,
     bytes::{Pack, Problem, Reader, Short},
+    extras::Incoming,
 };
 
 // A record's first byte: its form, and the fields that it carries.
@@ -195,7 +196,7 @@ pub(super) fn unpack<'a>(
         *size_mm = reader.u24()?;
     }
     if form == WIDE && flags & DATA != 0 {
-        object.data = reader.data()?.into();
+        object.data = Incoming::read(reader)?.into();
     }
     Ok(object)
 }

@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     Drift, Handle, Record,
     bytes::{Pack, Packer},
+    extras::Outgoing,
     update,
 };
+use crate::Features;
 
 /// Gives a handle to an object that the client brought from an earlier view.
 #[derive(Clone, Copy, Debug)]
@@ -34,12 +36,16 @@ pub enum Carry {
 }
 
 /// Appends a frame to a buffer. Write all five sections, in the order of their methods.
-pub struct Writer<'a>(&'a mut Vec<u8>);
+pub struct Writer<'a> {
+    out: &'a mut Vec<u8>,
+    has_extras: bool,
+}
 
 impl<'a> Writer<'a> {
-    /// Starts a frame as seen from this version of the viewer's avatar.
-    pub fn new(out: &'a mut Vec<u8>, avatar_version: Version) -> Self {
-        let mut writer = Self(out);
+    /// Starts a frame as seen from this version of the viewer's avatar, for a client that has
+    /// these `features`.
+    pub fn new(out: &'a mut Vec<u8>, avatar_version: Version, features: Features) -> Self {
+        let mut writer = Self { out, has_extras: features.has(Features::EXTRAS) };
         writer.varint(avatar_version.0);
         writer
     }
@@ -62,8 +68,8 @@ impl<'a> Writer<'a> {
     pub fn rebinds<'o>(mut self, rebinds: impl ExactSizeIterator<Item = Rebind<'o>>) -> Self {
         self.varint(rebinds.len() as u64);
         for Rebind { position, handle, object, carry } in rebinds {
-            let data = (carry == Carry::StateAndData).then_some(&*object.data);
-            Packer::append(self.0, data, |packer| {
+            let data = (carry == Carry::StateAndData).then(|| self.data(object));
+            Packer::append(self.out, data, |packer| {
                 packer.varint(u64::from(position) << 2 | carry as u64);
                 packer.varint(handle);
                 if carry != Carry::Nothing {
@@ -81,7 +87,8 @@ impl<'a> Writer<'a> {
     ) -> Self {
         self.varint(enters.len() as u64);
         for (handle, object) in enters {
-            Packer::append(self.0, Some(&object.data), |packer| {
+            let data = self.data(object);
+            Packer::append(self.out, Some(data), |packer| {
                 packer.varint(handle);
                 packer.varint(object.id.0);
                 packer.state(object.version, &object.pose);
@@ -99,9 +106,9 @@ impl<'a> Writer<'a> {
     /// Copies `records[handle]` for each of `handles`, and notes in `missed` those that are empty.
     #[inline]
     pub fn shared(&mut self, records: &[Record], handles: &[Handle], missed: &mut Vec<Handle>) {
-        let mut end = self.0.len();
-        self.0.resize(end + handles.len() * Record::BYTES, 0);
-        let frame = self.0.as_mut_slice();
+        let mut end = self.out.len();
+        self.out.resize(end + handles.len() * Record::BYTES, 0);
+        let frame = self.out.as_mut_slice();
         for &handle in handles {
             let record = &records[handle as usize];
             // The next record overwrites this one's padding.
@@ -111,17 +118,22 @@ impl<'a> Writer<'a> {
                 missed.push(handle);
             }
         }
-        self.0.truncate(end);
+        self.out.truncate(end);
     }
 
     /// Writes one update for this viewer alone, whose state `drift` must cover.
     pub fn update(&mut self, handle: Handle, object: &Object, drift: Drift, with_data: bool) {
-        let data = with_data.then_some(&*object.data);
-        Packer::append(self.0, data, |it| update::pack(it, handle, object, drift, with_data));
+        let data = with_data.then(|| self.data(object));
+        Packer::append(self.out, data, |it| update::pack(it, handle, object, drift, with_data));
+    }
+
+    #[inline]
+    fn data<'o>(&self, object: &'o Object) -> Outgoing<'o> {
+        Outgoing::new(&object.data, self.has_extras)
     }
 
     #[inline]
     fn varint(&mut self, value: u64) {
-        prost::encoding::encode_varint(value, self.0);
+        prost::encoding::encode_varint(value, self.out);
     }
 }

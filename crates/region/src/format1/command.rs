@@ -2,10 +2,13 @@
 
 use std::num::NonZeroU32;
 
-use meridian_world::{Change, Edit, ObjectId, Patch, Place, RegionId, Rotation, ServerId, Stamp};
+use meridian_world::{ObjectId, Place, RegionId, Rotation, ServerId, Stamp};
 use serde::Deserialize;
 
-use super::Handoff;
+use super::{
+    Handoff,
+    change::{Change, Edit, Patch},
+};
 use crate::WriterId;
 
 #[derive(Deserialize)]

@@ -7,6 +7,7 @@
 //!
 //! The types that come from `meridian_world` are shared. Copy one here before changing its encoding.
 
+mod change;
 mod command;
 mod record;
 mod region;

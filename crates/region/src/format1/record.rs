@@ -1,9 +1,12 @@
 //! One id's record in format 1, and how a change altered it.
 
-use meridian_world::{Change, Data, Edit, HashSet, Outcome, Place, Pose, Refusal, Stamp, Version};
+use meridian_world::{Blob, HashSet, Outcome, Place, Pose, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use super::command::{Pace, Retry};
+use super::{
+    change::{Change, Edit},
+    command::{Pace, Retry},
+};
 use crate::WriterId;
 
 const USUAL_WRITERS: usize = 8;
@@ -22,7 +25,7 @@ pub(crate) struct Record {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Body {
     pub pose: Pose,
-    pub data: Data,
+    pub data: Blob,
     /// An avatar's writer, and for how many sweeps it has been silent.
     pub login: Option<(WriterId, u8)>,
 }

@@ -1,6 +1,6 @@
 //! The world in `cli/tests/operating/format1` was at rest. This one is in the middle of things.
 
-use meridian_world::{Data, Land, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{Blob, Land, ObjectId, Pose, RegionId, Stamp, Version};
 
 use super::{Body, Handoff, Hint, Outbox, Receipts, Record, Region, Whereabouts, record::Receipt};
 use crate::{Entry, Unheard, WriterId, receipts};
@@ -12,7 +12,7 @@ const NEIGHBOUR: RegionId = RegionId(1);
 fn cup() -> Record {
     let (writer, outcome) = (WriterId(2), Ok(Version(9)));
     let kept = vec![Receipt { writer, sequence: 5, outcome, stamp: Stamp(50), streak: 2 }];
-    let body = Some(Body { pose: Pose::default(), data: Data::default(), login: None });
+    let body = Some(Body { pose: Pose::default(), data: Blob::default(), login: None });
     Record { version: Version(9), body, receipts: Receipts { kept, forgotten: None }, gait: None }
 }
 

@@ -87,7 +87,7 @@ fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<
         Edit::Update(patch) => {
             let object = truth.get_mut(&id)?;
             (object.version, object.pose) = (version, patch.applied_to(object.pose));
-            patch.data.iter().for_each(|data| object.data = data.clone());
+            patch.apply_to_data(&mut object.data).ok()?;
         }
         Edit::Delete => drop(truth.remove(&id)),
     }

@@ -162,7 +162,9 @@ impl Attack {
             (Self::Giants, 0) => (1, create(caps.size_mm?)),
             (Self::Giants, 1) => (1, update(Some(MAX_SIZE_MM), None)),
             (Self::Giants, ..OBJECTS) => (turn, create(caps.size_mm?)),
-            (Self::Giants, _) if turn.is_multiple_of(16) => (1, update(None, Some(data()))),
+            (Self::Giants, _) if turn.is_multiple_of(16) => {
+                (1, update(None, Some(data().bytes().clone())))
+            }
             (Self::Giants, _) => (1, go(place)),
             (Self::HeavyObjects, ..OBJECTS) => (1 + turn, create(caps.giant_size_mm?)),
             (Self::HeavyObjects, _) => (1 + turn % OBJECTS, go(place)),

@@ -112,11 +112,9 @@ impl Story {
             Edit::Create(pose, data) | Edit::Login(pose, data) => {
                 Some(Object { id, version, pose, data })
             }
-            Edit::Update(patch) => versions.last().unwrap().1.clone().map(|old| Object {
-                version,
-                pose: patch.applied_to(old.pose),
-                data: patch.data.unwrap_or(old.data),
-                id,
+            Edit::Update(patch) => versions.last().unwrap().1.clone().map(|mut old| {
+                patch.apply_to_data(&mut old.data).unwrap();
+                Object { version, pose: patch.applied_to(old.pose), ..old }
             }),
             Edit::Delete => None,
         };

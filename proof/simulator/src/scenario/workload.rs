@@ -191,7 +191,8 @@ impl Cast<'_> {
                 .dice
                 .chance(50)
                 .then(|| Rotation { yaw: self.dice.any() as u16, ..pose.rotation }),
-            data: self.dice.chance(8).then(|| self.data()),
+            data: self.dice.chance(8).then(|| self.data().bytes().clone()),
+            extras: None,
         };
         *pose = patch.applied_to(*pose);
         patch

@@ -1,0 +1,30 @@
+//! The optional parts of the protocol.
+
+use serde::{Deserialize, Serialize};
+
+/// A set of the bits that a Hello and a Welcome carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Features(u64);
+
+impl Features {
+    /// Frames may carry an object's extras with its data.
+    pub const EXTRAS: Self = Self(1);
+    /// All that this release knows.
+    pub const ALL: Self = Self(Self::EXTRAS.0);
+
+    /// Those among `bits` that this release knows.
+    pub fn known(bits: u64) -> Self {
+        Self(bits & Self::ALL.0)
+    }
+
+    /// As they are sent.
+    pub fn bits(self) -> u64 {
+        self.0
+    }
+
+    /// Whether all of `wanted` are among them.
+    #[inline]
+    pub fn has(self, wanted: Self) -> bool {
+        self.0 & wanted.0 == wanted.0
+    }
+}
