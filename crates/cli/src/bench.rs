@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
 use meridian_bots::{
-    Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, Page, TargetCluster,
-    Witnesses,
+    Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, Page, ServerCores,
+    TargetCluster, Witnesses,
 };
 use meridian_workloads::{Links, Recipe, Script, Workload};
 use tempfile::TempDir;
@@ -78,7 +78,8 @@ struct Local {
     /// Start this many.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     servers: Option<u16>,
-    /// A file, or kill, pause, partition, wipe, rollback, blackout, mixed, lifetime or no-directory.
+    /// A file, or kill, pause, partition, wipe, rollback, blackout, mixed, lifetime, no-directory
+    /// or squeeze. `squeeze:0.5:30` leaves the servers half of their CPU for 30 s.
     #[arg(long, value_name = "PLAN")]
     faults: Option<String>,
     /// Turn on login tokens, and TLS everywhere. Each avatar is then a player.
@@ -87,9 +88,13 @@ struct Local {
     /// Add this many hostile players, who attack during the timed part.
     #[arg(long, value_name = "N", default_value_t = 0, requires = "tls")]
     attackers: u16,
-    /// Confine them all to this many cores.
+    /// Confine them all to this many cores, and the bots to the others.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     server_cores: Option<u16>,
+    /// The same, with as many cores as the warm-up's load keeps about this busy.
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..=100))]
+    #[arg(conflicts_with = "server_cores")]
+    server_load: Option<u8>,
     /// One more argument for each `meridian serve`. May be repeated.
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     serve_arg: Vec<String>,
@@ -204,7 +209,11 @@ impl Args {
             servers,
             folder: folder.to_owned(),
             serve_args: local.serve_arg.clone(),
-            cores: local.server_cores.map(usize::from),
+            cores: match (local.server_cores, local.server_load) {
+                (Some(count), _) => ServerCores::Count(count.into()),
+                (_, Some(percent)) => ServerCores::Load(f64::from(percent) / 100.0),
+                (None, None) => ServerCores::Shared,
+            },
             is_secure: local.tls,
             attackers: local.attackers.into(),
             faults: faults.unwrap_or_default(),

@@ -114,6 +114,15 @@ fn kills_are_survived() {
 }
 
 #[test]
+fn a_squeeze_is_survived_and_measured() {
+    let words = "churn --side 3 --scale 0.02 --seconds 12 --servers 3 --server-load 60";
+    let figures = check_in(tempdir().unwrap().path(), &format!("{words} --faults squeeze:0.25:4"));
+    let cores = |when: &str| figures["fault_costs"][when]["cores"].as_f64().unwrap();
+    assert!(cores("overloaded") < cores("usual"), "{figures}");
+    assert!(figures["nearest_age_ms"].as_f64() > Some(0.0), "{figures}");
+}
+
+#[test]
 fn pauses_are_survived() {
     check_plan("pause", 16, 2);
 }

@@ -13,7 +13,7 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment};
 
 use crate::{
-    Credentials, Distances, Figures, Hiring, Progress, Pulse, Stage, TargetCluster, Watcher,
+    Distances, FaultCosts, Figures, Hiring, Progress, Pulse, Stage, TargetCluster, Watcher,
     Witnesses,
     assignment::busiest_region,
     attackers::Attackers,
@@ -22,8 +22,6 @@ use crate::{
     crew::Crew,
     faults::{FaultInjector, Injected},
     figures::Observed,
-    meter::Meter,
-    metrics::Scraper,
 };
 
 /// One measurement, ready to be made.
@@ -71,24 +69,20 @@ impl Bench {
                 (Some(cluster), Some(injector), urls)
             }
         };
-        let (crew, meter) = (Crew::new(clock, Some(&self.history)), Meter::default());
         let map = match &self.target {
             TargetCluster::Joined { map, .. } => map.as_deref().cloned(),
             TargetCluster::Local(_) => cluster.as_ref().map(LocalCluster::map).transpose()?,
         };
         let credentials = self.target.credentials(cluster.as_ref())?;
         let mut conductor = Conductor {
-            clock,
-            crew,
-            watcher,
             cluster: cluster.as_mut(),
             map,
             credentials,
             injector,
-            meter,
-            scraper: Scraper::default(),
+            server_cores: self.target.server_cores(),
             distances: self.distances,
             stays: self.stays,
+            ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
         };
 
         let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
@@ -112,7 +106,8 @@ impl Bench {
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
         let (end, unsettled_changes) = conductor.settle()?;
 
-        let Conductor { crew, injector, meter, scraper, .. } = conductor;
+        let Conductor { crew, injector, meter, scraper, usage: usage_log, server_cores, .. } =
+            conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let (totals, clock_error_us) = crew.finish()?;
         let Injected { faults, mut excuses } = self.injected(injector, &clock, start)?;
@@ -123,6 +118,7 @@ impl Bench {
         let run = Run { clock_error_us, faults, excuses, ..Run::new(world, timed.start, end) };
         let usage =
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
+        let metrics = scraper.finish();
         let observed = Observed {
             seed: self.seed,
             servers: urls.len(),
@@ -134,7 +130,9 @@ impl Bench {
             attacks: attacks.unwrap_or_default(),
             distances: self.distances,
             stays: self.stays,
-            metrics: scraper.finish(),
+            metrics: metrics.summary(&timed),
+            server_cores,
+            fault_costs: FaultCosts::new(&run, timed.end, &usage_log, &metrics),
         };
         Ok((run, observed))
     }
@@ -166,7 +164,7 @@ impl Bench {
         injected.excuses.extend(self.overload_ms.as_ref().map(|span| Excuse {
             from: after(start, span.start),
             until: after(start, span.end),
-            scope: Scope::Everything,
+            scope: Scope::Overload,
         }));
         Ok(injected)
     }
@@ -175,22 +173,9 @@ impl Bench {
 /// Plays `script` against the cluster that `map` describes, and neither records nor checks anything.
 pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Result<()> {
     let urls: Vec<_> = map.members.values().map(|member| member.client_url.clone()).collect();
-    let (clock, map) = (Clock::start(), Some(map.clone()));
-    let (crew, meter) = (Crew::new(clock, None), Meter::default());
-    let credentials = Credentials::default();
-    let mut conductor = Conductor {
-        clock,
-        crew,
-        watcher,
-        cluster: None,
-        map,
-        credentials,
-        injector: None,
-        meter,
-        scraper: Scraper::default(),
-        distances: Distances::default(),
-        stays: false,
-    };
+    let clock = Clock::start();
+    let mut conductor = Conductor::new(clock, Crew::new(clock, None), watcher);
+    conductor.map = Some(map.clone());
     conductor.set_up(binary, &Hiring::default(), script, &HashSet::default(), &urls)?;
     let start = conductor.start()?;
     conductor.play(start, 0..script.duration_ms)

@@ -9,14 +9,16 @@ use meridian_workloads::{Kind, Script};
 use meridian_world::{HashSet, Moment, ObjectId, RegionId};
 
 use crate::{
-    Credentials, Distances, Hiring,
+    Credentials, Distances, Hiring, ServerCores,
     assignment::Assignment,
     clock::{Clock, after},
+    cores::Cores,
     crew::Crew,
     faults::FaultInjector,
     link::{Order, Phase, Pulse},
-    meter::Meter,
+    meter::{Meter, Sample},
     metrics::Scraper,
+    usage_log::UsageLog,
 };
 
 const TURN: Duration = Duration::from_millis(100);
@@ -85,11 +87,32 @@ pub struct Conductor<'a> {
     pub injector: Option<FaultInjector>,
     pub meter: Meter,
     pub scraper: Scraper,
+    pub usage: UsageLog,
+    pub server_cores: ServerCores,
     pub distances: Distances,
     pub stays: bool,
 }
 
-impl Conductor<'_> {
+impl<'a> Conductor<'a> {
+    /// A conductor that knows nothing of its cluster, and whose bots are all nearby.
+    pub fn new(clock: Clock, crew: Crew, watcher: Watcher<'a>) -> Self {
+        Self {
+            clock,
+            crew,
+            watcher,
+            cluster: None,
+            map: None,
+            credentials: Credentials::default(),
+            injector: None,
+            meter: Meter::default(),
+            scraper: Scraper::default(),
+            usage: UsageLog::default(),
+            server_cores: ServerCores::Shared,
+            distances: Distances::default(),
+            stays: false,
+        }
+    }
+
     /// Hires workers, and waits until all that spawns at 0 is in place.
     pub fn set_up(
         &mut self,
@@ -152,10 +175,33 @@ impl Conductor<'_> {
     /// Returns once the script, which began at `start`, has been played.
     pub fn play(&mut self, start: Moment, timed_ms: Range<u32>) -> Result<()> {
         let timed = after(start, timed_ms.start)..after(start, timed_ms.end);
-        self.wait(Stage::WarmingUp, start..timed.start)?;
+        // Early enough that the cluster has settled on its cores before anything is measured.
+        let midway = after(start, timed_ms.start / 2);
+        self.wait(Stage::WarmingUp, start..midway)?;
+        self.divide_cores();
+        self.wait(Stage::WarmingUp, midway..timed.start)?;
         self.wait(Stage::Timed, timed)?;
-        self.sample();
-        Ok(())
+        self.sample(Stage::Timed)
+    }
+
+    /// Gives the servers the cores that the run allows them, and the bots the others.
+    fn divide_cores(&mut self) {
+        let Some(cluster) = &mut self.cluster else { return };
+        let all = Cores::available();
+        let servers = all.first(match self.server_cores {
+            ServerCores::Shared => return,
+            ServerCores::Count(count) => count,
+            ServerCores::Load(load) => {
+                let used = self.usage.cores(&UsageLog::just_before(self.clock.now()), |_| true);
+                (used / load).round() as usize
+            }
+        });
+        self.server_cores = ServerCores::Count(servers.count());
+        for (server, pid) in cluster.pids().into_iter().enumerate() {
+            cluster.plan_mut(server).cores = Some(servers.count());
+            pid.inspect(|&pid| servers.confine(pid));
+        }
+        all.after(servers.count()).inspect(|others| self.crew.confine(others));
     }
 
     /// Waits for the last answers and frames, reads the stored world, and says when the run ended,
@@ -190,8 +236,8 @@ impl Conductor<'_> {
 
     fn wait(&mut self, stage: Stage, span: Range<Moment>) -> Result<()> {
         while self.clock.now() < span.end {
-            if stage == Stage::Timed {
-                self.sample();
+            if stage != Stage::Scanning {
+                self.sample(stage)?;
             }
             let done = (self.clock.now() - span.start).div_duration_f64(span.end - span.start);
             self.turn_until(stage, done, span.end)?;
@@ -211,7 +257,8 @@ impl Conductor<'_> {
             cluster.check()?;
             if let Some(injector) = &mut self.injector {
                 if injector.next_moment().is_some_and(|due| due <= self.clock.now()) {
-                    self.crew.tell_all(&Order::CutOff(injector.act(cluster, &pulse)?))?;
+                    let cut_off = injector.act(cluster, &pulse, &self.usage)?;
+                    self.crew.tell_all(&Order::CutOff(cut_off))?;
                 }
                 next = next.min(injector.next_moment().unwrap_or(next));
             }
@@ -222,10 +269,14 @@ impl Conductor<'_> {
         Ok(pulse)
     }
 
-    fn sample(&mut self) {
-        if let Some(cluster) = &self.cluster {
-            self.meter.record_cluster(self.clock.now(), cluster);
-            self.scraper.sample_if_due(self.clock.now(), cluster);
+    fn sample(&mut self, stage: Stage) -> Result<()> {
+        let Some(cluster) = &self.cluster else { return Ok(()) };
+        let (now, servers) = (self.clock.now(), Sample::of_cluster(cluster));
+        self.usage.record(now, &servers, self.crew.pulse()?.tally.accepted);
+        self.scraper.sample_if_due(now, cluster);
+        if stage == Stage::Timed {
+            self.meter.record_servers(now, servers);
         }
+        Ok(())
     }
 }

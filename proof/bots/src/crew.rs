@@ -18,6 +18,7 @@ use meridian_world::Moment;
 
 use crate::{
     clock::Clock,
+    cores::Cores,
     link::{GREETING, Link, Order, Pulse, Role, Share, Totals, Word},
 };
 
@@ -143,6 +144,11 @@ impl Crew {
             thread::spawn(move || listen(number, link, &sender));
         }
         Ok(())
+    }
+
+    /// Moves the workers that are this process's children to `cores`.
+    pub fn confine(&self, cores: &Cores) {
+        self.children.iter().for_each(|child| cores.confine(child.id()));
     }
 
     pub fn tell_all(&mut self, order: &Order) -> Result<()> {

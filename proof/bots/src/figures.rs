@@ -7,8 +7,8 @@ use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
 use crate::{
-    AttackTally, Distances, MirrorSizes, Tally, Usage, attackers::AttackTallies, link::Totals,
-    metrics::Summary, worker::MAX_UNREAD,
+    AttackTally, Distances, FaultCosts, MirrorSizes, ServerCores, Tally, Usage,
+    attackers::AttackTallies, link::Totals, metrics::Summary, worker::MAX_UNREAD,
 };
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
@@ -29,6 +29,8 @@ pub(crate) struct Observed {
     pub distances: Distances,
     pub stays: bool,
     pub metrics: Option<Summary>,
+    pub server_cores: ServerCores,
+    pub fault_costs: Option<FaultCosts>,
 }
 
 /// A run's figures. docs/benchmarking.md defines each; rates are means over the timed part.
@@ -52,6 +54,7 @@ pub struct Figures {
     pub faults_injected: usize,
     pub faults: Vec<String>,
     pub server_cores: Option<f64>,
+    pub server_cores_allowed: Option<usize>,
     pub busiest_server_cores: Option<f64>,
     pub server_rss_mb: Option<f64>,
     pub mirrored_objects: Option<MirrorSizes>,
@@ -64,6 +67,8 @@ pub struct Figures {
     pub bot_share_behind: f64,
     pub clock_error_ms: f64,
     pub broken_sessions: BTreeMap<String, u64>,
+    pub avatars_lost: u64,
+    pub fault_costs: Option<FaultCosts>,
     pub unsettled_changes: u64,
     pub attacks: AttackTallies,
     #[serde(flatten)]
@@ -74,19 +79,7 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(run: &Run, observed: Observed, report: Report) -> Self {
-        let Observed {
-            seed,
-            servers,
-            viewers,
-            timed,
-            totals,
-            usage,
-            unsettled_changes,
-            attacks,
-            distances,
-            stays,
-            metrics,
-        } = observed;
+        let Observed { timed, totals, usage, distances, metrics, .. } = observed;
         let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
         for worker in &totals {
             tally += worker.tally;
@@ -104,14 +97,14 @@ impl Figures {
         Self {
             valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS && bot_share_behind <= MAX_SHARE_BEHIND,
             workload: run.world.name.clone(),
-            seed,
-            servers,
+            seed: observed.seed,
+            servers: observed.servers,
             links: distances.links.to_string(),
             real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
-            stay: stays,
+            stay: observed.stays,
             workers: totals.len(),
             timed_s: timed.as_secs_f64(),
-            viewers,
+            viewers: observed.viewers,
             changes_per_s: per_s(report.timed_changes),
             handoffs_per_s: per_s(report.timed_handoffs),
             updates_per_s: per_s(tally.updates),
@@ -121,6 +114,10 @@ impl Figures {
                 .map(|it| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what))
                 .collect(),
             server_cores: usage.map(|usage| usage.cores),
+            server_cores_allowed: match observed.server_cores {
+                ServerCores::Count(count) => Some(count),
+                ServerCores::Shared | ServerCores::Load(_) => None,
+            },
             busiest_server_cores: usage.map(|usage| usage.busiest_cores),
             server_rss_mb: usage.map(|usage| usage.rss_bytes as f64 / 1e6),
             mirrored_objects: metrics.map(|it| it.mirrors),
@@ -135,8 +132,10 @@ impl Figures {
             bot_share_behind,
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
-            unsettled_changes,
-            attacks,
+            avatars_lost: totals.iter().map(|worker| worker.avatars_lost).sum(),
+            fault_costs: observed.fault_costs,
+            unsettled_changes: observed.unsettled_changes,
+            attacks: observed.attacks,
             report,
             run: run.clone(),
         }
@@ -154,6 +153,7 @@ impl Figures {
                     self.unsettled_changes
                 )
             }),
+            self.report.overload.complaint(),
             (!self.broken_sessions.is_empty()).then(|| "sessions ended unasked".to_owned()),
             (self.bot_lateness_ms.p99 > MAX_LATENESS_MS).then(|| {
                 format!(
@@ -216,6 +216,10 @@ impl fmt::Display for Figures {
             )?,
             _ => writeln!(f, "  servers  not measured: see --meters")?,
         }
+        if let (Some(used), Some(allowed)) = (self.server_cores, self.server_cores_allowed) {
+            let percent = 100.0 * used / allowed as f64;
+            writeln!(f, "  confined to {allowed} cores, of which they used {percent:.0}%")?;
+        }
         if let Some(MirrorSizes { mean, max }) = self.mirrored_objects {
             writeln!(f, "  mirrors  {mean:.0} objects on average, and {max} at most")?;
         }
@@ -233,6 +237,7 @@ impl fmt::Display for Figures {
             self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
+        self.fault_costs.iter().try_for_each(|costs| costs.fmt(f))?;
         for (attack, AttackTally { dials, welcomed, accepted, refused }) in &self.attacks {
             writeln!(
                 f,

@@ -156,6 +156,8 @@ pub struct Totals {
     pub backlog: Backlog,
     /// Why sessions ended that the script did not end, each with its count. Over the whole run.
     pub broken_sessions: BTreeMap<String, u64>,
+    /// How many of those were avatars' sessions.
+    pub avatars_lost: u64,
     /// What a meter measured.
     pub usage: Option<Usage>,
 }

@@ -34,9 +34,9 @@ impl Usage {
 pub struct Sample {
     /// The same for all the processes that one server has been.
     server: String,
-    pid: u32,
-    cpu_ticks: u64,
-    rss_bytes: u64,
+    pub pid: u32,
+    pub cpu_ticks: u64,
+    pub rss_bytes: u64,
 }
 
 impl Sample {
@@ -55,6 +55,11 @@ impl Sample {
         let other_ticks = others.map(|thread| thread.utime + thread.stime).sum();
         let whole = Self::of("directory", std::process::id())?;
         Some(Self { cpu_ticks: whole.cpu_ticks.saturating_sub(other_ticks), ..whole })
+    }
+
+    /// Each server of a local cluster, unless it is stopped.
+    pub fn of_cluster(cluster: &LocalCluster) -> Vec<Option<Self>> {
+        cluster.pids().into_iter().enumerate().map(|(server, pid)| Self::of(server, pid?)).collect()
     }
 
     /// Every `meridian serve` and every etcd on this machine.
@@ -81,9 +86,12 @@ pub struct Meter {
 impl Meter {
     /// Takes in a local cluster's servers and its directory.
     pub fn record_cluster(&mut self, now: Moment, cluster: &LocalCluster) {
-        let pids = cluster.pids().into_iter().enumerate();
-        let servers = pids.filter_map(|(server, pid)| Sample::of(server, pid?));
-        self.record(now, servers.chain(Sample::of_this_process()).collect());
+        self.record_servers(now, Sample::of_cluster(cluster));
+    }
+
+    /// The same, for servers that have just been sampled.
+    pub(crate) fn record_servers(&mut self, now: Moment, servers: Vec<Option<Sample>>) {
+        self.record(now, servers.into_iter().flatten().chain(Sample::of_this_process()).collect());
     }
 
     /// Takes in all that is running now. What a process uses after its last sample is lost.

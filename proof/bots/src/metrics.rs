@@ -1,6 +1,7 @@
-//! What the servers' own metrics say of the timed part: their mirrors, views and relayed frames.
+//! What the servers' own metrics say of a run: their mirrors, views and relayed frames.
 
 use std::{
+    ops::Range,
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -9,7 +10,7 @@ use meridian_launcher::LocalCluster;
 use meridian_world::{HashMap, Moment};
 use serde::Serialize;
 
-const SAMPLE_EVERY: Duration = Duration::from_secs(2);
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A server that takes longer to answer, such as a paused one, is left out of that sample.
 const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -29,6 +30,10 @@ pub(crate) struct Summary {
     /// The share of the bytes of frames that went through a second server.
     pub relayed_share: f64,
     pub views_opened_per_s: f64,
+    /// The times that a server became a region's owner.
+    pub regions_moved: u64,
+    /// From the first sample to the last.
+    pub length: Duration,
 }
 
 /// One server's metrics at one moment.
@@ -38,6 +43,7 @@ struct Reading {
     frame_bytes: u64,
     relayed_frame_bytes: u64,
     views_opened: u64,
+    leaderships: u64,
 }
 
 /// Each server's reading, if it answered.
@@ -63,10 +69,21 @@ impl Scraper {
         self.samples.push((now, sample));
     }
 
-    /// `None` if no server ever answered.
-    pub fn finish(self) -> Option<Summary> {
+    pub fn finish(self) -> MetricsLog {
         let samples = self.samples.into_iter().filter_map(|(at, it)| Some((at, it.join().ok()?)));
-        summarize(&samples.collect::<Vec<_>>())
+        MetricsLog(samples.collect())
+    }
+}
+
+/// All the samples of a run, in order.
+pub(crate) struct MetricsLog(Vec<(Moment, Sample)>);
+
+impl MetricsLog {
+    /// From the last sample before `span` to the last in it. `None` if no server answered.
+    pub fn summary(&self, span: &Range<Moment>) -> Option<Summary> {
+        let [from, until] =
+            [span.start, span.end].map(|at| self.0.partition_point(|it| it.0 <= at));
+        summarize(&self.0[from.saturating_sub(1)..until])
     }
 }
 
@@ -82,6 +99,7 @@ fn scrape(agent: &ureq::Agent, admin_url: &str) -> Option<Reading> {
         frame_bytes: value("frame_bytes_total")?,
         relayed_frame_bytes: value("relayed_frame_bytes_total")?,
         views_opened: value("views_opened_total")?,
+        leaderships: value(r#"replication_events_total{event="leaderships"}"#)?,
     })
 }
 
@@ -95,6 +113,8 @@ fn summarize(samples: &[(Moment, Sample)]) -> Option<Summary> {
         mirrors: MirrorSizes { mean: sizes.iter().sum::<u64>() as f64 / sizes.len() as f64, max },
         relayed_share: increase(samples, |it| it.relayed_frame_bytes) / frame_bytes.max(1.0),
         views_opened_per_s: increase(samples, |it| it.views_opened) / span.as_secs_f64().max(0.001),
+        regions_moved: increase(samples, |it| it.leaderships) as u64,
+        length: span,
     })
 }
 
@@ -118,15 +138,16 @@ mod tests {
     #[test]
     fn counters_leave_out_the_warm_up_and_carry_on_through_a_restart() {
         let reading = |frame_bytes, relayed_frame_bytes, views_opened| {
-            Some(Reading { mirrored_objects: 7, frame_bytes, relayed_frame_bytes, views_opened })
+            let rest = Reading { mirrored_objects: 7, ..Reading::default() };
+            Some(Reading { frame_bytes, relayed_frame_bytes, views_opened, ..rest })
         };
         let summary = summarize(&[
             (Moment(0), vec![reading(900, 800, 50), reading(500, 400, 60)]),
             (Moment(2_000_000), vec![reading(950, 810, 52), None]),
             (Moment(4_000_000), vec![reading(1000, 820, 54), reading(100, 30, 8)]),
         ]);
-        let mirrors = MirrorSizes { mean: 7.0, max: 7 };
-        let expected = Summary { mirrors, relayed_share: 0.25, views_opened_per_s: 3.0 };
-        assert_eq!(summary, Some(expected));
+        let Summary { mirrors, relayed_share, views_opened_per_s, .. } = summary.unwrap();
+        assert_eq!(mirrors, MirrorSizes { mean: 7.0, max: 7 });
+        assert_eq!((relayed_share, views_opened_per_s), (0.25, 3.0));
     }
 }

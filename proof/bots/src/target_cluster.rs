@@ -7,7 +7,7 @@ use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster};
 use meridian_placement::Map;
 use meridian_world::World;
 
-use crate::{Credentials, FaultPlan, faults::proxy::Proxy};
+use crate::{Credentials, FaultPlan, ServerCores, faults::proxy::Proxy};
 
 /// Which servers to measure.
 #[derive(Clone, Debug)]
@@ -36,8 +36,8 @@ pub struct ClusterOptions {
     pub folder: PathBuf,
     /// More arguments for each `meridian serve`.
     pub serve_args: Vec<String>,
-    /// Confines them all to this many cores.
-    pub cores: Option<usize>,
+    /// How many cores they get, all together.
+    pub cores: ServerCores,
     /// Whether they ask for login tokens and TLS.
     pub is_secure: bool,
     /// How many hostile players attack them. That needs tokens.
@@ -47,6 +47,13 @@ pub struct ClusterOptions {
 }
 
 impl TargetCluster {
+    pub(crate) fn server_cores(&self) -> ServerCores {
+        match self {
+            Self::Local(local) => local.cores,
+            Self::Joined { .. } => ServerCores::Shared,
+        }
+    }
+
     /// What gets bots in, once a local cluster has been opened as `cluster`.
     pub(crate) fn credentials(&self, cluster: Option<&LocalCluster>) -> Result<Credentials> {
         match (self, cluster.filter(|it| it.is_secure()).map(LocalCluster::keys)) {
@@ -71,7 +78,9 @@ impl ClusterOptions {
             plan.directory = DirectoryPlan::Etcd { members: members.get() };
         }
         for (number, server) in plan.servers.iter_mut().enumerate() {
-            server.cores = self.cores;
+            if let ServerCores::Count(count) = self.cores {
+                server.cores = Some(count);
+            }
             server.args.clone_from(&self.serve_args);
             if let Some(proxy) = &proxy {
                 server.peer_port = Some(proxy.address_of(number).port());

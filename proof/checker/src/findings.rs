@@ -8,6 +8,7 @@ use meridian_world::ObjectId;
 use crate::{
     Percentiles, Promise, Report, Timelines,
     normal::Pause,
+    overload::Worst,
     spans::{MS, NEVER, SECOND, Time, seconds},
 };
 
@@ -27,6 +28,7 @@ pub(crate) struct Findings {
     pub ack: Lags,
     pub timelines: Timelines,
     longest_pause: Option<Pause>,
+    pub overload: Worst,
     pub witnesses: u64,
     pub crowded_witnesses: u64,
     pub changes: u64,
@@ -86,6 +88,7 @@ impl Findings {
         self.ack.add(other.ack);
         self.timelines.add(other.timelines);
         self.paused(other.longest_pause);
+        self.overload.add(other.overload);
         self.witnesses += other.witnesses;
         self.crowded_witnesses += other.crowded_witnesses;
         self.changes += other.changes;
@@ -123,10 +126,9 @@ impl Findings {
             login_ms: self.login.percentiles(),
             state_age_ms: self.state_age.percentiles(),
             ack_ms: self.ack.percentiles(),
-            longest_pause_ms: self
-                .longest_pause
-                .map_or(0.0, |pause| pause.length as f64 / MS as f64),
+            longest_pause_ms: self.longest_pause.map_or(0.0, Pause::length_ms),
             longest_pause: self.longest_pause.map(|pause| pause.to_string()),
+            overload: self.overload.into_report(),
             witnesses: self.witnesses,
             crowded_witnesses: self.crowded_witnesses,
             changes_checked: self.changes,

@@ -11,6 +11,7 @@ mod fingerprint;
 mod history;
 mod line;
 mod normal;
+mod overload;
 mod recorder;
 mod report;
 mod rule;
@@ -22,9 +23,17 @@ mod witness;
 
 use rayon::prelude::*;
 
-use crate::{findings::Findings, normal::Normal, rule::Rule, truth::Truth};
+use crate::{
+    findings::Findings,
+    normal::Normal,
+    overload::Overloads,
+    rule::Rule,
+    spans::Span,
+    truth::{Track, Truth},
+};
 pub use crate::{
     history::{History, HistoryError},
+    overload::OverloadReport,
     recorder::{ChangeLog, Recorder, SightLog},
     report::{Percentiles, Promise, Report},
     run::{Excuse, Fault, Run, Scope},
@@ -35,7 +44,12 @@ pub use crate::{
 /// Checks every change, every witness and the stored world, on all cores.
 pub fn check(history: &History) -> Result<Report, HistoryError> {
     let run = &history.run;
-    let terms = Terms { run, rule: Rule::new(&run.world), normal: Normal::new(run) };
+    let terms = Terms {
+        run,
+        rule: Rule::new(&run.world),
+        normal: Normal::new(run),
+        overloads: Overloads::new(run),
+    };
     let (truth, of_writers) = Truth::establish(history, &terms)?;
     let of_witnesses = (history.logs_of("sights").into_par_iter())
         .with_max_len(1)
@@ -49,4 +63,15 @@ struct Terms<'a> {
     run: &'a Run,
     rule: Rule,
     normal: Normal<'a>,
+    overloads: Overloads,
+}
+
+impl Terms<'_> {
+    /// Notes a time in which a deadline was missed, excused or not, in case an overload caused it.
+    fn note_miss(&self, miss: Span, tracks: &[&Track], findings: &mut Findings) {
+        let recovery = self.overloads.recovery(&miss, tracks);
+        if recovery > findings.overload.recovery && !self.normal.is_own_doing(&miss, tracks) {
+            findings.overload.recovery = recovery;
+        }
+    }
 }

@@ -6,7 +6,7 @@ use meridian_world::ObjectId;
 
 use crate::{
     Excuse, Run, Scope,
-    spans::{SECOND, Span, Spans, Time, seconds, time},
+    spans::{MS, SECOND, Span, Spans, Time, seconds, time},
     truth::Track,
 };
 
@@ -20,6 +20,20 @@ pub(crate) struct Pause {
     from: Time,
     until: Time,
     between: [ObjectId; 2],
+}
+
+impl Pause {
+    /// A time of trouble between a viewer and an object, or for one object, whose length counts
+    /// from `since`.
+    pub fn new(trouble: &Span, since: Time, tracks: &[&Track]) -> Self {
+        let id = |track: Option<&&Track>| track.map_or(ObjectId(0), |track| track.id);
+        let between = [id(tracks.first()), id(tracks.last())];
+        Self { length: trouble.end - since, from: trouble.start, until: trouble.end, between }
+    }
+
+    pub fn length_ms(self) -> f64 {
+        self.length as f64 / MS as f64
+    }
 }
 
 impl fmt::Display for Pause {
@@ -51,6 +65,10 @@ impl Excuse {
         matches!(&self.scope, Scope::Objects(ids) if ids.contains(&id))
     }
 
+    fn is_general(&self) -> bool {
+        matches!(self.scope, Scope::Everything | Scope::Overload)
+    }
+
     fn is_of_one_client(&self) -> bool {
         matches!(self.scope, Scope::Objects(_))
     }
@@ -60,7 +78,7 @@ impl<'a> Normal<'a> {
     pub fn new(run: &'a Run) -> Self {
         let recoveries =
             || run.faults.iter().map(|fault| time(fault.at)..time(fault.at) + RECOVERY);
-        let general = run.excuses.iter().filter(|excuse| excuse.scope == Scope::Everything);
+        let general = run.excuses.iter().filter(|excuse| excuse.is_general());
         let outages = || run.excuses.iter().filter(|excuse| !excuse.is_of_one_client());
         let mut aftermaths: Vec<Span> = recoveries()
             .map(|Span { start, end }| {
@@ -87,7 +105,7 @@ impl<'a> Normal<'a> {
     fn span_for(&self, excuse: &Excuse, track: &Track) -> Option<Span> {
         let span = excuse.span();
         match &excuse.scope {
-            Scope::Everything => None,
+            Scope::Everything | Scope::Overload => None,
             Scope::Objects(_) => excuse.names(track.id).then_some(span),
             Scope::Regions(regions) => {
                 // A change from just before may still have been on its way through the region.
@@ -109,18 +127,20 @@ impl<'a> Normal<'a> {
             .min()
     }
 
+    /// Whether a time of trouble for these objects began while their own client was to blame.
+    pub fn is_own_doing(&self, trouble: &Span, tracks: &[&Track]) -> bool {
+        self.run.excuses.iter().any(|excuse| {
+            excuse.span().contains(&trouble.start) && tracks.iter().any(|t| excuse.names(t.id))
+        })
+    }
+
     /// How long after the fault that caused it a time of trouble for these objects ended.
     pub fn pause(&self, trouble: &Span, tracks: &[&Track]) -> Option<Pause> {
-        let is_own_doing = self.run.excuses.iter().any(|excuse| {
-            excuse.span().contains(&trouble.start) && tracks.iter().any(|t| excuse.names(t.id))
-        });
         let aftermath = self.aftermaths.iter().rfind(|span| span.contains(&trouble.start))?;
-        let between = [tracks.first()?.id, tracks.last()?.id];
-        (!is_own_doing).then_some(Pause {
-            length: trouble.end - aftermath.start,
-            from: trouble.start,
-            until: trouble.end,
-            between,
-        })
+        (!self.is_own_doing(trouble, tracks)).then_some(Pause::new(
+            trouble,
+            aftermath.start,
+            tracks,
+        ))
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use crate::Timelines;
+use crate::{OverloadReport, Timelines};
 
 /// A promise that can be broken. The first eight hold whatever fails; the rest in normal operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -113,6 +113,9 @@ pub struct Report {
     pub longest_pause_ms: f64,
     /// Who waited that long, and when.
     pub longest_pause: Option<String>,
+    /// How it fared during deliberate overload, and after.
+    #[serde(flatten)]
+    pub overload: OverloadReport,
     /// Logins whose frames were checked.
     pub witnesses: u64,
     /// Those of them that were ever crowded.
@@ -166,6 +169,17 @@ impl fmt::Display for Report {
         writeln!(f, "\nGrazing misses: {}", self.grazing_misses)?;
         if let Some(pause) = &self.longest_pause {
             writeln!(f, "Longest pause after a fault: {:.0} ms ({pause})", self.longest_pause_ms)?;
+        }
+        let OverloadReport { recovery_ms, nearest_pause_ms, nearest_age_ms, .. } = self.overload;
+        if let Some(pause) = &self.overload.nearest_pause {
+            writeln!(
+                f,
+                "During overload, near objects were up to {nearest_age_ms:.0} ms behind, and paused \
+                 for up to {nearest_pause_ms:.0} ms ({pause})"
+            )?;
+        }
+        if let Some(miss) = &self.overload.last_miss {
+            writeln!(f, "Recovery from overload: {recovery_ms:.0} ms ({miss})")?;
         }
         if self.untraced_objects > 0 {
             writeln!(

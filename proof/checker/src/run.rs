@@ -54,8 +54,10 @@ pub struct Excuse {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
-    /// Overload, or a blackout.
+    /// A blackout, or more failures than a cluster can mask.
     Everything,
+    /// Deliberate overload. It too covers everything, and the recovery from it is measured.
+    Overload,
     /// A slow or isolated client: its avatar, and whatever else it writes.
     Objects(Vec<ObjectId>),
     /// Whatever depends on these regions, which have no majority.

@@ -21,8 +21,9 @@ use super::{
     operator::Operator,
     plan::{Harm, Step, Target},
     proxy::{Proxy, Way},
+    throttle::Throttle,
 };
-use crate::{clock::Clock, link::Pulse};
+use crate::{clock::Clock, cores::Cores, link::Pulse, usage_log::UsageLog};
 
 const CHORE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -34,11 +35,20 @@ struct Outage {
     ways: Vec<Way>,
 }
 
+/// Some servers that have only so many cores between them.
+struct Quota {
+    servers: Vec<usize>,
+    cores: f64,
+    until: Option<Moment>,
+}
+
 pub struct FaultInjector {
     clock: Clock,
     proxy: Option<Proxy>,
     steps: VecDeque<(Moment, Step)>,
     outages: Vec<Outage>,
+    quotas: Vec<Quota>,
+    throttles: Vec<Throttle>,
     operator: Operator,
     worked_at: Moment,
     /// When to start the directory again.
@@ -60,6 +70,8 @@ impl FaultInjector {
             proxy,
             steps: VecDeque::new(),
             outages: Vec::new(),
+            quotas: Vec::new(),
+            throttles: Vec::new(),
             operator: Operator::default(),
             worked_at: Moment::default(),
             directory_back: None,
@@ -80,16 +92,25 @@ impl FaultInjector {
     /// When there is next something to do or to undo.
     pub fn next_moment(&self) -> Option<Moment> {
         let healings = self.outages.iter().filter_map(|outage| outage.until);
+        let healings = healings.chain(self.quotas.iter().filter_map(|quota| quota.until));
         let chores = self.operator.unfinished().map(|_| self.worked_at + CHORE_INTERVAL);
         let next_step = self.steps.front().map(|(at, _)| *at);
         healings.chain(chores).chain(self.directory_back).chain(next_step).min()
     }
 
     /// Does and undoes whatever is due. Returns the servers that clients must then not reach.
-    pub fn act(&mut self, cluster: &mut LocalCluster, pulse: &Pulse) -> Result<Vec<String>> {
+    pub fn act(
+        &mut self,
+        cluster: &mut LocalCluster,
+        pulse: &Pulse,
+        usage: &UsageLog,
+    ) -> Result<Vec<String>> {
         let now = self.clock.now();
         let map = cluster.map().or_else(|error| self.map.clone().ok_or(error))?;
         self.map = Some(map.clone());
+        // A throttle would wake a server that is paused next, and miss one that is restarted.
+        self.throttles.clear();
+        self.quotas.retain(|quota| quota.until.is_none_or(|until| until > now));
         if self.directory_back.take_if(|back| *back <= now).is_some() {
             cluster.directory().restart_all()?;
         }
@@ -110,9 +131,17 @@ impl FaultInjector {
                     cluster.directory().kill_all();
                     self.directory_back = Some(now + step.for_s.map_or(Duration::ZERO, |it| it.0));
                 }
+                Harm::Squeeze => self.squeeze(&step),
                 _ => self.strike(&step, cluster, &map)?,
             }
+            if let Some(fraction) = step.fraction {
+                let servers = self.last_targets.clone();
+                let used = usage.cores(&UsageLog::just_before(now), |it| servers.contains(&it));
+                let until = step.for_s.map(|span| now + span.0);
+                self.quotas.push(Quota { servers, cores: fraction * used, until });
+            }
         }
+        self.throttles = self.quotas.iter().map(|quota| self.enforce(quota, cluster)).collect();
         self.operator.work(cluster)?;
         self.worked_at = self.clock.now();
         if let Some(proxy) = &self.proxy {
@@ -140,6 +169,23 @@ impl FaultInjector {
             }
         };
         one.into_iter().collect()
+    }
+
+    /// Notes a squeeze, which excuses everything while it lasts.
+    fn squeeze(&mut self, step: &Step) {
+        let from = self.clock.now();
+        let until = from + step.for_s.map_or(Duration::ZERO, |span| span.0);
+        self.injected.faults.push(Fault { at: from, what: describe(step, &self.last_targets) });
+        self.injected.excuses.push(Excuse { from, until, scope: Scope::Overload });
+    }
+
+    fn enforce(&self, quota: &Quota, cluster: &mut LocalCluster) -> Throttle {
+        let is_paused = |server: usize| {
+            self.outages.iter().any(|it| it.server == server && it.step.harm == Harm::Pause)
+        };
+        let (pids, awake) = (cluster.pids(), quota.servers.iter().filter(|&&it| !is_paused(it)));
+        let usual = Cores::available().first(cluster.plan_mut(0).cores.unwrap_or(usize::MAX));
+        Throttle::start(awake.filter_map(|&server| pids[server]).collect(), quota.cores, usual)
     }
 
     fn strike(&mut self, step: &Step, cluster: &mut LocalCluster, map: &Map) -> Result<()> {
@@ -230,6 +276,7 @@ fn ways_to_cut(step: &Step, server: usize, same_side: &[usize], map: &Map) -> Ve
 fn describe(step: &Step, servers: &[usize]) -> String {
     let servers: Vec<_> = servers.iter().map(usize::to_string).collect();
     let mut what = format!("{:?} server {}", step.harm, servers.join(", ")).to_lowercase();
+    what.extend(step.fraction.map(|fraction| format!(" to {fraction} of its CPU")));
     what.extend(step.peers.map(|peers| format!(" from {peers} of its peers")));
     what.extend(step.clients.then_some(" and its clients"));
     what + &step.for_s.map_or(" for good".to_owned(), |span| format!(" for {:?}", span.0))

@@ -4,6 +4,7 @@ mod injector;
 mod operator;
 mod plan;
 pub mod proxy;
+mod throttle;
 
 use std::{
     fs,

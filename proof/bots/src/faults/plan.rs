@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 9] = [
+const BUILT_IN: [(&str, &str); 10] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -16,6 +16,7 @@ const BUILT_IN: [(&str, &str); 9] = [
     ("mixed", include_str!("../../plans/mixed.toml")),
     ("lifetime", include_str!("../../plans/lifetime.toml")),
     ("no-directory", include_str!("../../plans/no-directory.toml")),
+    ("squeeze", include_str!("../../plans/squeeze.toml")),
 ];
 /// The proxy needs threads for every pair of servers.
 const MAX_SERVERS_TO_PARTITION: usize = 32;
@@ -41,6 +42,8 @@ pub struct Step {
     pub to: Target,
     /// How long until it is healed. Without this, never.
     pub for_s: Option<Seconds>,
+    /// For a squeeze: the share of the CPU that they were using which they are left.
+    pub fraction: Option<f64>,
     /// For a partition: from how many other servers. Without this, from all.
     pub peers: Option<usize>,
     /// For a partition: whether clients lose the server too.
@@ -65,6 +68,10 @@ pub enum Harm {
     Deafen,
     /// It hears, and is not heard.
     Mute,
+    /// Deliberate overload: they get only a fraction of the CPU that they were using.
+    Squeeze,
+    /// The same, but as a machine's failure, which excuses only its first 5 s.
+    Slow,
     /// No fault: new servers, with the next numbers.
     Join,
     /// No fault: SIGTERM and a new start, one server after another.
@@ -76,6 +83,10 @@ pub enum Harm {
 }
 
 impl Harm {
+    pub fn takes_cpu(self) -> bool {
+        matches!(self, Self::Squeeze | Self::Slow)
+    }
+
     pub fn is_partition(self) -> bool {
         matches!(self, Self::Cut | Self::Deafen | Self::Mute)
     }
@@ -117,7 +128,28 @@ impl TryFrom<f64> for Seconds {
 
 impl FaultPlan {
     /// The built-in plan of this name, or else the file, checked for a cluster of `servers`.
-    pub fn load(name: &str, servers: usize) -> Result<Self> {
+    /// `NAME:FRACTION:SECONDS` gives those two numbers to each step that has a `fraction`.
+    pub fn load(words: &str, servers: usize) -> Result<Self> {
+        let Some((name, numbers)) = words.split_once(':') else {
+            return Self::read(words, servers);
+        };
+        let parse = |(fraction, seconds): (&str, &str)| {
+            let fraction = fraction.parse().ok().filter(|it| is_fraction(*it))?;
+            Some((fraction, Seconds::try_from(seconds.parse::<f64>().ok()?).ok()?))
+        };
+        let (fraction, seconds) = numbers.split_once(':').and_then(parse).with_context(|| {
+            format!("`{words}` should be a plan, a fraction and seconds, as in squeeze:0.25:10")
+        })?;
+        let mut plan = Self::read(name, servers)?;
+        let steps = plan.steps.iter_mut().map(Spanned::get_mut);
+        let changed = steps.filter(|step| step.fraction.is_some()).map(|step| {
+            (step.fraction, step.for_s) = (Some(fraction), Some(seconds));
+        });
+        ensure!(changed.count() > 0, "no step of the fault plan `{name}` takes a fraction");
+        Ok(plan)
+    }
+
+    fn read(name: &str, servers: usize) -> Result<Self> {
         let text = match BUILT_IN.iter().find(|(built_in, _)| *built_in == name) {
             Some((_, text)) => (*text).to_owned(),
             None => fs::read_to_string(name).with_context(|| {
@@ -182,6 +214,12 @@ impl Step {
         ensure!(self.harm != Harm::Join || is_list, "a join lists the new servers' numbers");
         let has_copy = earlier.iter().any(|step| step.harm == Harm::Copy);
         ensure!(self.harm != Harm::Rollback || has_copy, "a rollback needs a copy before it");
+        ensure!(
+            self.fraction
+                .map_or(!self.harm.takes_cpu(), |it| self.harm.takes_cpu() && is_fraction(it)),
+            "`squeeze` and `slow` need a `fraction` above 0 and up to 1, and no other step takes one"
+        );
+        ensure!(self.harm != Harm::Squeeze || self.for_s.is_some(), "a squeeze needs `for_s`");
         if self.harm.is_partition() {
             let range = 2..=MAX_SERVERS_TO_PARTITION;
             ensure!(range.contains(&servers), "partitions need from 2 to {} servers", range.end());
@@ -193,6 +231,10 @@ impl Step {
         }
         Ok(())
     }
+}
+
+fn is_fraction(number: f64) -> bool {
+    number > 0.0 && number <= 1.0
 }
 
 #[cfg(test)]
@@ -213,6 +255,16 @@ mod tests {
     }
 
     #[test]
+    fn the_command_line_can_set_the_depth_and_length_of_a_squeeze() {
+        let steps =
+            FaultPlan::load("squeeze:0.5:30", 3).unwrap().steps_within(Duration::from_secs(60));
+        assert_eq!((steps[0].1.fraction, steps[0].1.for_s.unwrap().0.as_secs()), (Some(0.5), 30));
+        for wrong in ["squeeze:0.5", "squeeze:2:10", "kill:0.5:10"] {
+            assert!(FaultPlan::load(wrong, 3).is_err(), "{wrong}");
+        }
+    }
+
+    #[test]
     fn a_mistake_is_named_with_its_line() {
         for (step, words) in [
             ("at_s = 2, do = 'burn', to = 'any'", "unknown variant `burn`"),
@@ -220,6 +272,7 @@ mod tests {
             ("at_s = -2, do = 'kill', to = 'any'", "times run from 0"),
             ("at_s = 0, do = 'kill', to = 'any'", "in order of time"),
             ("at_s = 2, do = 'kill', to = [3]", "from 0 to 2"),
+            ("at_s = 2, do = 'slow', to = 'any'", "need a `fraction`"),
             ("at_s = 2, do = 'rollback', to = 'any'", "needs a copy"),
             ("at_s = 2, do = 'kill', to = 'any', clients = true", "only partitions"),
         ] {

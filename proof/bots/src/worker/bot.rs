@@ -21,6 +21,7 @@ pub struct Books {
     pub tally: Tally,
     pub is_timed: bool,
     pub broken_sessions: BTreeMap<String, u64>,
+    pub avatars_lost: u64,
     /// The newest version that any bot has heard of, for the ids that guarded rivals write to.
     pub newest: HashMap<ObjectId, Version>,
     /// How often each avatar has logged in.
@@ -194,6 +195,7 @@ impl<E: Eyes> Bot<E> {
         };
         if !is_scripted {
             self.note_broken(now, error, books);
+            books.avatars_lost += u64::from(self.avatar.is_some());
         }
         if let Some(log) = &mut books.changes {
             log.quit(self.number, now);

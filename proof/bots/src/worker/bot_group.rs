@@ -300,6 +300,7 @@ impl<E: Eyes> Work for BotGroup<E> {
             lateness_us: lateness.map(|it| (it.value_iterated_to(), it.count_at_value())).collect(),
             backlog: self.backlog.finish(),
             broken_sessions: self.books.broken_sessions,
+            avatars_lost: self.books.avatars_lost,
             usage: None,
         }
     }

@@ -40,6 +40,9 @@ pub(super) fn check(
             Answer::Refused(refusal) => judge.refusal(change, refusal, bounds, findings),
             Answer::None => {
                 let is_owed = judge.is_owed_an_answer(change, quits.get(&change.writer).copied());
+                if is_owed {
+                    terms.note_miss(change.scheduled..time(terms.run.end), &[track], findings);
+                }
                 is_owed.then(|| (Promise::Refused, "was never answered".to_owned()))
             }
             Answer::Contradictory => {
@@ -86,6 +89,10 @@ impl Judge<'_> {
         let overdue = allowance.answer_owed_from(scheduled) + DEADLINE + asking_again;
         if answered > overdue {
             findings.paused(self.terms.normal.pause(&(overdue..answered), &[self.track]));
+        }
+        let unanswered_from = allowance.answer_owed_from(scheduled) + PATIENCE;
+        if answered > unanswered_from {
+            self.terms.note_miss(unanswered_from..answered, &[self.track], findings);
         }
         if scheduled < time(self.terms.run.timed_from) {
             return;
@@ -141,6 +148,7 @@ impl Judge<'_> {
             Refusal::Unavailable | Refusal::Forbidden | Refusal::OverLimit | Refusal::Forgotten => {
                 let trouble = change.answered..change.answered;
                 findings.paused(self.terms.normal.pause(&trouble, &[self.track]));
+                self.terms.note_miss(trouble, &[self.track], findings);
                 self.excused.touches(change.scheduled..change.answered + 1)
             }
         };

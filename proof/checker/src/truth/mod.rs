@@ -74,7 +74,9 @@ impl Truth {
                 .broke(Promise::Replayed, NEVER, || format!("{id} is stored, but nobody made it"));
         }
         for ledger::TurnedAway { at, avatar, why } in turned_away {
-            let excused = terms.normal.excused(avatar.and_then(|id| truth.track(id)).as_slice());
+            let track = avatar.and_then(|id| truth.track(id));
+            let excused = terms.normal.excused(track.as_slice());
+            terms.note_miss(at..at, track.as_slice(), &mut findings);
             if at >= time(terms.run.timed_from) && !excused.touches(at..at + 1) {
                 let who = avatar.map_or("a writer".to_owned(), |id| format!("avatar {id}"));
                 findings.broke(Promise::Refused, at, || format!("{who} was turned away: {why}"));

@@ -76,7 +76,8 @@ impl Census {
         }
     }
 
-    pub fn finish(self, pairs: &[Pair]) -> Crowd {
+    /// Ranking is dear, so the nearest are found only for a crowded viewer, or if `must_rank`.
+    pub fn finish(self, pairs: &[Pair], must_rank: bool) -> Crowd {
         let mut crowded = Spans::default();
         let mut in_last_second = 0;
         for (bin, changes) in self.changes.iter().enumerate() {
@@ -95,7 +96,8 @@ impl Census {
             .map(|changing| (changing * SECOND / OBJECTS_PER_SECOND).max(Crowd::LEAST_ALLOWANCE))
             .collect();
         let slices = Steps { span: self.bins.span.clone(), step: SLICE };
-        let contenders = if crowded.is_empty() { Vec::new() } else { contenders(pairs, &slices) };
+        let is_ranked = must_rank || !crowded.is_empty();
+        let contenders = if is_ranked { contenders(pairs, &slices) } else { Vec::new() };
         Crowd { crowded, bins: self.bins, allowances, cutoffs: cutoffs(&contenders), contenders }
     }
 }

@@ -4,6 +4,8 @@ use super::{Witness, crowd::Crowd, pair::Pair};
 use crate::{
     Promise,
     findings::Findings,
+    normal::Pause,
+    overload::Worst,
     spans::{DEADLINE, MS, NEVER, Span, Spans, Time, overlap, seconds, time},
 };
 
@@ -55,12 +57,31 @@ impl Witness<'_> {
             };
             let Some(first) = overdue(from..until) else { continue };
             findings.paused(self.terms.normal.pause(&(first..until), &[pair.viewer, pair.object]));
+            self.terms.note_miss(first..until, &[pair.viewer, pair.object], findings);
+            for wait in near.inside(from.max(due)..until) {
+                self.measure_near_wait(pair, due, wait, findings);
+            }
             if let Some(at) = excused.outside(self.timed(&(first..until))).find_map(overdue) {
                 findings.broke(Promise::Stale, at, || {
                     let (age_ms, until) = ((until - start.counted) / MS, seconds(until));
                     let crowded = if crowd.crowded.touches(at..at + 1) { "crowded " } else { "" };
                     let story = pair.describe(at);
                     format!("version {held} was kept {age_ms} ms past its time, until {until}; {crowded}{story}")
+                });
+            }
+        }
+    }
+
+    /// `wait` is a time in which one of the nearest objects got no update, though one was `due`.
+    fn measure_near_wait(&self, pair: &Pair, due: Time, wait: Span, findings: &mut Findings) {
+        let tracks = [pair.viewer, pair.object];
+        for part in self.terms.overloads.inside(wait) {
+            if !self.terms.normal.is_own_doing(&part, &tracks) {
+                let nearest_pause = Some(Pause::new(&part, part.start, &tracks));
+                findings.overload.add(Worst {
+                    recovery: None,
+                    nearest_pause,
+                    nearest_age: part.end - due,
                 });
             }
         }

@@ -82,6 +82,12 @@ impl Witness<'_> {
         if let Some(pause) = self.terms.normal.pause(&miss, &[pair.viewer, pair.object]) {
             findings.paused(offence(&miss).map(|_| pause));
         }
+        let tracks = [pair.viewer, pair.object];
+        let is_last_so_far =
+            self.terms.overloads.recovery(&miss, &tracks) > findings.overload.recovery;
+        if is_last_so_far && offence(&miss).is_some() {
+            self.terms.note_miss(miss.clone(), &tracks, findings);
+        }
         for part in excused.outside(self.timed(&miss)) {
             let Some(at) = offence(&part) else {
                 findings.grazing_misses += 1;

@@ -105,7 +105,7 @@ impl Witness<'_> {
         }
         self.record_arrivals(arrivals, findings);
 
-        let crowd = census.finish(&pairs);
+        let crowd = census.finish(&pairs, !self.terms.overloads.is_empty());
         findings.crowded_witnesses += u64::from(!crowd.crowded.is_empty());
         for (index, (pair, certain)) in pairs.iter().zip(&certain).enumerate() {
             let near = crowd.near(index, self.sights.round_trip);

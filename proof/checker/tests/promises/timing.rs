@@ -124,6 +124,44 @@ fn an_excuse_covers_only_its_scope() {
 }
 
 #[test]
+fn recovery_runs_from_the_end_of_an_overload_to_the_end_of_the_last_miss() {
+    let stalled_until = |end_ms| {
+        let mut story = street().serve_as_of(frozen(4500..end_ms));
+        story.run.excuses.push(Excuse { from: ms(4500), until: ms(6000), scope: Scope::Overload });
+        story
+    };
+    assert_eq!(stalled_until(5800).check(&[]).overload.recovery_ms, 0.0);
+    assert_eq!(stalled_until(6500).check(&[]).overload.recovery_ms, 500.0);
+    assert_eq!(stalled_until(12_000).check(&[Leaked, Stale]).overload.recovery_ms, 6000.0);
+}
+
+#[test]
+fn a_near_object_that_keeps_moving_is_behind_but_has_not_paused() {
+    let overloaded = |shown_ms: &dyn Fn(u64, u64) -> u64| {
+        let mut story = Story::new();
+        story.write(500, CART, create(110_000));
+        for step in 1..=12 {
+            story.write(1000 + 1000 * u64::from(step), CART, move_to(110_000 + step));
+        }
+        story.run.excuses.push(Excuse {
+            from: ms(3000),
+            until: ms(13_000),
+            scope: Scope::Overload,
+        });
+        story.serve_as_of(shown_ms).check(&[]).overload
+    };
+    let at_half_speed = overloaded(&|_, now_ms| match now_ms {
+        3000..13_000 => 3000 + (now_ms - 3000) / 2,
+        _ => now_ms - 50,
+    });
+    assert_eq!((at_half_speed.nearest_pause_ms, at_half_speed.nearest_age_ms), (2000.0, 5000.0));
+    assert_eq!(at_half_speed.complaint(), None);
+    let stopped = overloaded(&frozen(4000..9500));
+    assert_eq!(stopped.nearest_pause_ms, 5500.0);
+    assert!(stopped.complaint().is_some());
+}
+
+#[test]
 fn the_warm_up_is_not_timed() {
     let mut story = street().serve_as_of(frozen(3000..4000));
     story.run.timed_from = ms(4000);
