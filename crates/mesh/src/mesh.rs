@@ -168,6 +168,11 @@ impl<M: Payload> Mesh<M> {
             peer.link_credit = peer.link_credit.saturating_sub(1);
             peer.credit = peer.credit.saturating_sub(1);
             peer.loss_credit = peer.loss_credit.saturating_sub(1);
+            if peer.credit == 0 {
+                // The first packet after its absence may have no heartbeat. Its old offer would
+                // then draw views to a mirror that is seconds behind.
+                peer.beat.presence = Presence::default();
+            }
         }
         let those = |is_lost: &dyn Fn(&Peer<M>) -> bool| {
             self.peers.iter().filter(|(_, peer)| is_lost(peer)).map(|(id, _)| *id).collect()
@@ -353,6 +358,21 @@ mod tests {
             worried_by_round.push(meshes.iter().flat_map(Mesh::lossy).count());
         }
         assert_eq!(worried_by_round, [0, 0, 0, 2, 2, 2, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn a_server_that_comes_back_offers_nothing_until_its_next_heartbeat() {
+        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
+        let [mut here, mut there] = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
+        [&mut here, &mut there].into_iter().for_each(|mesh| mesh.set_members(&members));
+        here.beat(Presence::default());
+        there.handle_packet(ServerId(0), &here.poll_packet(Stamp(0)).unwrap().1);
+        there.beat(Presence { health: crate::Health::Healthy, ..Presence::default() });
+        here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
+        (0..20).for_each(|_| here.beat(Presence::default()));
+        there.send(ServerId(0), ());
+        here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
+        assert_eq!(Vec::from_iter(here.reachable().map(|(.., said)| said)), [&Presence::default()]);
     }
 
     #[test]
