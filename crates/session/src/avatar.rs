@@ -39,6 +39,8 @@ pub(crate) struct Avatar {
     distrusted_until: Moment,
     /// When its region was last sent word that the client is there.
     touched_at: Option<Moment>,
+    /// The newest version heard of when the last touch was sent.
+    touched_version: Version,
     login: Login,
 }
 
@@ -77,6 +79,7 @@ impl Avatar {
             unanswered: 0,
             distrusted_until: now,
             touched_at: None,
+            touched_version: Version(0),
             login: Login::Awaited { until: now + LOGIN_TIME, is_absent: false },
         }
     }
@@ -159,7 +162,9 @@ impl Avatar {
         match (answer, &mut self.login) {
             (Some(result), _) => {
                 self.note_verdict(now, result.err());
-                self.place = result.ok().or(self.place);
+                // The answer names no version, so any news that came meanwhile may be newer.
+                let is_newest = self.version == self.touched_version;
+                self.place = result.ok().filter(|_| is_newest).or(self.place);
             }
             (None, Login::Awaited { is_absent, .. }) => *is_absent = true,
             (None, _) => self.note_verdict(now, Some(Refusal::UnknownId)),
@@ -222,11 +227,74 @@ impl Avatar {
     }
 
     pub fn note_touch_sent(&mut self, now: Moment) {
-        self.touched_at = Some(now);
+        (self.touched_at, self.touched_version) = (Some(now), self.version);
     }
 
     /// Its view has lost sight of it, so the next touch can't wait.
     pub fn hasten_touch(&mut self) {
         self.touched_at = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Patch, Pose};
+
+    use super::*;
+
+    const NOW: Moment = Moment(0);
+    const HOME: Place = Place::new(1, 1, 0);
+    const AWAY: Place = Place::new(9, 9, 0);
+
+    fn seen(version: u64, place: Place) -> Observation {
+        Observation { version: Version(version), pose: Some(Pose { place, ..Pose::default() }) }
+    }
+
+    fn move_to(place: Place) -> Change {
+        let edit = Edit::Update(Patch { place: Some(place), ..Patch::default() });
+        Change { id: ObjectId(1), edit, expected: None }
+    }
+
+    /// At home at version 5, with a move away and a move back on their way.
+    fn out_and_back() -> Avatar {
+        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        avatar.observe(seen(5, HOME));
+        avatar.note_change(NOW, 1, &move_to(AWAY));
+        avatar.note_change(NOW, 2, &move_to(HOME));
+        avatar
+    }
+
+    fn destination(avatar: &Avatar) -> (Place, u64) {
+        avatar.destination().map(|it| (it.place, it.version.0)).unwrap()
+    }
+
+    #[test]
+    fn a_view_expects_the_version_that_the_last_move_will_make() {
+        let mut avatar = out_and_back();
+        assert_eq!(destination(&avatar), (HOME, 7));
+        avatar.note_answer(NOW, (1, &move_to(AWAY)), Ok(Version(6)), None);
+        assert_eq!(destination(&avatar), (HOME, 7));
+    }
+
+    #[test]
+    fn no_view_waits_for_a_version_that_a_refused_or_a_resent_move_will_not_make() {
+        for (first, last) in [(Err(Refusal::OverLimit), 6), (Ok(Version(4)), 5)] {
+            let mut avatar = out_and_back();
+            avatar.note_answer(NOW, (1, &move_to(AWAY)), first, None);
+            avatar.note_answer(NOW, (2, &move_to(HOME)), Ok(Version(last)), None);
+            assert_eq!(destination(&avatar), (HOME, last));
+        }
+    }
+
+    #[test]
+    fn a_touch_that_a_views_news_has_overtaken_does_not_take_the_avatar_back() {
+        let mut avatar = Avatar::new(NOW, ObjectId(1), Some(HOME));
+        avatar.note_touch_sent(NOW);
+        avatar.observe(seen(6, AWAY));
+        avatar.note_touch(NOW, Some(Ok(HOME)));
+        assert_eq!(destination(&avatar), (AWAY, 6));
+        avatar.note_touch_sent(NOW);
+        avatar.note_touch(NOW, Some(Ok(HOME)));
+        assert_eq!(destination(&avatar), (HOME, 6));
     }
 }
