@@ -137,7 +137,7 @@ fn notices_are_encoded_as_the_vectors_say() {
             copies: 3,
             features: 0,
         }),
-        redirect: Some(wire::Redirect { urls: urls.clone(), transfer: vec![9, 8] }),
+        redirect: Some(wire::Redirect { urls: urls.clone(), transfer: vec![9, 8], leaving: false }),
         close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),
         readings: vec![
             wire::Reading { request: 1, refusal: 0, object: Some(object.clone()) },

@@ -43,7 +43,7 @@ pub enum Body {
 pub enum ToView {
     /// Start. Answered by frames, or by [`FromView::Ended`].
     Open(Box<Opening>),
-    /// Take over a view that runs on this very server for the same session's earlier connection.
+    /// Take over the view of the same session's earlier connection.
     /// Answered by [`FromView::Adopted`] or [`FromView::Unknown`].
     Adopt {
         /// The server of that connection, and its number for the view.

@@ -10,7 +10,7 @@ use meridian_region::WriterId;
 use meridian_world::{Moment, ObjectId, Place, Refusal};
 
 use crate::{
-    Context, avatar::Avatar, context::Shared, farewell::Farewell, redirects::read_transfer,
+    Context, avatar::Avatar, context::Shared, farewell::Farewell, redirects::Transfer,
     round_trip::RoundTrip, session::Session, signer::Ticket, viewing::Viewing,
 };
 
@@ -50,11 +50,15 @@ pub(crate) fn welcome(
     let transfer = match &hello.transfer[..] {
         [] => None,
         transfer => {
-            Some(read_transfer(transfer).filter(|_| avatar.is_some()).ok_or_else(|| {
+            Some(Transfer::read(transfer).filter(|_| avatar.is_some()).ok_or_else(|| {
                 Farewell::malformed("the transfer is not from a Redirect to this viewer")
             })?)
         }
     };
+    if transfer.is_some_and(|it| !cx.balancer.is_running(it.server)) {
+        let problem = "the transfer's view can't be reached; stay on the old connection";
+        return Err(Farewell::new(Reason::Unavailable, problem));
+    }
     let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));
     if ticket.bearer.is_none() && avatar.is_some() && refuses_logins(near, ticket.number >> 16, cx)
     {
@@ -79,7 +83,7 @@ pub(crate) fn welcome(
         viewing.fit_tick(&shared.view);
         viewing
     });
-    viewing.iter_mut().zip(transfer).for_each(|(viewing, from)| viewing.adopt(from, shared));
+    viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
     shared.accounts.connect(&who);
     cx.gateway.open(id, writer);
     Ok(Session::new(cx.now, id, who, viewing))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use meridian_mesh::{Health, Work};
 use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId};
+use serde::{Deserialize, Serialize};
 
 use crate::{Context, context::Shared, view_link::ViewLink};
 
@@ -20,6 +21,25 @@ const REMINDER: Duration = Duration::from_secs(1);
 const SETTLING_IN: Duration = Duration::from_secs(1);
 /// The most servers in one Redirect.
 const MAX_URLS: usize = 3;
+
+/// What a Redirect's `transfer` names. It needs no signature, since a view checks who adopts it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    /// The server that the view runs on.
+    pub server: ServerId,
+    /// The session's server, and its number for the view.
+    pub view: (ServerId, u64),
+}
+
+impl Transfer {
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    fn write(self) -> Vec<u8> {
+        postcard::to_stdvec(&self).expect("plain data")
+    }
+}
 
 pub(crate) struct Redirects {
     /// The view that the client was last asked to follow, and when to ask that again.
@@ -79,7 +99,10 @@ impl Redirects {
                 return None;
             }
             ViewLink::Live(live) => live.at,
-            ViewLink::Idle { .. } if cx.balancer.is_draining() => {
+            // Only a viewer that gets no frames anyway loses nothing by having no transfer.
+            ViewLink::Idle { not_before, .. }
+                if cx.balancer.is_draining() && cx.now >= *not_before + SETTLED_AFTER =>
+            {
                 return self.leave(cx.balancer.refuges(), lot, cx);
             }
             _ => return None,
@@ -90,26 +113,22 @@ impl Redirects {
         let asked_until =
             self.following.filter(|(asked, _)| *asked == server).map(|(_, until)| until);
         let has_stayed = asked_until.is_some_and(|until| cx.now >= until);
+        let transfer = Transfer { server, view: (me, id.number) };
         if cx.balancer.is_draining() && (url.is_none() || has_stayed) {
-            return self.leave(cx.balancer.refuges(), lot, cx);
+            let redirect = self.leave(cx.balancer.refuges(), lot, cx)?;
+            return Some(Redirect { transfer: transfer.write(), leaving: true, ..redirect });
         }
         let url = url.filter(|_| asked_until.is_none() || has_stayed)?;
         self.patience =
             if has_stayed { LAST_PATIENCE.min(2 * self.patience) } else { FIRST_PATIENCE };
         self.following = Some((server, cx.now + self.patience));
-        let transfer = postcard::to_stdvec(&(me, id.number)).expect("plain data");
-        Some(Redirect { urls: vec![url.to_owned()], transfer })
+        Some(Redirect { urls: vec![url.to_owned()], transfer: transfer.write(), leaving: false })
     }
 
     fn leave(&mut self, mut servers: Vec<ServerId>, lot: u64, cx: &Context) -> Option<Redirect> {
         let first = lot.checked_rem(servers.len() as u64).filter(|_| cx.now >= self.stays_until)?;
         servers.rotate_left(first as usize);
         self.stays_until = cx.now + REMINDER;
-        Some(Redirect { urls: cx.urls(servers.into_iter().take(MAX_URLS)), transfer: Vec::new() })
+        Some(Redirect { urls: cx.urls(servers.into_iter().take(MAX_URLS)), ..Redirect::default() })
     }
-}
-
-/// The server and the view that a Redirect's `transfer` names.
-pub(crate) fn read_transfer(transfer: &[u8]) -> Option<(ServerId, u64)> {
-    postcard::from_bytes(transfer).ok()
 }

@@ -39,7 +39,8 @@ pub(crate) struct Live {
     /// It has been told to end, and to hand the set back.
     pub is_stopping: bool,
     floor: Stamp,
-    /// The set, if the view is on another server. One here can't die alone.
+    /// The set, if the view is on another server. One here can't die alone, and one that
+    /// was adopted from elsewhere ends at once, to hand the set over.
     copy: Option<Box<Skimmer>>,
 }
 

@@ -17,6 +17,7 @@ use crate::{
     avatar::Avatar,
     context::Shared,
     farewell::Farewell,
+    redirects::Transfer,
     round_trip::RoundTrip,
     tick::steps_per_tick,
     view_link::{Address, Gap, Live, ViewLink},
@@ -83,10 +84,10 @@ impl Viewing {
             || self.avatar.is_absent()
     }
 
-    /// Asks for the view that the session's earlier connection has on this server.
-    pub fn adopt(&mut self, from: (ServerId, u64), shared: &mut Shared) {
-        let at = self.fresh_address(shared.me, shared);
-        shared.to_views.push_back((at, ToView::Adopt { from, writer: self.writer }));
+    /// Asks for the view that the session's earlier connection has.
+    pub fn adopt(&mut self, Transfer { server, view }: Transfer, shared: &mut Shared) {
+        let at = self.fresh_address(server, shared);
+        shared.to_views.push_back((at, ToView::Adopt { from: view, writer: self.writer }));
         self.link = ViewLink::Adopting { at };
     }
 

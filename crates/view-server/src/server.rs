@@ -150,6 +150,10 @@ impl ViewServer {
         };
         let (frames, avatar) = (view.frames(), self.state.view.observe(view.viewer().avatar()));
         self.outbox.push_back((view.session(), FromView::Moved { frames }));
+        if session.0 != self.me {
+            // That session must have the set in case this server dies, and gets it when the view ends.
+            view.stop();
+        }
         self.views.rename(now, old, session);
         self.counters.adopted += 1;
         FromView::Adopted { frames, avatar }

@@ -123,12 +123,13 @@ impl<S: Holder> Session<S> {
         }
     }
 
-    fn follow(&mut self, now: Moment, wire::Redirect { urls, transfer: key }: wire::Redirect) {
+    fn follow(&mut self, now: Moment, redirect: wire::Redirect) {
+        let wire::Redirect { urls, transfer: key, leaving } = redirect;
         let is_under_way = match &self.transfer {
             Some(transfer) => transfer.key() == key,
             None => key.is_empty() && self.dialer.is_dialling(),
         };
-        if !is_under_way && (key.is_empty() || self.config.follows_view) {
+        if !is_under_way && (key.is_empty() || leaving || self.config.follows_view) {
             self.abandon_transfer();
             self.transfer = (!key.is_empty()).then(|| Transfer::new(now, key));
             self.dialer.follow(now, urls);

@@ -216,4 +216,8 @@ fn a_client_that_stays_ignores_transfers_but_leaves_a_server_that_is_going() {
     assert_eq!(stage.open(), ["a"]);
     stage.say("a", redirect(&["e"]));
     assert_eq!(stage.open(), ["a", "e"]);
+    let mut last_offer = transfer("f", "key");
+    last_offer.redirect.as_mut().unwrap().leaving = true;
+    stage.say("a", last_offer);
+    assert_eq!(stage.open(), ["a", "f"]);
 }

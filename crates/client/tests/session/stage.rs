@@ -196,11 +196,12 @@ pub fn welcome() -> Notice {
 
 pub fn redirect(urls: &[&str]) -> Notice {
     let urls = urls.iter().map(|&url| url.to_owned()).collect();
-    Notice { redirect: Some(wire::Redirect { urls, transfer: Vec::new() }), ..Notice::default() }
+    Notice { redirect: Some(wire::Redirect { urls, ..<_>::default() }), ..Notice::default() }
 }
 
 pub fn transfer(url: &str, key: &str) -> Notice {
-    let redirect = wire::Redirect { urls: vec![url.to_owned()], transfer: key.into() };
+    let redirect =
+        wire::Redirect { urls: vec![url.to_owned()], transfer: key.into(), leaving: false };
     Notice { redirect: Some(redirect), ..Notice::default() }
 }
 

@@ -77,7 +77,7 @@ fn trace_view(log: &Log, id: u64, tell: &mut impl FnMut(u64, String)) {
             Entry::Lied(how) => tell(at_us, format!("begins to lie: {how}")),
             Entry::Received(message) => {
                 let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
-                if let Some(Redirect { urls, transfer }) = &notice.redirect {
+                if let Some(Redirect { urls, transfer, .. }) = &notice.redirect {
                     let kind = if transfer.is_empty() { "without" } else { "with" };
                     tell(at_us, format!("is redirected to {urls:?}, {kind} a transfer"));
                 }

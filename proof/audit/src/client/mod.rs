@@ -323,7 +323,7 @@ impl Session {
         let is_repeat =
             self.redirection.as_ref().map(Redirection::transfer) == Some(&redirect.transfer);
         let is_transfer = !redirect.transfer.is_empty();
-        if is_repeat || is_transfer && !self.follows_transfers {
+        if is_repeat || is_transfer && !self.follows_transfers && !redirect.leaving {
             return;
         }
         if is_transfer && let Some(connection) = &mut self.connection {

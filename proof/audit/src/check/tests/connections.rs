@@ -22,7 +22,8 @@ fn welcome(window: u32) -> Entry {
 }
 
 fn redirect(transfer: &'static str) -> Entry {
-    let redirect = Some(Redirect { urls: vec!["ws://b".into()], transfer: transfer.into() });
+    let redirect =
+        Some(Redirect { urls: vec!["ws://b".into()], transfer: transfer.into(), leaving: false });
     received(Notice { redirect, ..Notice::default() }, &[])
 }
 
