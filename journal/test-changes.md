@@ -136,6 +136,15 @@ Every test of `view`, `feed`, `balancer`, `node` and the simulator that is not l
 | `node`: the fuzzers | Their story has 60 turns, not 35 | The player's connection follows its view after half a second |
 | simulator: `a_known_failure_breaks_no_other_promise` | Deleted. Seed 13701079 is among those that must pass | It is fixed |
 
+## A draining server sends a transfer
+
+A viewer that must leave a draining server is now sent a transfer that is marked `leaving`, so that its frames have no gap ([aimed-faults.md](aimed-faults.md)).
+
+- The test against HAProxy asserted that no player is ever sent a transfer. It now allows one that has `leaving`, and no other.
+- The audit's `Disconnected` counted a Redirect without a transfer. It now also counts one with `leaving`, so that the new kind has no more excuses than the one that it replaces.
+
+**A second reader has yet to check it.**
+
 ## Wrong guesses
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the

@@ -92,7 +92,8 @@ impl Player {
     fn take_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
         let (notice, _) = split_message(message).unwrap();
         let redirect = notice.redirect.unwrap_or_default();
-        assert!(redirect.transfer.is_empty(), "it was sent a transfer");
+        let is_needless = !redirect.transfer.is_empty() && !redirect.leaving;
+        assert!(!is_needless, "it was sent a transfer by a server that is staying");
         redirect.urls.iter().chain(&notice.servers).for_each(|url| assert_eq!(*url, self.url));
 
         self.session.handle_message(now, id, message, |set, frame| {

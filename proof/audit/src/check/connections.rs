@@ -119,13 +119,15 @@ impl<'a> Connections<'a> {
         self.awaits_view &= !has_frame;
     }
 
-    /// A client may ignore a transfer. Any other Redirect costs it a new connection.
+    /// A client may ignore a transfer, unless its server is leaving. Any other Redirect costs it a new connection.
     fn check_redirect(&mut self, notice: &Notice, at_us: u64) {
         let Some(redirect) = &notice.redirect else { return };
-        if redirect.transfer.is_empty() {
-            self.report.tally("redirects without a transfer", 1);
+        if redirect.transfer.is_empty() || redirect.leaving {
             let evidence = || self.describe(self.url, &format!("sent {redirect:?}"));
             self.report.disconnected(self.url, at_us, evidence);
+        }
+        if redirect.transfer.is_empty() {
+            self.report.tally("redirects without a transfer", 1);
         } else {
             self.was_offered_transfer = true;
             self.report.tally("offers of a transfer", 1);
