@@ -2,16 +2,23 @@
 
 use meridian_checker::Promise;
 use meridian_simulator::{
-    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FORCED_RECOVERY, Scenario, Weather,
+    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FORCED_RECOVERY, Links, Scenario, Weather,
 };
 use rayon::prelude::*;
 
 fn check(seeds: Vec<u64>) {
-    let failure = |seed| {
-        let verdict = Scenario::new(seed).run();
-        (!verdict.is_clean()).then(|| format!("seed {seed}: {}", verdict.failures().join("; ")))
+    check_with_links(seeds.into_iter().map(|seed| (seed, Links::Local)).collect());
+}
+
+fn check_with_links(runs: Vec<(u64, Links)>) {
+    let failure = |(seed, links)| {
+        let mut scenario = Scenario::new(seed);
+        scenario.links = links;
+        let verdict = scenario.run();
+        let failures = verdict.failures().join("; ");
+        (!verdict.is_clean()).then(|| format!("{seed} --links {links}: {failures}"))
     };
-    let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
+    let failures: Vec<String> = runs.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "see each with `cargo run --bin simulate SEED`: {failures:#?}");
 }
 
@@ -33,7 +40,11 @@ fn the_first_seeds_with_forced_recovery_lose_nothing_afterwards() {
 #[test]
 fn every_seed_that_was_fixed_passes() {
     let lines = include_str!("failed-once.txt").lines().filter(|line| !line.starts_with('#'));
-    check(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());
+    let runs = lines.flat_map(|line| {
+        let (links, seeds) = line.split_once(':').unwrap_or(("local", line));
+        seeds.split_whitespace().map(|seed| (seed.parse().unwrap(), links.parse().unwrap()))
+    });
+    check_with_links(runs.collect());
 }
 
 #[test]
