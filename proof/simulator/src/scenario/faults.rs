@@ -33,6 +33,12 @@ pub(crate) enum Fault {
         is_both_ways: bool,
         is_held: bool,
     },
+    /// Only the packets from one server's front to another's are lost, as when that connection breaks.
+    #[cfg(test)]
+    BrokenRelay {
+        from: usize,
+        to: usize,
+    },
     /// No client can reach these servers.
     CutFromClients {
         servers: Vec<usize>,
@@ -92,6 +98,8 @@ impl Fault {
             Self::StalledFront { .. } => "faults: stalled fronts",
             Self::Cut { is_both_ways: true, .. } => "faults: partitions",
             Self::Cut { is_both_ways: false, .. } => "faults: one-way partitions",
+            #[cfg(test)]
+            Self::BrokenRelay { .. } => "faults: broken links between fronts",
             Self::CutFromClients { .. } => "faults: servers cut from clients",
             Self::Noise { .. } => "faults: noisy networks",
             Self::SlowDisk { .. } => "faults: slow disks",

@@ -127,6 +127,9 @@ impl Scenario {
             scenario.roles.extend(workload::draw_crowd(&mut dice, &scenario.world, OPENING..quiet));
             scenario.comfortable_load_bytes = Some(dice.scale(10_000..=100_000).into());
         }
+        // These have dice of their own, so that all else that a seed draws stays as it was.
+        let mut dice = Dice::new(!seed);
+        scenario.roles.iter_mut().for_each(|role| role.ignores_transfers = dice.chance(30));
         scenario
     }
 

@@ -15,6 +15,10 @@ pub(crate) struct Role {
     pub avatar: Option<(ObjectId, Place)>,
     /// When another session logs in as the same avatar.
     pub replaced: Option<Moment>,
+    /// It keeps its connection where it is, so its frames are relayed wherever its view goes.
+    pub ignores_transfers: bool,
+    /// The one server that it knows of at first. With `None` it knows them all.
+    pub entrance: Option<usize>,
     /// In order of time. The session starts with the first.
     pub cues: Vec<(Moment, Cue)>,
 }

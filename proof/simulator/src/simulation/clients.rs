@@ -60,6 +60,12 @@ impl<'a> Clients<'a> {
         witnesses.filter_map(|client| client.budget).fold(Run::DEFAULT_BUDGET_BYTES_PER_S, u32::min)
     }
 
+    /// Whether a client is reading a connection to `server`.
+    #[cfg(test)]
+    pub fn is_reading(&self, client: usize, server: usize) -> bool {
+        self.all[client].session.as_ref().and_then(Session::url) == Some(&url(server))
+    }
+
     /// The clients that still wait for an answer.
     pub fn waiting(&self) -> Vec<usize> {
         let is_waiting = |session: &Session| session.end().is_none() && session.unanswered() > 0;
@@ -73,12 +79,16 @@ impl Simulation<'_> {
     fn start_client(&mut self, index: usize) {
         let mut urls: Vec<String> = (0..self.servers.len()).map(url).collect();
         urls.rotate_left(self.dice.index(self.servers.len()));
-        let avatar = self.clients.all[index].role.and_then(|role| role.avatar);
+        let role = self.clients.all[index].role;
+        let urls = role.and_then(|role| role.entrance).map_or(urls, |server| vec![url(server)]);
+        let avatar = role.and_then(|role| role.avatar);
         let login = avatar.map(|(id, _)| id);
         let has_rival = self.clients.all.iter().any(|it| login.is_some() && it.open_login == login);
         let client = &mut self.clients.all[index];
         (client.open_login, client.has_rival) = (login, has_rival);
-        let config = Config { avatar, patience: Duration::from_secs(3600), ..Config::new(urls) };
+        let follows_view = !role.is_some_and(|role| role.ignores_transfers);
+        let patience = Duration::from_secs(3600);
+        let config = Config { avatar, follows_view, patience, ..Config::new(urls) };
         client.session = Some(Session::new(config, self.dice.any(), self.agenda.now));
         client.sights = avatar.map(|(id, _)| self.recorder.witness(id, self.agenda.now));
         let latency = self.scenario.latency(index);
@@ -184,6 +194,7 @@ impl Simulation<'_> {
                     let server = server.expect("servers name only each other");
                     if let Some(role) = self.clients.all[index].role {
                         self.note_dial(role, server);
+                        self.count("viewers: dials", role.avatar.is_some().into());
                     }
                     let pipe = self.dial(index, id, server);
                     self.clients.all[index].pipes.insert(id, pipe);

@@ -8,7 +8,7 @@ use meridian_world::Moment;
 use super::{Simulation, agenda::Event, servers::Input};
 use crate::scenario::faults::Fault;
 
-/// Two servers' hosts have one link, and their fronts another. Faults strike both alike.
+/// Two servers' hosts have one link, and their fronts another. The faults that seeds draw strike both alike.
 #[derive(Clone, Copy)]
 pub(super) enum Lane {
     Hosts,
@@ -49,6 +49,12 @@ impl Simulation<'_> {
                         }
                         leaves_at = leaves_at.max(span.end);
                     }
+                }
+                #[cfg(test)]
+                &Fault::BrokenRelay { from, to }
+                    if (from, to) == (sender, receiver) && matches!(lane, Lane::Fronts) =>
+                {
+                    return;
                 }
                 &Fault::Noise { loss_percent, duplicate_percent, most_delay_ms: most } => {
                     if self.dice.chance(loss_percent) {

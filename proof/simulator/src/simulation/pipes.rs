@@ -45,6 +45,16 @@ impl Default for Pipes {
     }
 }
 
+#[cfg(test)]
+impl Pipes {
+    /// Whether a message is on its way from `client` to `server`.
+    pub fn is_sending(&self, client: usize, server: usize) -> bool {
+        let pipes = self.all.iter().filter(|pipe| (pipe.client, pipe.server) == (client, server));
+        let mut segments = pipes.flat_map(|pipe| &pipe.segments[Way::ToServer as usize]);
+        segments.any(|(_, segment)| matches!(segment, Segment::Message(_)))
+    }
+}
+
 struct Pipe {
     client: usize,
     at_client: meridian_client::ConnectionId,

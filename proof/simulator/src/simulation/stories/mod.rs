@@ -3,6 +3,9 @@
 mod bystanders;
 mod distance;
 mod handoff;
+mod journey;
+mod transfers;
+mod views;
 
 use std::time::Duration;
 

@@ -1,0 +1,82 @@
+//! A client's connection follows its view to another server.
+
+use super::{Blow, after_opening, journey::*};
+use crate::{Links, Scenario, Weather, scenario::faults::Fault};
+
+const STEPS: [Step; 6] = [
+    ("the Redirect is sent", |it| it.counters_of(ORIGIN).sessions.redirects > 0),
+    ("the new connection is greeted", |it| it.counters_of(DESTINATION).sessions.connections > 0),
+    ("the Hello is sent", |it| it.pipes.is_sending(TRAVELLER, it.server_of(DESTINATION))),
+    ("the view is adopted", |it| it.counters_of(DESTINATION).views.adopted > 0),
+    ("`moved` is sent", |it| it.counters_of(ORIGIN).sessions.relayed == 0),
+    ("the client switches", |it| it.clients.is_reading(TRAVELLER, it.server_of(DESTINATION))),
+];
+
+/// The traveller is connected to its first view's server, and follows its second view.
+fn script(links: Links, luck: u64) -> Scenario {
+    let mut scenario = Scenario::journey(Gait::Teleport, links, luck);
+    scenario.roles[TRAVELLER].ignores_transfers = false;
+    scenario.roles[TRAVELLER].entrance = Some(scenario.server_of(ORIGIN));
+    scenario
+}
+
+#[test]
+fn with_no_fault_a_connection_moves_once_and_its_view_carries_on() {
+    for links in LINKS {
+        let coverage = script(links, 0).assert_kept();
+        let counts = ["viewers: dials", "views: opened", "views: adopted by a new connection"];
+        assert_eq!(counts.map(|path| coverage[path]), [2, 2, 1], "{coverage:?}");
+        assert_eq!(coverage["viewers: resumed on a new connection"], 0);
+    }
+}
+
+#[test]
+fn a_fault_at_any_step_of_a_connections_move_breaks_no_promise() {
+    let mut cases = Vec::new();
+    for victim in [ORIGIN, DESTINATION] {
+        for blow in Blow::ALL {
+            cases.extend(LINKS.map(|links| (victim, blow, links)));
+        }
+    }
+    with_luck(cases, |luck, (victim, blow, links)| {
+        let strike = |scenario: &mut Scenario, at| {
+            let victim = scenario.server_of(victim);
+            scenario.strike(blow, &[victim], at, fault_length(luck));
+        };
+        strike_each_step(|| script(links, luck), &STEPS, strike);
+    });
+}
+
+#[test]
+fn nor_does_the_loss_of_either_connection_or_of_both() {
+    let cases =
+        Vec::from_iter([50, 50, 50, 100].into_iter().flat_map(|it| LINKS.map(|links| (it, links))));
+    with_luck(cases, |luck, (percent, links)| {
+        let reset = |scenario: &mut Scenario, at| scenario.reset_connections(at, percent);
+        strike_each_step(|| script(links, luck), &STEPS, reset);
+    });
+}
+
+#[test]
+fn nor_does_the_loss_of_what_the_two_servers_relay() {
+    let ways = [[ORIGIN, DESTINATION], [DESTINATION, ORIGIN]];
+    let breaks = |way| BREAKS.into_iter().flat_map(move |it| LINKS.map(|links| (way, it, links)));
+    with_luck(ways.into_iter().flat_map(breaks).collect(), |luck, (way, length, links)| {
+        let strike = |scenario: &mut Scenario, at| scenario.break_relay(way, at, length);
+        strike_each_step(|| script(links, luck), &STEPS, strike);
+    });
+}
+
+/// Without a transfer, a viewer gets no frames for a round trip, which one that is far away can't spare.
+#[test]
+fn a_viewer_that_must_leave_a_draining_server_does_so_with_no_gap() {
+    with_luck(LINKS.repeat(4), |luck, links| {
+        let mut scenario = Scenario::before_journey(links, luck);
+        let drain = Fault::Replan { draining: Some(scenario.server_of(ENTRANCE)) };
+        (scenario.weather, scenario.healed) = (Weather::Calm, scenario.quiet);
+        scenario.faults.push((after_opening(SETS_OUT_MS)..scenario.healed, drain));
+        let coverage = scenario.assert_kept();
+        let paths = ["views: adopted by a new connection", "viewers: resumed on a new connection"];
+        assert_eq!(paths.map(|path| coverage[path]), [1, 0], "{coverage:?}");
+    });
+}

@@ -1,0 +1,157 @@
+//! A view moves from one server to another, while its session stays on a third.
+
+use std::time::Duration;
+
+use meridian_world::{Edit, MAX_SIZE_MM, ObjectId, Patch, RegionId};
+
+use super::{Blow, after_opening, journey::*, spot};
+use crate::{
+    Coverage, Scenario, Weather,
+    scenario::{faults::Fault, workload::Role},
+};
+
+/// A walker's view ends of its own accord, so its move has no first step.
+const STEPS: [Step; 6] = [
+    ("the session stops the old view", |it| it.counters_of(ENTRANCE).sessions.changes > 1),
+    ("the old view hands the set back", |it| it.counters_of(ORIGIN).views.views == 0),
+    ("the session asks for a new view", |it| it.counters_of(ENTRANCE).sessions.unplaced == 1),
+    ("the new view opens", |it| it.counters_of(DESTINATION).views.views == 1),
+    ("it writes its first frame", |it| it.counters_of(DESTINATION).views.frame_bytes > 0),
+    ("the session passes that on", |it| it.counters_of(ENTRANCE).sessions.unplaced == 0),
+];
+
+#[test]
+fn a_fault_at_any_step_of_a_views_move_breaks_no_promise() {
+    let mut cases = Vec::new();
+    for (gait, steps) in [(Gait::Teleport, &STEPS[..]), (Gait::Walk, &STEPS[1..])] {
+        for victim in [ENTRANCE, ORIGIN, DESTINATION] {
+            for blow in Blow::ALL {
+                cases.extend(LINKS.map(|links| (gait, steps, victim, blow, links)));
+            }
+        }
+    }
+    with_luck(cases, |luck, (gait, steps, victim, blow, links)| {
+        strike_each_step(
+            || Scenario::journey(gait, links, luck),
+            steps,
+            |scenario, at| {
+                let victim = scenario.server_of(victim);
+                scenario.strike(blow, &[victim], at, fault_length(luck));
+            },
+        );
+    });
+}
+
+#[test]
+fn nor_does_the_loss_of_what_is_relayed_to_or_from_either_view() {
+    let mut cases = Vec::new();
+    for (gait, steps) in [(Gait::Teleport, &STEPS[..]), (Gait::Walk, &STEPS[1..])] {
+        for way in [ORIGIN, DESTINATION].into_iter().flat_map(|it| [[ENTRANCE, it], [it, ENTRANCE]])
+        {
+            cases.extend(BREAKS.into_iter().zip(LINKS).map(|it| (gait, steps, way, it)));
+        }
+    }
+    with_luck(cases, |luck, (gait, steps, way, (length, links))| {
+        let strike = |scenario: &mut Scenario, at| scenario.break_relay(way, at, length);
+        for coverage in strike_each_step(|| Scenario::journey(gait, links, luck), steps, strike) {
+            assert_served_on_one_connection(&coverage, 2);
+        }
+    });
+}
+
+#[test]
+fn nor_does_the_loss_of_the_clients_connection() {
+    let mut cases = Vec::new();
+    for (gait, steps) in [(Gait::Teleport, &STEPS[..]), (Gait::Walk, &STEPS[1..])] {
+        cases.extend(LINKS.map(|links| (gait, steps, links)));
+    }
+    with_luck(cases, |luck, (gait, steps, links)| {
+        let reset = |scenario: &mut Scenario, at| scenario.reset_connections(at, 100);
+        for coverage in strike_each_step(|| Scenario::journey(gait, links, luck), steps, reset) {
+            assert_eq!(coverage["viewers: resumed on a new connection"], 1, "{coverage:?}");
+        }
+    });
+}
+
+#[track_caller]
+fn assert_served_on_one_connection(coverage: &Coverage, least_views: u64) {
+    assert_eq!(coverage["viewers: dials"], 1, "{coverage:?}");
+    assert!(coverage["views: opened"] >= least_views, "{coverage:?}");
+}
+
+#[test]
+fn neither_a_teleport_nor_a_walk_across_a_boundary_costs_a_client_a_dial() {
+    for gait in [Gait::Teleport, Gait::Walk] {
+        for links in LINKS {
+            let scenario = Scenario { weather: Weather::Calm, ..Scenario::journey(gait, links, 0) };
+            assert_served_on_one_connection(&scenario.assert_kept(), 2);
+        }
+    }
+}
+
+#[test]
+fn nor_does_the_failure_of_its_views_server() {
+    let cases = Vec::from_iter(Blow::ALL.into_iter().flat_map(|it| LINKS.map(|links| (it, links))));
+    with_luck(cases, |luck, (blow, links)| {
+        let mut scenario = Scenario::before_journey(links, luck);
+        let victim = scenario.server_of(ORIGIN);
+        scenario.strike(blow, &[victim], after_opening(SETS_OUT_MS), fault_length(luck));
+        assert_served_on_one_connection(&scenario.assert_kept(), 2);
+    });
+}
+
+#[test]
+fn nor_does_a_cut_between_only_its_sessions_server_and_its_views() {
+    let mut cases = Vec::new();
+    // The cut begins under the first view, or just before the second is asked for.
+    for (region, early_ms) in [(ORIGIN, 1000), (DESTINATION, 100)] {
+        let ways = [(ENTRANCE, region, true), (ENTRANCE, region, false), (region, ENTRANCE, false)];
+        for way in ways {
+            for is_held in [false, true] {
+                cases.extend(LINKS.map(|links| (way, early_ms, is_held, links)));
+            }
+        }
+    }
+    with_luck(cases, |luck, (way, early_ms, is_held, links)| {
+        let mut scenario = Scenario::journey(Gait::Teleport, links, luck);
+        let [from, to] = [way.0, way.1].map(|it| vec![scenario.server_of(it)]);
+        let begins = after_opening(SETS_OUT_MS - early_ms);
+        scenario.healed = begins + fault_length(luck);
+        let cut = Fault::Cut { from, to, is_both_ways: way.2, is_held };
+        scenario.faults.push((begins..scenario.healed, cut));
+        assert_served_on_one_connection(&scenario.assert_kept(), 2);
+    });
+}
+
+/// Seed 13701079 once showed that each new server began its wait afresh before it dropped anything.
+#[test]
+fn what_must_leave_does_so_in_time_however_quickly_the_view_moves_on() {
+    let mut cases = Vec::new();
+    for hops in [2, 12] {
+        for gap_ms in [5, 20, 35, 52, 70] {
+            cases.extend(LINKS.map(|links| (hops, gap_ms, links)));
+        }
+    }
+    with_luck(cases, |luck, (hops, gap_ms, links)| {
+        let mut scenario = Scenario::before_journey(links, luck);
+        scenario.weather = Weather::Calm;
+        let sets_out = after_opening(SETS_OUT_MS);
+        for (hop, region) in (0..hops).zip([3, 1, 4].into_iter().cycle()) {
+            let at = sets_out + Duration::from_millis(hop * gap_ms);
+            scenario.roles[TRAVELLER].move_to(at, AVATAR, spot(RegionId(region), 0));
+        }
+        // Two giants that no teleport leaves behind. One is deleted on the way, and one shrinks.
+        let (mut service, giants) = (Role::default(), [100, 101].map(ObjectId));
+        for giant in giants {
+            service.create(after_opening(0), giant, spot(ENTRANCE, 0), MAX_SIZE_MM);
+        }
+        let meanwhile = sets_out + scenario.latency(TRAVELLER).round_trip() / 2;
+        service.submit(meanwhile, giants[0], Edit::Delete);
+        let shrink = Edit::Update(Patch { size_mm: Some(1), ..Patch::default() });
+        service.submit(meanwhile + Duration::from_millis(gap_ms), giants[1], shrink);
+        scenario.roles.push(service);
+        // Teleports that come together share one move.
+        let least_views = if gap_ms > 50 { 3 } else { 2 };
+        assert_served_on_one_connection(&scenario.assert_kept(), least_views);
+    });
+}
