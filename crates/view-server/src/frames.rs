@@ -126,16 +126,14 @@ impl Job {
             }
             due.get(at + 1).into_iter().for_each(|next| next.view.viewer().prefetch());
             let Due { view, sink, is_fed } = &mut due[at];
-            let header = view.write_frame(mirror, &mut self.scratch, &mut self.frame);
+            let session = view.session();
+            let memory = (&mut self.scratch, &mut self.frame);
+            view.write_frames(mirror, memory, |header, frame| match sink {
+                Some(sink) => sink.send(header, frame, &mut self.buffer),
+                None => self.relayed.push((session, header, Bytes::copy_from_slice(frame))),
+            });
             self.missing.extend(self.scratch.drain_missing().filter(|_| *is_fed));
-            let Some(header) = header else { continue };
             self.bytes += self.frame.len() as u64;
-            match sink {
-                Some(sink) => sink.send(header, &self.frame, &mut self.buffer),
-                None => {
-                    self.relayed.push((view.session(), header, Bytes::copy_from_slice(&self.frame)))
-                }
-            }
         }
     }
 }

@@ -189,23 +189,22 @@ impl HostedView {
         if self.frames > 0 || has_passed_by() { Footing::Lost } else { Footing::Waiting }
     }
 
-    /// Writes the next frame to `out`, unless there is nothing to say. The mirror has shown
-    /// nothing above `horizon`.
-    pub fn write_frame(
+    /// Writes the next frames in `out`, and has each sent. There is seldom more than one, and none
+    /// if there is nothing to say. The mirror has shown nothing above `horizon`.
+    pub fn write_frames(
         &mut self,
         (view, horizon): (&View, Stamp),
-        scratch: &mut Scratch,
-        out: &mut Vec<u8>,
-    ) -> Option<FrameHeader> {
+        (scratch, out): (&mut Scratch, &mut Vec<u8>),
+        mut send: impl FnMut(FrameHeader, &[u8]),
+    ) {
         out.clear();
         self.frame_bytes = view.write_frame(&mut self.viewer, scratch, out).bytes;
-        if self.frame_bytes == 0 {
-            return None;
+        for (frame, digest) in scratch.frames() {
+            self.floor = self.floor.max(self.viewer.floor()).max(horizon);
+            let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
+            send(FrameHeader { number, floor, digest, is_throttled }, &out[frame]);
+            self.frames += 1;
         }
-        self.floor = self.floor.max(self.viewer.floor()).max(horizon);
-        self.frames += 1;
-        let (number, floor, digest) = (self.frames - 1, self.floor, self.viewer.digest());
-        Some(FrameHeader { number, floor, digest, is_throttled: self.is_throttled() })
     }
 
     /// Counts its work, and has it leave if it belongs elsewhere. A move between two frames costs

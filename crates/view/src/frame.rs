@@ -1,8 +1,10 @@
 //! One viewer's frame: look, admit, ration, write.
 
+use std::{iter, ops::Range};
+
 use meridian_index::{Key, Look, Mask, Order};
 use meridian_protocol::frame::{Rebind, Writer};
-use meridian_world::{Object, ObjectId, Place, RegionId, Stamp};
+use meridian_world::{Object, ObjectId, RegionId, Stamp};
 
 use crate::{
     Step, View, Viewer,
@@ -10,6 +12,11 @@ use crate::{
     objects::Entry,
     ration::{LARGEST, NEAREST, Share},
 };
+
+/// A client can use nothing of a frame until it has all of it, and TCP may take several round trips
+/// over a whole set. So a set is filled by a run of frames, each with twice the enters of the last.
+/// With little data on each object, the first fits the 14 kB that a new connection may send at once.
+const FIRST_ENTERS: usize = 200;
 
 /// Working memory for [`View::write_frame`]. Keep one for each thread.
 #[derive(Debug, Default)]
@@ -25,9 +32,16 @@ pub struct Scratch {
     nearest: Mask,
     keys: Vec<Key>,
     missed: Vec<Key>,
+    frames: Vec<(Range<usize>, u64)>,
 }
 
 impl Scratch {
+    /// The frames that were last written: where each is in the buffer, and the digest of the ids
+    /// that the client holds once it has applied it.
+    pub fn frames(&self) -> impl ExactSizeIterator<Item = (Range<usize>, u64)> {
+        self.frames.iter().cloned()
+    }
+
     /// The regions that have held something back, each with the floor that it has yet to pass.
     pub fn drain_awaited(&mut self) -> impl Iterator<Item = (RegionId, Stamp)> {
         self.awaited.floors.drain()
@@ -39,7 +53,7 @@ impl Scratch {
     }
 }
 
-/// What a frame held. All is 0 if there was nothing to say, and so no frame.
+/// What a frame held, or a run of them. All is 0 if there was nothing to say, and so no frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Written {
     /// Its length.
@@ -54,6 +68,7 @@ pub struct Written {
 
 impl View {
     /// Appends the viewer's frame to `out`, if it was in the last step and has anything to be told.
+    /// A large set is filled by several frames, so find them with [`Scratch::frames`].
     ///
     /// Nothing may have changed since that step. The client must get every frame that is written.
     pub fn write_frame(
@@ -62,6 +77,7 @@ impl View {
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
+        scratch.frames.clear();
         let is_aimed = viewer.aimed == self.now && viewer.looked < self.now;
         let Some(avatar) = viewer.avatar_key.filter(|_| is_aimed) else {
             return Written::default();
@@ -84,7 +100,7 @@ impl View {
         let entered = scratch.look.entered_slots();
         let notes = (&mut scratch.claims, &mut scratch.moves);
         viewer.admission.admit(entered, &mut viewer.eye, &mut gate, notes);
-        self.update_digest(viewer, &scratch.moves);
+        self.digest_leaves(viewer, &scratch.moves);
 
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
@@ -94,13 +110,19 @@ impl View {
         written
     }
 
-    fn update_digest(&self, viewer: &mut Viewer, moves: &Moves) {
+    /// Takes what leaves out of the digest. What enters is added with its frame.
+    fn digest_leaves(&self, viewer: &mut Viewer, moves: &Moves) {
+        let left = self.objects.entries(&moves.leaves, |&key| key).map(|entry| entry.object.id);
+        let terms =
+            left.chain(moves.dropped_ids.iter().copied()).map(|id| self.digest_key.term(id));
+        viewer.digest = terms.fold(viewer.digest, u64::wrapping_sub);
+    }
+
+    fn digest_enters(&self, viewer: &mut Viewer, enters: &[Key]) -> u64 {
         let term = |entry: &Entry| self.digest_key.term(entry.object.id);
-        let entered = self.objects.entries(&moves.enters, |&key| key).map(term);
-        let left = self.objects.entries(&moves.leaves, |&key| key).map(term);
-        let dropped = moves.dropped_ids.iter().map(|&id| self.digest_key.term(id));
-        let grown = entered.fold(viewer.digest, u64::wrapping_add);
-        viewer.digest = left.chain(dropped).fold(grown, u64::wrapping_sub);
+        let terms = self.objects.entries(enters, |&key| key).map(term);
+        viewer.digest = terms.fold(viewer.digest, u64::wrapping_add);
+        viewer.digest
     }
 
     fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
@@ -155,11 +177,13 @@ impl View {
         }
     }
 
-    /// For a set that is being filled.
-    fn put_nearest_first(&self, enters: &mut [Key], from: Place) {
+    /// For a set that is being filled. The avatar comes first, however many share its very place.
+    fn put_nearest_first(&self, enters: &mut [Key], avatar: &Object) {
         // Floats' bits are in their order, and sort faster than the exact numbers would.
-        let rank =
-            |entry: &Entry| (entry.object.pose.place.distance_squared(from) as f32).to_bits();
+        let rank = |Entry { object, .. }: &Entry| {
+            let distance = object.pose.place.distance_squared(avatar.pose.place) as f32;
+            distance.to_bits() + u32::from(object.id != avatar.id)
+        };
         let ranks = self.objects.entries(enters, |&key| key).map(rank).zip(&*enters);
         let mut ranked: Vec<_> =
             ranks.map(|(rank, &key)| u64::from(rank) << Key::BITS | u64::from(key)).collect();
@@ -170,13 +194,13 @@ impl View {
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
     fn write(
         &self,
-        viewer: &Viewer,
+        viewer: &mut Viewer,
         avatar: &Object,
         since: [Step; 2],
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
-        let Scratch { moves, fresh, aged, keys, missed, .. } = scratch;
+        let Scratch { moves, fresh, aged, keys, missed, frames, .. } = scratch;
         let (start, updates) = (out.len(), fresh.len() + aged.len());
         let written = Written {
             bytes: 0,
@@ -187,9 +211,16 @@ impl View {
         if written == Written::default() {
             return written;
         }
-        if moves.enters.len() > 1 && 2 * moves.enters.len() > viewer.eye.seen().len() {
-            self.put_nearest_first(&mut moves.enters, avatar.pose.place);
+        let mut count = moves.enters.len();
+        if count > 1 && 2 * count > viewer.eye.seen().len() {
+            self.put_nearest_first(&mut moves.enters, avatar);
+            count = count.min(FIRST_ENTERS);
         }
+        let (first, mut rest) = moves.enters.split_at(count);
+        let enters = |keys| {
+            let entries = <[Key]>::iter(keys).zip(self.objects.entries_with_data(keys));
+            entries.map(|(&key, entry)| (key, &entry.object))
+        };
         let rebinds =
             moves.rebinds.iter().zip(self.objects.entries(&moves.rebinds, |&(_, key, _)| key));
         let rebinds = rebinds.map(|(&(position, handle, carry), entry)| Rebind {
@@ -198,12 +229,11 @@ impl View {
             object: &entry.object,
             carry,
         });
-        let enters = moves.enters.iter().zip(self.objects.entries_with_data(&moves.enters));
         let mut writer = Writer::new(out, avatar.version, viewer.features)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
             .rebinds(rebinds)
-            .enters(enters.map(|(&key, entry)| (key, &entry.object)))
+            .enters(enters(first))
             .updates(updates);
         for (mask, since) in [fresh, aged].into_iter().zip(since) {
             let age = self.records.age(self.now - since);
@@ -213,6 +243,18 @@ impl View {
                 let Entry { object, history, .. } = self.objects.entry(key);
                 writer.update(key, object, history.drift(age), history.data_changed > since);
             }
+        }
+        frames.push((start..out.len(), self.digest_enters(viewer, first)));
+        while !rest.is_empty() {
+            count = rest.len().min(2 * count);
+            let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
+            Writer::new(out, avatar.version, viewer.features)
+                .drops(&[])
+                .leaves(&[])
+                .rebinds(iter::empty())
+                .enters(enters(next))
+                .updates(0);
+            frames.push((start..out.len(), self.digest_enters(viewer, next)));
         }
         Written { bytes: out.len() - start, ..written }
     }

@@ -83,11 +83,6 @@ impl Viewer {
         self.due = 0;
     }
 
-    /// The digest of the ids that the client holds, once it has applied the last frame.
-    pub fn digest(&self) -> u64 {
-        self.digest
-    }
-
     /// The floor that it brought, raised by any deletion that it has learnt of from a read.
     pub fn floor(&self) -> Stamp {
         self.admission.floor()

@@ -3,7 +3,7 @@
 use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
 use meridian_view::{HeldSet, Source};
-use meridian_world::{ObjectId, RegionId, Stamp, Version};
+use meridian_world::{ObjectId, Place, RegionId, Stamp, Version};
 
 use crate::stage::{AVATAR, Stage, east};
 
@@ -34,6 +34,27 @@ fn a_login_gets_its_whole_set_at_once_nearest_first() {
     let mut client = stage.connect(AVATAR, FLOOR, Set::default());
     stage.step([&mut client]);
     assert!(client.entered.into_iter().eq(1..=89));
+}
+
+#[test]
+fn a_large_set_comes_in_one_step_as_growing_frames_with_the_nearest_in_the_first() {
+    let mut stage = mirror(CURRENT);
+    let from = east(0);
+    (2..=1000).rev().for_each(|id| stage.put(id, Place { x: from.x + 50 * id as u32, ..from }));
+    let mut client = stage.connect(AVATAR, FLOOR, Set::default());
+    stage.step([&mut client]);
+    assert!(client.entered.into_iter().eq(1..=1000));
+    let sizes = Vec::from_iter(stage.scratch.frames().map(|(frame, _)| frame.len()));
+    assert!(matches!(sizes[..], [..12_000, _, _]), "{sizes:?}");
+}
+
+#[test]
+fn the_avatar_is_in_the_first_frame_however_many_share_its_place() {
+    let mut stage = Stage::new().fed_by(CURRENT);
+    (1..=1000).rev().for_each(|id| stage.put(id, east(0)));
+    let mut client = stage.connect(AVATAR, FLOOR, Set::default());
+    stage.step([&mut client]);
+    assert_eq!(client.entered[0], AVATAR);
 }
 
 #[test]

@@ -177,19 +177,18 @@ impl Stage {
             client.written =
                 self.view.write_frame(&mut client.viewer, &mut self.scratch, &mut frame);
             assert_eq!(client.written.bytes, frame.len());
-            self.read(client, &frame);
+            client.entered.clear();
+            client.left.clear();
+            for (range, digest) in self.scratch.frames() {
+                self.read(client, &frame[range], digest);
+            }
         }
     }
 
     /// Checks what holds for every frame: all that it sends is current, in view and in order, each
     /// leave has a cause, and the digest is that of the set.
-    fn read(&self, client: &mut Client, frame: &[u8]) {
+    fn read(&self, client: &mut Client, frame: &[u8], digest: u64) {
         let Client { viewer, set, floor, reached, entered, left, .. } = client;
-        entered.clear();
-        left.clear();
-        if frame.is_empty() {
-            return;
-        }
         let avatar = &self.live[&viewer.avatar().0].1;
         let applied = set.apply(frame, |event| match event {
             Event::Leave(id) => {
@@ -213,7 +212,7 @@ impl Stage {
         *floor = self.source.stamp.max(viewer.floor()).max(*floor);
         if !(entered.is_empty() && left.is_empty()) {
             let ids = set.iter().map(|object| (object.id.0, 0)).unzip();
-            assert_eq!(viewer.digest(), DIGEST_KEY.digest(&HeldSet::claimed(*floor, ids)));
+            assert_eq!(digest, DIGEST_KEY.digest(&HeldSet::claimed(*floor, ids)));
         }
     }
 

@@ -135,14 +135,15 @@ impl Server {
             tally.updates += written.updates;
             tally.leaves += written.leaves;
             if self.witnesses.contains_key(&viewer.avatar()) {
-                witnessed.push((viewer.avatar(), viewer.is_throttled(), frame.clone()));
+                let frames = self.scratch.frames().map(|(range, _)| frame[range].to_vec());
+                witnessed.push((viewer.avatar(), viewer.is_throttled(), Vec::from_iter(frames)));
             }
         }
         tally.writing += start.elapsed();
 
-        for (avatar, is_throttled, frame) in witnessed {
+        for (avatar, is_throttled, frames) in witnessed {
             let witness = self.witnesses.get_mut(&avatar).expect("it was there a moment ago");
-            witness.read(&frame, is_throttled, truth, tally)?;
+            witness.read(&frames, is_throttled, truth, tally)?;
         }
         Ok(())
     }

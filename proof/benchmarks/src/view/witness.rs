@@ -23,13 +23,13 @@ impl Witness {
 
     pub fn read(
         &mut self,
-        frame: &[u8],
+        frames: &[Vec<u8>],
         is_throttled: bool,
         truth: &Truth,
         tally: &mut Tally,
     ) -> Result<()> {
         let (avatar, mut is_true) = (self.avatar, true);
-        if !frame.is_empty() {
+        for frame in frames {
             self.set.apply(frame, |event| {
                 if let Event::Enter(object) | Event::Update(object) = event {
                     is_true &= truth.get(&object.id) == Some(object);
