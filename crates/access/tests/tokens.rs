@@ -87,6 +87,25 @@ fn any_other_token_is_rejected_with_the_reason() {
 }
 
 #[test]
+fn a_token_that_names_a_public_keys_algorithm_must_be_signed_by_that_key() {
+    let ed = KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap().public_key_pem();
+    let ec = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap().public_key_pem();
+    let files = [ed.as_bytes(), ec.as_bytes(), include_bytes!("rs256.pem")];
+    let stranger = KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let stranger = Ed25519KeyPair::from_pkcs8(stranger.serialized_der()).unwrap();
+    let signature = include_str!("rs256.jwt").trim().rsplit_once('.').unwrap().1;
+    let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).unwrap();
+    for token in [
+        token("EdDSA", ADA, |signed| stranger.sign(signed)),
+        token("ES256", ADA, |_| [7; 64]),
+        token("RS256", &ADA.replace("player", "service"), |_| &signature),
+    ] {
+        let rejection = verify(&token, &files).unwrap_err().to_string();
+        assert!(rejection.contains("not signed"), "{token}: {rejection}");
+    }
+}
+
+#[test]
 fn a_weak_secret_or_a_private_key_is_no_key() {
     let private = KeyPair::generate().unwrap().serialize_pem();
     for file in
