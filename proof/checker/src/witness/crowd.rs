@@ -3,10 +3,7 @@
 use std::collections::BinaryHeap;
 
 use super::pair::{Pair, Piece, Verdict};
-use crate::{
-    distance::RoundTrip,
-    spans::{DEADLINE, MS, NEVER, SECOND, Span, Spans, Time, overlap},
-};
+use crate::spans::{MS, NEVER, SECOND, Span, Spans, Time, overlap};
 
 /// A viewer is crowded when its visible objects change more often than this in one second.
 const CROWDED_CHANGES: i64 = 15_000;
@@ -122,8 +119,8 @@ impl Crowd {
     }
 
     /// When the pair at `index` has been strictly nearer than the 201st nearest for 250 ms.
-    /// A distant viewer's own moves change the ranks, so both halves of its excess are added.
-    pub fn near(&self, index: usize, round_trip: RoundTrip) -> Spans {
+    /// For distant clients, that time is as long as any other deadline of the pair.
+    pub fn near(&self, index: usize, pair: &Pair) -> Spans {
         let mut nearer = Spans::default();
         for (span, distance) in self.contenders.get(index).into_iter().flatten() {
             let first = self.cutoffs.partition_point(|(from, _)| *from <= span.start) - 1;
@@ -133,7 +130,7 @@ impl Crowd {
                 }
             }
         }
-        nearer.iter().map(|span| span.start + DEADLINE + round_trip.excess()..span.end).collect()
+        nearer.iter().map(|span| pair.start(span.start).owed + pair.deadline..span.end).collect()
     }
 }
 

@@ -108,7 +108,7 @@ impl Witness<'_> {
         let crowd = census.finish(&pairs, !self.terms.overloads.is_empty());
         findings.crowded_witnesses += u64::from(!crowd.crowded.is_empty());
         for (index, (pair, certain)) in pairs.iter().zip(&certain).enumerate() {
-            let near = crowd.near(index, self.sights.round_trip);
+            let near = crowd.near(index, pair);
             self.check_freshness(pair, certain, &crowd, &near, findings);
         }
     }

@@ -113,7 +113,7 @@ fn an_answer_gets_the_whole_excess_and_the_opening() {
 
 #[test]
 fn a_slow_answer_is_a_pause_once_it_has_had_time_to_be_asked_for_again() {
-    for (answered_ms, pause_ms) in [(5370, 0.0), (5371, 371.0)] {
+    for (answered_ms, pause_ms) in [(5370, 0.0), (5371, 371.0), (8200, 3200.0)] {
         let mut story = street(&[(CART, 120)], 400_000);
         story.write(5000, CART, move_to(410_000)).answer = Some((answered_ms, Ok(Version(2))));
         story.run.faults.push(meridian_checker::Fault { at: ms(5000), what: "kill".into() });

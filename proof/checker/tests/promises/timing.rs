@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridian_checker::{Excuse, Fault, Promise::*, Scope};
-use meridian_world::{Edit, ObjectId, Refusal, RegionId, Version};
+use meridian_world::{Edit, Object, ObjectId, Refusal, RegionId, Version};
 
 use crate::story::*;
 
@@ -244,6 +244,24 @@ fn a_crowded_viewer_is_owed_its_nearest_200_promptly_and_the_rest_in_two_seconds
     concert(1502, 201, 2100).check(&[Stale]);
     concert(1502, 200, 300).check(&[Stale]);
     concert(1500, 201, 300).check(&[Stale]);
+}
+
+#[test]
+fn a_distant_viewer_in_a_crowd_is_owed_what_comes_near_with_only_its_own_half_of_the_excess() {
+    for (shown_ms, broken) in [(5290, &[][..]), (5291, &[Stale])] {
+        let mut story = concert(1502, 201, 300);
+        story.round_trips_ms.insert(AVATAR, 200);
+        // Its change at 5 s now takes it from the 201st place to the second.
+        let nearer = Object { pose: at_x(100_001), ..story.version(201, 2) };
+        let entry = story.entries.iter_mut().rfind(|it| it.change.id == nearer.id).unwrap();
+        entry.change.edit = move_to(100_001);
+        story.stored.iter_mut().find(|(_, it)| it.id == nearer.id).unwrap().1 = nearer.clone();
+        let frame = story.frame(5300);
+        frame.at_ms = shown_ms;
+        frame.events.retain(|event| !matches!(event, Event::Update(it) if it.id == nearer.id));
+        frame.events.push(Event::Update(nearer));
+        story.check(broken);
+    }
 }
 
 #[test]
