@@ -3,29 +3,29 @@
 //! Changes from before it may be lost, so no object has one chain of versions to trace, and the
 //! usual checks don't apply. These hold all the same.
 
+mod witness;
+
 use std::collections::BTreeMap;
 
-use meridian_world::{Moment, Object, ObjectId};
+use meridian_world::{Moment, Object, ObjectId, Refusal};
 
+use self::witness::{Set, Witness, Writes};
 use super::{
-    ledger::{Ledger, Submission, Verb},
+    chain::bounded,
+    ledger::{Answer, Ledger, Submission, Verb},
     stored::Stored,
 };
 use crate::{
     History, HistoryError, Promise, Report,
     findings::Findings,
     fingerprint,
-    history::Log,
     rule::{Rule, distance_squared},
-    spans::{NEVER, Time, time},
+    spans::{NEVER, RETRY_LIMIT, Time, time},
 };
 
-/// The version and fingerprint of each object in a set.
-type Set = BTreeMap<ObjectId, (u64, u32)>;
-
 /// Checks that no change submitted after the last recovery was lost, that each id has one owner at
-/// most, that no version was made twice, and that each witness sees versions in order and
-/// ends with the right set.
+/// most, that no version was made twice, and that each witness's frames keep the promises that no
+/// fault excuses, as far as that can be told without the chain.
 ///
 /// `objects` is all that the regions hold at the end.
 pub fn check_recovered(
@@ -35,13 +35,17 @@ pub fn check_recovered(
 ) -> Result<Report, HistoryError> {
     let mut findings = Findings::default();
     Stored::read(history, &mut findings)?;
-    for (id, changes) in Ledger::read(&history.logs_of("changes"), |_| true)?.objects {
+    let (forced_at, rule) = (time(last_forced_at), Rule::new(&history.run.world));
+    let ledger = Ledger::read(&history.logs_of("changes"), |_| true)?;
+    for (id, changes) in &ledger.objects {
         findings.changes += changes.len() as u64;
-        check_changes(id, &changes, time(last_forced_at), objects.get(&id), &mut findings);
+        check_answers(*id, changes, forced_at, &mut findings);
+        check_changes(*id, changes, forced_at, objects.get(id), &mut findings);
     }
-    let rule = Rule::new(&history.run.world);
+    let changes = ledger.objects.into_iter().collect();
+    let writes = Writes { changes, forced_at, stored: objects, rule };
     for log in history.logs_of("sights") {
-        let Some((avatar, set)) = last_set(log, &mut findings)? else { continue };
+        let Some((avatar, set)) = Witness::read(log, &writes, &mut findings)? else { continue };
         let is_visible = |object: &&Object| {
             let distance = |eye: &Object| distance_squared(eye.pose.place, object.pose.place);
             objects
@@ -56,6 +60,24 @@ pub fn check_recovered(
         }
     }
     Ok(findings.into_report())
+}
+
+fn check_answers(id: ObjectId, changes: &[Submission], forced_at: Time, findings: &mut Findings) {
+    for (change, [before, _]) in bounded(changes) {
+        let (promise, what) = match change.answer {
+            Answer::Accepted(version) if version < before && change.scheduled >= forced_at => {
+                (Promise::Replayed, "overtook a change that was written earlier")
+            }
+            Answer::Contradictory => (Promise::Replayed, "got two different answers"),
+            Answer::Refused(Refusal::Forgotten)
+                if change.answered - change.scheduled < RETRY_LIMIT =>
+            {
+                (Promise::Refused, "was forgotten before the retry limit")
+            }
+            _ => continue,
+        };
+        findings.broke(promise, change.scheduled, || format!("object {id}: {change} {what}"));
+    }
 }
 
 fn check_changes(
@@ -85,43 +107,18 @@ fn check_changes(
     let Some(&(version, last)) = later.by_ref().last() else { return };
     let is_kept = match stored {
         None => last.verb == Verb::Delete || may_vanish,
-        Some(object) if object.version.0 == version => {
+        // A census may have restored it, even after the last change, if that was in mid-handoff.
+        // That adds a multiple of 2^32 to its version, and must change nothing else.
+        Some(object)
+            if object.version.0 >= version && object.version.0 as u32 == version as u32 =>
+        {
             last.verb != Verb::Delete && last.place.is_none_or(|place| place == object.pose.place)
         }
-        Some(object) => {
-            // A census may have restored it, even after the last change, if that was in mid-handoff.
-            let is_restored = object.version.0 as u32 == version as u32;
-            object.version.0 > version && (is_restored || changes.iter().any(Submission::is_open))
-        }
+        Some(object) => object.version.0 > version && changes.iter().any(Submission::is_open),
     };
     if !is_kept {
         let found = stored.map(|object| (object.version, object.pose));
         let describe = || format!("{last} made version {version} of {id}, which ends as {found:?}");
         findings.broke(Promise::Lost, NEVER, describe);
     }
-}
-
-/// A witness's avatar and what it holds at the end, unless it stopped before then.
-fn last_set(log: &Log, findings: &mut Findings) -> Result<Option<(ObjectId, Set)>, HistoryError> {
-    let (mut avatar, mut set, mut newest) = (None, Set::new(), BTreeMap::new());
-    log.read(|word, line| {
-        match word {
-            b"watch" => avatar = Some(line.time().and_then(|_| line.number().map(ObjectId))?),
-            b"stop" => avatar = None,
-            b"+" | b"=" => {
-                let (id, version, state) =
-                    (ObjectId(line.number()?), line.number()?, line.number()?);
-                findings.doubtful_sightings.insert((id, version, state));
-                if let Some(old) = newest.insert(id, version).filter(|&old| old > version) {
-                    let describe = || format!("a viewer saw {id} at {old}, and then at {version}");
-                    findings.broke(Promise::Order, NEVER, describe);
-                }
-                set.insert(id, (version, state));
-            }
-            b"-" => _ = set.remove(&ObjectId(line.number()?)),
-            _ => {}
-        }
-        Ok(())
-    })?;
-    Ok(avatar.map(|avatar| (avatar, set)))
 }

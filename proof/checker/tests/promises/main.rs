@@ -3,6 +3,7 @@
 mod distance;
 mod flicker;
 mod format;
+mod recovered;
 mod safety;
 mod story;
 mod timing;

@@ -267,8 +267,6 @@ impl Simulation<'_> {
 
     fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>) {
         let oldest = self.clients.all[index].reads.remove(&request);
-        // A forced recovery may have lost the version that was acknowledged.
-        let oldest = oldest.filter(|_| self.operator.last_forced_at.is_none());
         if let Some(Object { id, version, .. }) =
             result.ok().filter(|found| Some(found.version) < oldest)
         {

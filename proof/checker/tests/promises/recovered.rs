@@ -1,0 +1,84 @@
+//! A run in which a recovery was forced at 4 s has a checker of its own, which must fail too.
+
+use meridian_checker::Promise::{self, *};
+use meridian_world::{Edit, ObjectId, Refusal, Version};
+
+use crate::story::*;
+
+const CART: u64 = 2;
+const LAMP: u64 = 3;
+const FAR_CRATE: u64 = 4;
+const LEAP: u64 = 1 << 32;
+
+/// A lamp stands in view throughout. A cart comes into view after the recovery, and moves once.
+fn street() -> Story {
+    let mut story = Story::new();
+    story.write(500, LAMP, create(110_000));
+    story.write(500, FAR_CRATE, create(250_000));
+    story.write(500, CART, create(200_000));
+    story.write(5000, CART, move_to(120_000));
+    story.write(6000, CART, move_to(121_000));
+    story
+}
+
+#[track_caller]
+fn check(story: &Story, broken: &[Promise]) {
+    let objects = story.stored.iter().map(|(_, it)| (it.id, it.clone())).collect();
+    let report = meridian_checker::check_recovered(&story.history(), ms(4000), &objects).unwrap();
+    assert_eq!(report.broken().collect::<Vec<_>>(), broken, "{report}");
+}
+
+#[test]
+fn a_recovery_excuses_no_wrong_frame() {
+    let story = street().serve();
+    let (cart, lamp, far) =
+        (story.version(CART, 3), story.version(LAMP, 1), story.version(FAR_CRATE, 1));
+    for (events, broken) in [
+        (vec![], &[][..]),
+        (vec![Event::Leave(cart.id), Event::Enter(cart.clone())], &[Flicker]),
+        (vec![Event::Leave(lamp.id), Event::Enter(lamp.clone())], &[Flicker]),
+        (vec![Event::Enter(cart.clone())], &[Stream]),
+        (vec![Event::Leave(far.id)], &[Stream]),
+        (vec![Event::Update(cart.clone())], &[Order]),
+        (vec![Event::Update(story.version(CART, 2)), Event::Update(cart)], &[Order]),
+        (vec![Event::Enter(far.clone()), Event::Leave(far.id)], &[WrongState]),
+        (vec![Event::Leave(lamp.id)], &[Flicker, Diverged]),
+    ] {
+        let mut story = street().serve();
+        story.frame(8000).events = events;
+        check(&story, broken);
+    }
+}
+
+#[test]
+fn an_object_may_vanish_only_if_its_last_change_came_before_the_recovery() {
+    for (id, broken) in [(LAMP, &[][..]), (CART, &[Lost, Flicker])] {
+        let mut story = street();
+        story.happen(7000, id, &Edit::Delete);
+        check(&story.serve(), broken);
+    }
+}
+
+#[test]
+fn a_restored_object_has_the_state_of_its_last_change() {
+    for (x_mm, broken) in [(260_000, &[][..]), (250_000, &[Lost])] {
+        let mut story = street();
+        story.write(5000, FAR_CRATE, move_to(260_000));
+        let mut story = story.serve();
+        let (_, far) = story.stored.last_mut().unwrap();
+        (far.version, far.pose) = (Version(LEAP + 2), at_x(x_mm));
+        check(&story, broken);
+    }
+}
+
+#[test]
+fn later_changes_keep_their_order_and_are_not_forgotten() {
+    let mut story = street();
+    story.submit(7000, CART, move_to(0), Some(Err(Refusal::Forgotten)));
+    check(&story.serve(), &[Refused]);
+
+    let mut story = street().serve();
+    let of_cart = story.entries.iter().rposition(|it| it.change.id == ObjectId(CART)).unwrap();
+    story.entries.swap(of_cart - 1, of_cart);
+    check(&story, &[Replayed]);
+}
