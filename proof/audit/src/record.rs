@@ -28,6 +28,8 @@ pub(crate) fn now_us() -> u64 {
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     pub(crate) world: World,
+    /// Whether the world was created for this run.
+    pub(crate) is_new_world: bool,
     pub(crate) started_us: u64,
     /// By now, writes and faults had stopped and the viewers had fallen quiet.
     pub(crate) settled_us: u64,

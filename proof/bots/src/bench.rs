@@ -52,7 +52,9 @@ impl Bench {
     /// A broken promise is a figure. An error means that there are no figures.
     pub fn run(&self, script: Script, watcher: Watcher) -> Result<Figures> {
         watcher(Progress::at(Stage::StartingServers))?;
-        let (run, observed) = self.record(script, watcher)?;
+        let (mut run, observed) = self.record(script, watcher)?;
+        // The run's clock starts before a local cluster does.
+        run.founded_at = matches!(self.target, TargetCluster::Local(_)).then_some(Moment(0));
         watcher(Progress::at(Stage::Checking))?;
         let report = meridian_checker::check(&History::complete(&self.history, &run)?)?;
         Ok(Figures::new(&run, observed, report))

@@ -14,6 +14,10 @@ pub struct Run {
     /// Until when the witnesses read: long enough after the last change and fault for every set
     /// to settle, and at least half a second after the stored world was read back.
     pub end: Moment,
+    /// If the world was new: a time before its first change. Until the retry limit has passed from
+    /// then, no id can have been collected, so every id must start at version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founded_at: Option<Moment>,
     /// The budget of a viewer that has not lowered its own.
     pub default_budget_bytes_per_s: u32,
     /// By how much two parts' clocks may still differ once their offsets are added.
@@ -73,6 +77,7 @@ impl Run {
         Self {
             timed_from,
             end,
+            founded_at: None,
             default_budget_bytes_per_s: Self::DEFAULT_BUDGET_BYTES_PER_S,
             clock_error_us: 0,
             clock_offsets_us: BTreeMap::new(),

@@ -58,8 +58,15 @@ pub(super) struct History {
 }
 
 impl History {
-    /// `stored` is the id's version in the settled world.
-    pub fn new(id: u64, mut claims: Claims, stored: Option<u64>, report: &Report) -> Self {
+    /// `stored` is the id's version in the settled world. Before `skips_from_us`, the world is too
+    /// young to have forgotten any id, so no creation may skip versions.
+    pub fn new(
+        id: u64,
+        mut claims: Claims,
+        stored: Option<u64>,
+        skips_from_us: u64,
+        report: &Report,
+    ) -> Self {
         let origin = Version {
             content: Content::Absent,
             author: None,
@@ -84,7 +91,7 @@ impl History {
                 report.broken(Promise::TwoOwners, at_us, evidence);
                 continue;
             }
-            if matches!(change.verb(), Verb::Create | Verb::Login) {
+            if matches!(change.verb(), Verb::Create | Verb::Login) && at_us >= skips_from_us {
                 history.skip_to(version - 1, submission, report);
             }
             if !history.fill_to(version - 1, at_us, report) {

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-use super::history::{Claims, Content, History};
+use super::history::{Claims, Content, History, RETRY_LIMIT_US};
 use super::report::{Promise, Report};
 use super::sieve::Sieve;
 use super::transcript::Transcript;
@@ -23,8 +23,11 @@ pub(super) struct Truth {
 impl Truth {
     pub fn new(record: &Record, transcripts: &[Transcript], report: &Report) -> Self {
         let stored = read_stored(record, transcripts, report);
+        let skips_from_us =
+            if record.is_new_world { record.started_us + RETRY_LIMIT_US } else { 0 };
         let history = |(id, claims)| {
-            (id, History::new(id, claims, stored.get(&id).map(|it| it.version), report))
+            let stored = stored.get(&id).map(|it| it.version);
+            (id, History::new(id, claims, stored, skips_from_us, report))
         };
         let histories = gather(record.world, transcripts).into_par_iter().map(history).collect();
         let Record { world, settled_us, .. } = *record;

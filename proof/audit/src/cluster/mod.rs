@@ -62,6 +62,7 @@ pub async fn run(plan: Plan, load: Load) -> Result<(Record, TempDir)> {
     let mut cluster = Cluster::start(plan, load.seed).await?;
     let mut record = workload::play(cluster.access().await?, load, cluster.suffer_plan()).await?;
     cluster.note_crashes();
+    record.is_new_world = true;
     (record.faults, record.casualties) = (cluster.faults, cluster.casualties);
     Ok((record, cluster.folder))
 }

@@ -122,7 +122,15 @@ pub async fn play(
 
     let mut sessions = vec![clerk.end(Ending::Stayed)];
     sessions.extend(players.join_all().await.into_iter().flatten());
-    Ok(Record { world, started_us, settled_us, sessions, faults: vec![], casualties: vec![] })
+    Ok(Record {
+        world,
+        is_new_world: false,
+        started_us,
+        settled_us,
+        sessions,
+        faults: vec![],
+        casualties: vec![],
+    })
 }
 
 impl Stage {

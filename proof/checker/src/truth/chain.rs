@@ -29,8 +29,7 @@ pub(super) fn trace(
     terms: &Terms,
     findings: &mut Findings,
 ) -> Track {
-    let span = [terms.run.timed_from, terms.run.end].map(time);
-    let skips = Skips::find(changes, stored.get(id).map(|record| record.version), span);
+    let skips = Skips::find(changes, stored.get(id).map(|record| record.version), terms.run);
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
     let mut track = Track::new(id, skips);

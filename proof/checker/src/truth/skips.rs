@@ -2,10 +2,14 @@
 //!
 //! An id of which its home has no record starts above every version that the home has forgotten.
 //! That is so at its first creation, and once it has been deleted for longer than the retry limit.
+//! But in a world that is younger than that limit, no home has forgotten anything.
 //! The rest of the checker counts versions with these gaps closed, and allows no others.
 
 use super::ledger::{Answer, Submission, Verb};
-use crate::spans::{RETRY_LIMIT, Time};
+use crate::{
+    Run,
+    spans::{RETRY_LIMIT, time},
+};
 
 #[derive(Default)]
 pub(crate) struct Skips {
@@ -16,12 +20,9 @@ pub(crate) struct Skips {
 }
 
 impl Skips {
-    /// `stored` is the version that was read back, in a run that lasted from `start` to `end`.
-    pub(super) fn find(
-        changes: &[Submission],
-        stored: Option<u64>,
-        [start, end]: [Time; 2],
-    ) -> Self {
+    /// `stored` is the version that was read back.
+    pub(super) fn find(changes: &[Submission], stored: Option<u64>, run: &Run) -> Self {
+        let [start, end] = [run.timed_from, run.end].map(time);
         let is_creation = |it: &Submission| matches!(it.verb, Verb::Create | Verb::Login);
         let mut known: Vec<_> =
             changes.iter().filter_map(|it| Some((it.version()?, Some(it)))).collect();
@@ -32,6 +33,7 @@ impl Skips {
         for (version, change) in known {
             let at = change.map_or(end, |it| it.answered);
             if version.saturating_sub(last) > 1
+                && run.founded_at.is_none_or(|founded| at - time(founded) >= RETRY_LIMIT)
                 && previous.is_none_or(|it| at - it.scheduled >= RETRY_LIMIT)
             {
                 let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);

@@ -301,6 +301,19 @@ fn a_first_creation_may_start_at_any_version_and_must_go_on_from_there() {
 }
 
 #[test]
+fn in_a_world_too_young_to_have_forgotten_an_id_a_login_at_version_2_was_made_twice() {
+    for (login_ms, broken) in [(599_900, &[Replayed][..]), (600_000, &[])] {
+        let mut story = town();
+        story.write(login_ms, GUEST, login(250_000));
+        (story.run.founded_at, story.run.end) = (Some(ms(0)), ms(601_000));
+        let mut story = story.serve();
+        story.stored.push((RegionId(0), story.version(GUEST, 1)));
+        skip(&mut story, GUEST, 1, 1);
+        story.check(broken);
+    }
+}
+
+#[test]
 fn a_version_that_was_skipped_may_not_be_sent() {
     let mut story = town().serve();
     skip(&mut story, CART, 1, 50);

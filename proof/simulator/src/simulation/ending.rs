@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_checker::{Excuse, Run, Scope};
 use meridian_replication::Role;
-use meridian_world::RegionId;
+use meridian_world::{Moment, RegionId};
 
 use super::Simulation;
 use crate::{
@@ -96,6 +96,7 @@ impl Simulation<'_> {
     /// What the checker is told of the faults.
     pub(super) fn account(&self) -> Run {
         let mut run = Run::new(self.scenario.world.clone(), OPENING, self.agenda.now);
+        run.founded_at = Some(Moment(0));
         let failures =
             self.scenario.faults.iter().filter(|(_, fault)| !matches!(fault, Fault::Replan { .. }));
         run.faults = failures

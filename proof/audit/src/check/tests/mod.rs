@@ -52,6 +52,7 @@ struct Story {
     silence_ms: Range<u64>,
     /// The viewer's and the writer's. The writer's session starts with its first change.
     round_trips_ms: [u64; 2],
+    is_new_world: bool,
 }
 
 impl Story {
@@ -76,6 +77,7 @@ impl Story {
             extras: vec![],
             silence_ms: 0..0,
             round_trips_ms: [0, 0],
+            is_new_world: false,
         }
     }
 
@@ -178,6 +180,7 @@ fn expect(broken: &[Promise], corrupt: impl FnOnce(&mut Story)) {
     corrupt(&mut story);
     let record = Record {
         world: World { columns: 1, rows: 1, side_mm: 256_000, threshold: (2, 100), grace_us: 0 },
+        is_new_world: story.is_new_world,
         started_us: at_us(0),
         settled_us: at_us(9000),
         sessions: vec![story.viewer(), story.writer()],
@@ -389,7 +392,7 @@ fn a_fault_excuses_five_seconds_of_lateness_and_nothing_else() {
 }
 
 #[test]
-fn a_first_creation_may_start_at_any_version_but_one_soon_after_a_deletion_may_skip_none() {
+fn a_first_creation_in_an_old_world_may_skip_versions_but_one_soon_after_a_deletion_may_not() {
     let start_at_41 = |it: &mut Story| {
         it.changes.iter_mut().flat_map(|change| &mut change.3).for_each(|version| *version += 40);
         for (_, told) in &mut it.told {
@@ -400,6 +403,10 @@ fn a_first_creation_may_start_at_any_version_but_one_soon_after_a_deletion_may_s
         (it.read.0, it.stored[0].0) = (42, 44);
     };
     expect(&[], start_at_41);
+    expect(&[Replayed], |it| {
+        start_at_41(it);
+        it.is_new_world = true;
+    });
     expect(&[WrongState, Stale], |it| {
         start_at_41(it);
         it.told[0].1 = Told::Enter((40, 10_000));
