@@ -81,6 +81,7 @@ impl Page<'_> {
         self.counter("views_opened", "Views opened here, for logins and moves", views.opened)?;
         self.counter("views_adopted", "Views that a client's new connection took over", views.adopted)?;
         self.counter("views_lost", "Views given up, for a failed server or a lost frame", sessions.lost_views)?;
+        self.counter("views_displaced", "Views that changed server though their avatars kept to one region", sessions.displaced_views)?;
         self.counter("redirects", "Clients asked to move their connection", sessions.redirects)?;
         self.counter("resumes", "Viewers that reconnected with their sets", sessions.resumes)?;
         self.counter("holdbacks", "Times a region was held back from a viewer, for order", views.holdbacks)?;

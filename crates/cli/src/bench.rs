@@ -51,6 +51,9 @@ pub struct Args {
     /// are then relayed from the server that computes them.
     #[arg(long)]
     stay: bool,
+    /// Keep the bots connected, and still, for this many seconds after the timed part.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    idle_seconds: u16,
     /// How many avatars to check in full [default: 200, and at least four a server]
     #[arg(long, value_name = "N|all")]
     witnesses: Option<Witnesses>,
@@ -78,8 +81,9 @@ struct Local {
     /// Start this many.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     servers: Option<u16>,
-    /// A file, or kill, pause, partition, wipe, rollback, blackout, mixed, lifetime, no-directory
-    /// or squeeze. `squeeze:0.5:30` leaves the servers half of their CPU for 30 s.
+    /// A file, or kill, pause, partition, wipe, rollback, blackout, mixed, lifetime, no-directory,
+    /// squeeze, squeeze-third, slow, slow-disk, kill-domain or reconnect.
+    /// `squeeze:0.5:30` leaves the servers half of their CPU for 30 s.
     #[arg(long, value_name = "PLAN")]
     faults: Option<String>,
     /// Turn on login tokens, and TLS everywhere. Each avatar is then a player.
@@ -95,6 +99,11 @@ struct Local {
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..=100))]
     #[arg(conflicts_with = "server_cores")]
     server_load: Option<u8>,
+    /// Slow every clock this many times, so that one machine can rehearse a world that needs more
+    /// cores than it has.
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
+    #[arg(conflicts_with = "listen")]
+    slow_time: Option<u16>,
     /// One more argument for each `meridian serve`. May be repeated.
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     serve_arg: Vec<String>,
@@ -135,6 +144,9 @@ struct Elsewhere {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if let Some(factor) = args.local.slow_time.filter(|&it| it != meridian_bots::slowdown()) {
+        meridian_bots::restart_in_slowed_time(factor)?;
+    }
     // Short enough to type, and to survive any JSON reader.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let (script, overload_ms) = args.script(seed)?;
@@ -151,6 +163,7 @@ pub fn run(args: Args) -> Result<()> {
         witnesses: args.witnesses,
         seed,
         overload_ms,
+        idle: Duration::from_secs(args.idle_seconds.into()),
         history: history.path.clone(),
     };
     eprintln!("{}, seed {seed}", script.world.name);

@@ -123,6 +123,33 @@ fn a_squeeze_is_survived_and_measured() {
 }
 
 #[test]
+fn a_slow_disk_a_lost_domain_and_a_mass_reconnection_are_survived() {
+    let folder = tempdir().unwrap();
+    let plan = "domains = 3\nsteps = [
+        { at_s = 0, do = 'slow-disk', to = 'all', operations_per_s = 6, for_s = 2 },
+        { at_s = 3, do = 'reconnect', to = 'all' },
+        { at_s = 5, do = 'kill', to = 'domain', for_s = 1 },
+    ]";
+    fs::write(folder.path().join("plan.toml"), plan).unwrap();
+    let words = "churn --side 3 --scale 0.01 --seconds 8 --servers 6 --faults plan.toml";
+    let figures = check_in(folder.path(), words);
+    assert!(figures["faults"][2].as_str().unwrap().matches(',').count() == 1, "{figures}");
+    // Every fsync took half a second, until the disks were healed after two.
+    assert!(figures["longest_pause_ms"].as_f64() > Some(1900.0), "{figures}");
+}
+
+#[test]
+fn slowed_time_takes_longer_and_says_so() {
+    let (folder, began) = (tempdir().unwrap(), std::time::Instant::now());
+    write_script(folder.path(), MOVES);
+    let figures = check_in(folder.path(), "--script . --servers 3 --slow-time 3");
+    assert_eq!(figures["slow_time"], 3);
+    assert!(figures["busiest_thread_cores"].is_f64(), "{figures}");
+    // The script lasts 4 s, and starting and settling take over 2 s more.
+    assert!(began.elapsed() > 3 * Duration::from_secs(6));
+}
+
+#[test]
 fn pauses_are_survived() {
     check_plan("pause", 16, 2);
 }

@@ -210,6 +210,11 @@ impl LocalCluster {
         &self.servers[server].name
     }
 
+    /// The folder that holds every server's data and log.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// All that a server keeps on disk.
     pub fn data_dir(&self, server: usize) -> &Path {
         &self.servers[server].data

@@ -17,6 +17,8 @@ pub struct SessionCounters {
     pub resumes: u64,
     /// Views that were given up, since their server failed or a frame was lost.
     pub lost_views: u64,
+    /// Views that changed server though their avatars had stayed in one region.
+    pub displaced_views: u64,
     /// Logins refused for overload.
     pub refused_logins: u64,
     /// Connections open now.

@@ -10,7 +10,7 @@ use meridian_protocol::{
 use meridian_region::{Operation, WriterId};
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ToView, ViewId};
 use meridian_view::{Config, HeldSet, Observation};
-use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp};
+use meridian_world::{Moment, ObjectId, Place, RegionId, ServerId, Stamp};
 
 use crate::{
     Context,
@@ -40,6 +40,8 @@ pub(crate) struct Viewing {
     pub round_trip: RoundTrip,
     link: ViewLink,
     terms: Terms,
+    /// The server that last wrote its frames, and the avatar's region when that one took over.
+    last_arrival: Option<(ServerId, RegionId)>,
 }
 
 impl Viewing {
@@ -58,6 +60,7 @@ impl Viewing {
             round_trip,
             link,
             terms: Terms { features, ..Terms::default() },
+            last_arrival: None,
         }
     }
 
@@ -216,6 +219,7 @@ impl Viewing {
         if !cx.balancer.is_running(at.0) {
             return self.abandon(cx.now, shared);
         }
+        self.count_displacement(cx, shared);
         self.fit_tick(&shared.view);
         let credit = self.link.frames() + if is_backed_up { 0 } else { CREDIT_FRAMES };
         shared.to_views.push_back((at, ToView::Poll { credit, terms: self.terms }));
@@ -224,6 +228,16 @@ impl Viewing {
             .to_views
             .extend(self.link.live().filter(|it| it.is_stopping).map(|_| (at, ToView::Stop)));
         Ok(())
+    }
+
+    /// Counts a change of server that the avatar's own movement doesn't explain.
+    fn count_displacement(&mut self, cx: &Context, shared: &mut Shared) {
+        let (Some(live), Some(place)) = (self.link.live(), self.avatar.place()) else { return };
+        let (server, region) = (live.at.0, cx.map.world.land.region_at(place));
+        if self.last_arrival.is_none_or(|(last, _)| last != server) {
+            let last = self.last_arrival.replace((server, region));
+            shared.counters.displaced_views += u64::from(last.is_some_and(|it| it.1 == region));
+        }
     }
 
     /// Keeps the avatar alive and its place known, and fails if the session has lost it.

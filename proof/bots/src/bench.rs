@@ -3,6 +3,7 @@
 use std::{
     ops::Range,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -24,6 +25,9 @@ use crate::{
     figures::Observed,
 };
 
+/// Views are still following the script's last moves for this long after it has ended.
+const LAST_MOVES: Duration = Duration::from_secs(2);
+
 /// One measurement, ready to be made.
 pub struct Bench {
     /// The `meridian` program, for servers and workers.
@@ -42,6 +46,8 @@ pub struct Bench {
     pub seed: u64,
     /// When the script overloads the servers on purpose.
     pub overload_ms: Option<Range<u32>>,
+    /// How long the bots stay connected, and still, after the script has ended.
+    pub idle: Duration,
     /// An empty folder for the history.
     pub history: PathBuf,
 }
@@ -52,6 +58,10 @@ impl Bench {
     /// A broken promise is a figure. An error means that there are no figures.
     pub fn run(&self, script: Script, watcher: Watcher) -> Result<Figures> {
         watcher(Progress::at(Stage::StartingServers))?;
+        if let TargetCluster::Local(local) = &self.target {
+            let timed_ms = script.duration_ms - script.warmup_ms;
+            local.faults.check_room(Duration::from_millis(timed_ms.into()))?;
+        }
         let (mut run, observed) = self.record(script, watcher)?;
         // The run's clock starts before a local cluster does.
         run.founded_at = matches!(self.target, TargetCluster::Local(_)).then_some(Moment(0));
@@ -71,10 +81,7 @@ impl Bench {
                 (Some(cluster), Some(injector), urls)
             }
         };
-        let map = match &self.target {
-            TargetCluster::Joined { map, .. } => map.as_deref().cloned(),
-            TargetCluster::Local(_) => cluster.as_ref().map(LocalCluster::map).transpose()?,
-        };
+        let map = self.target.map(cluster.as_ref())?;
         let credentials = self.target.credentials(cluster.as_ref())?;
         let mut conductor = Conductor {
             cluster: cluster.as_mut(),
@@ -106,7 +113,7 @@ impl Bench {
         let attackers = self.start_attackers(&conductor, &timed)?;
         conductor.play(start, timed_ms)?;
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
-        let (end, unsettled_changes) = conductor.settle()?;
+        let (end, unsettled_changes) = conductor.settle(timed.end + self.idle)?;
 
         let Conductor { crew, injector, meter, scraper, usage: usage_log, server_cores, .. } =
             conductor;
@@ -120,19 +127,21 @@ impl Bench {
         let run = Run { clock_error_us, faults, excuses, ..Run::new(world, timed.start, end) };
         let usage =
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
-        let metrics = scraper.finish();
+        let (metrics, idle) = (scraper.finish(), timed.end + LAST_MOVES..timed.end + self.idle);
         let observed = Observed {
             seed: self.seed,
             servers: urls.len(),
             viewers,
             timed: timed.end - timed.start,
-            totals,
             usage,
+            busiest_thread: meter.busiest_thread(),
+            totals,
             unsettled_changes,
             attacks: attacks.unwrap_or_default(),
             distances: self.distances,
             stays: self.stays,
             metrics: metrics.summary(&timed),
+            idle_metrics: (!idle.is_empty()).then(|| metrics.summary(&idle)).flatten(),
             server_cores,
             fault_costs: FaultCosts::new(&run, timed.end, &usage_log, &metrics),
         };

@@ -192,7 +192,8 @@ impl<'a> Conductor<'a> {
             ServerCores::Shared => return,
             ServerCores::Count(count) => count,
             ServerCores::Load(load) => {
-                let used = self.usage.cores(&UsageLog::just_before(self.clock.now()), |_| true);
+                let used =
+                    self.usage.real_cores(&UsageLog::just_before(self.clock.now()), |_| true);
                 (used / load).round() as usize
             }
         });
@@ -205,8 +206,9 @@ impl<'a> Conductor<'a> {
     }
 
     /// Waits for the last answers and frames, reads the stored world, and says when the run ended,
-    /// and how many changes were still unanswered when it gave up waiting.
-    pub fn settle(&mut self) -> Result<(Moment, u64)> {
+    /// and how many changes were still unanswered when it gave up waiting. The world is not read
+    /// before `idle_until`.
+    pub fn settle(&mut self, idle_until: Moment) -> Result<(Moment, u64)> {
         let began = self.clock.now();
         let last_fault = self.injector.as_ref().and_then(|it| it.faults().last().map(|it| it.at));
         let earliest = last_fault.map_or(began, |at| at + RECOVERY);
@@ -224,6 +226,7 @@ impl<'a> Conductor<'a> {
                 (updates, busy_at) = (pulse.tally.updates, self.clock.now());
             }
         }
+        self.wait(Stage::Settling, self.clock.now()..idle_until)?;
         self.crew.scan()?;
         let began = self.clock.now();
         while self.crew.scanner().phase < Phase::Scanned && self.clock.now() - began < SCAN_LIMIT {
@@ -257,8 +260,8 @@ impl<'a> Conductor<'a> {
             cluster.check()?;
             if let Some(injector) = &mut self.injector {
                 if injector.next_moment().is_some_and(|due| due <= self.clock.now()) {
-                    let cut_off = injector.act(cluster, &pulse, &self.usage)?;
-                    self.crew.tell_all(&Order::CutOff(cut_off))?;
+                    let orders = injector.act(cluster, &pulse, &self.usage)?;
+                    orders.iter().try_for_each(|order| self.crew.tell_all(order))?;
                 }
                 next = next.min(injector.next_moment().unwrap_or(next));
             }

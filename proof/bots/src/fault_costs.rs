@@ -18,7 +18,7 @@ pub struct FaultCosts {
     pub peak_rss_mb: f64,
     pub usual_largest_mirror: u64,
     pub peak_largest_mirror: u64,
-    pub extra_views_opened: i64,
+    pub views_displaced: u64,
     pub regions_moved: u64,
 }
 
@@ -51,7 +51,6 @@ impl FaultCosts {
         let first = starts.min()?;
         let (before, after) = (UsageLog::just_before(first), first..load_end);
         let (usual, since) = (metrics.summary(&before)?, metrics.summary(&after)?);
-        let extra_views_per_s = since.views_opened_per_s - usual.views_opened_per_s;
         Some(Self {
             usual: Throughput::during(&before, usage),
             overloaded: overload.map(|it| Throughput::during(&(it.from..it.until), usage)),
@@ -59,7 +58,7 @@ impl FaultCosts {
             peak_rss_mb: usage.peak_rss_bytes(&after) as f64 / 1e6,
             usual_largest_mirror: usual.mirrors.max,
             peak_largest_mirror: since.mirrors.max,
-            extra_views_opened: (extra_views_per_s * since.length.as_secs_f64()) as i64,
+            views_displaced: since.views_displaced,
             regions_moved: since.regions_moved,
         })
     }
@@ -87,8 +86,8 @@ impl fmt::Display for FaultCosts {
         )?;
         writeln!(
             f,
-            "  moved    {} views more than usual, and {} regions",
-            self.extra_views_opened, self.regions_moved
+            "  moved    {} views whose avatars had not, and {} regions",
+            self.views_displaced, self.regions_moved
         )
     }
 }

@@ -8,7 +8,8 @@ use serde::Serialize;
 
 use crate::{
     AttackTally, Distances, FaultCosts, MirrorSizes, ServerCores, Tally, Usage,
-    attackers::AttackTallies, link::Totals, metrics::Summary, worker::MAX_UNREAD,
+    attackers::AttackTallies, link::Totals, metrics::Summary, slowdown, thread_meter::ThreadUsage,
+    worker::MAX_UNREAD,
 };
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
@@ -29,6 +30,8 @@ pub(crate) struct Observed {
     pub distances: Distances,
     pub stays: bool,
     pub metrics: Option<Summary>,
+    pub idle_metrics: Option<Summary>,
+    pub busiest_thread: Option<ThreadUsage>,
     pub server_cores: ServerCores,
     pub fault_costs: Option<FaultCosts>,
 }
@@ -44,6 +47,7 @@ pub struct Figures {
     pub links: String,
     pub real_round_trip_ms: f64,
     pub stay: bool,
+    pub slow_time: u16,
     pub workers: usize,
     pub timed_s: f64,
     pub viewers: u64,
@@ -56,10 +60,14 @@ pub struct Figures {
     pub server_cores: Option<f64>,
     pub server_cores_allowed: Option<usize>,
     pub busiest_server_cores: Option<f64>,
+    pub busiest_thread_cores: Option<f64>,
+    pub busiest_thread: Option<String>,
     pub server_rss_mb: Option<f64>,
     pub mirrored_objects: Option<MirrorSizes>,
     pub relayed_share: Option<f64>,
     pub views_opened_per_s: Option<f64>,
+    pub views_displaced: Option<u64>,
+    pub views_opened_while_idle: Option<u64>,
     pub bytes_per_update: f64,
     pub viewer_bytes_per_s_max: f64,
     pub bot_lateness_ms: Percentiles,
@@ -80,19 +88,15 @@ pub struct Figures {
 impl Figures {
     pub(crate) fn new(run: &Run, observed: Observed, report: Report) -> Self {
         let Observed { timed, totals, usage, distances, metrics, .. } = observed;
-        let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
-        for worker in &totals {
-            tally += worker.tally;
-            for (why, count) in &worker.broken_sessions {
-                *broken_sessions.entry(why.clone()).or_default() += count;
-            }
-        }
+        let (tally, broken_sessions) = add_up(&totals);
         let per_s = |count: u64| count as f64 / timed.as_secs_f64().max(0.001);
         let bot_lateness_ms = lateness(&totals);
         let backlogs = || totals.iter().map(|worker| worker.backlog);
         let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
         let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();
         let bot_share_behind = time_behind.as_secs_f64() / timed.as_secs_f64().max(0.001);
+        let threads = totals.iter().filter_map(|meter| meter.busiest_thread.clone());
+        let busiest_thread = ThreadUsage::busiest(threads.chain(observed.busiest_thread));
         let faults = run.faults.iter();
         Self {
             valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS && bot_share_behind <= MAX_SHARE_BEHIND,
@@ -102,6 +106,7 @@ impl Figures {
             links: distances.links.to_string(),
             real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
             stay: observed.stays,
+            slow_time: slowdown(),
             workers: totals.len(),
             timed_s: timed.as_secs_f64(),
             viewers: observed.viewers,
@@ -119,10 +124,14 @@ impl Figures {
                 ServerCores::Shared | ServerCores::Load(_) => None,
             },
             busiest_server_cores: usage.map(|usage| usage.busiest_cores),
+            busiest_thread_cores: busiest_thread.as_ref().map(|thread| thread.cores),
+            busiest_thread: busiest_thread.map(|thread| thread.name),
             server_rss_mb: usage.map(|usage| usage.rss_bytes as f64 / 1e6),
             mirrored_objects: metrics.map(|it| it.mirrors),
             relayed_share: metrics.map(|it| it.relayed_share),
             views_opened_per_s: metrics.map(|it| it.views_opened_per_s),
+            views_displaced: metrics.map(|it| it.views_displaced),
+            views_opened_while_idle: observed.idle_metrics.map(|it| it.views_opened),
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
@@ -176,6 +185,56 @@ impl Figures {
         ];
         failures.into_iter().flatten().reduce(|first, next| format!("{first}; {next}"))
     }
+
+    fn write_servers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.server_cores, self.busiest_server_cores, self.server_rss_mb) {
+            (Some(cores), Some(busiest), Some(rss_mb)) => writeln!(
+                f,
+                "  servers  {cores:.2} cores (the busiest {busiest:.2}), {rss_mb:.0} MB; {:.0} viewers a core",
+                self.viewers as f64 / cores,
+            )?,
+            _ => writeln!(f, "  servers  not measured: see --meters")?,
+        }
+        if let (Some(used), Some(allowed)) = (self.server_cores, self.server_cores_allowed) {
+            let percent = 100.0 * used / allowed as f64;
+            writeln!(f, "  confined to {allowed} cores, of which they used {percent:.0}%")?;
+        }
+        if let (Some(cores), Some(name)) = (self.busiest_thread_cores, &self.busiest_thread) {
+            writeln!(f, "  threads  the busiest, {name}, used {cores:.2} cores")?;
+        }
+        if let Some(MirrorSizes { mean, max }) = self.mirrored_objects {
+            writeln!(f, "  mirrors  {mean:.0} objects on average, and {max} at most")?;
+        }
+        if let (Some(opened), Some(share)) = (self.views_opened_per_s, self.relayed_share) {
+            let (opened, percent) = (short(opened), share * 100.0);
+            writeln!(
+                f,
+                "  views    {opened} opened a second; {percent:.1}% of frame bytes relayed"
+            )?;
+        }
+        if let Some(displaced) = self.views_displaced.filter(|count| *count > 0) {
+            writeln!(
+                f,
+                "           {displaced} changed server though their avatars kept to one region"
+            )?;
+        }
+        if let Some(opened) = self.views_opened_while_idle {
+            writeln!(f, "           {opened} opened after the load had stopped")?;
+        }
+        Ok(())
+    }
+}
+
+/// All the workers' tallies, and their broken sessions by reason.
+fn add_up(totals: &[Totals]) -> (Tally, BTreeMap<String, u64>) {
+    let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
+    for worker in totals {
+        tally += worker.tally;
+        for (why, count) in &worker.broken_sessions {
+            *broken_sessions.entry(why.clone()).or_default() += count;
+        }
+    }
+    (tally, broken_sessions)
 }
 
 fn lateness(totals: &[Totals]) -> Percentiles {
@@ -194,6 +253,15 @@ impl fmt::Display for Figures {
             f,
             "{workload} on {servers} servers, seed {seed}, links {links}, timed for {timed_s:.0} s\n"
         )?;
+        if self.slow_time > 1 {
+            writeln!(
+                f,
+                "  TIME WAS SLOWED {} TIMES, so this is a rehearsal. Cores are what full speed would \
+                 need.\n  Each thread, each fsync and the network seemed that many times faster than \
+                 they are.\n",
+                self.slow_time
+            )?;
+        }
         writeln!(
             f,
             "  load     {viewers} viewers; {} changes, {} handoffs and {} moved connections a second",
@@ -208,28 +276,7 @@ impl fmt::Display for Figures {
             self.bytes_per_update,
             self.viewer_bytes_per_s_max / 1000.0,
         )?;
-        match (self.server_cores, self.busiest_server_cores, self.server_rss_mb) {
-            (Some(cores), Some(busiest), Some(rss_mb)) => writeln!(
-                f,
-                "  servers  {cores:.2} cores (the busiest {busiest:.2}), {rss_mb:.0} MB; {:.0} viewers a core",
-                *viewers as f64 / cores,
-            )?,
-            _ => writeln!(f, "  servers  not measured: see --meters")?,
-        }
-        if let (Some(used), Some(allowed)) = (self.server_cores, self.server_cores_allowed) {
-            let percent = 100.0 * used / allowed as f64;
-            writeln!(f, "  confined to {allowed} cores, of which they used {percent:.0}%")?;
-        }
-        if let Some(MirrorSizes { mean, max }) = self.mirrored_objects {
-            writeln!(f, "  mirrors  {mean:.0} objects on average, and {max} at most")?;
-        }
-        if let (Some(opened), Some(share)) = (self.views_opened_per_s, self.relayed_share) {
-            let (opened, percent) = (short(opened), share * 100.0);
-            writeln!(
-                f,
-                "  views    {opened} opened a second; {percent:.1}% of frame bytes relayed"
-            )?;
-        }
+        self.write_servers(f)?;
         writeln!(
             f,
             "  bots     {workers} workers, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \

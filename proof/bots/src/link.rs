@@ -12,7 +12,9 @@ use meridian_workloads::Script;
 use meridian_world::Moment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Distances, Usage, passes::Passes, tally::Tally, worker::Backlog};
+use crate::{
+    Distances, Usage, passes::Passes, tally::Tally, thread_meter::ThreadUsage, worker::Backlog,
+};
 
 /// Both ends must be the same release, since these messages have no versions of their own.
 pub const GREETING: &str = concat!("meridian bots ", env!("CARGO_PKG_VERSION"));
@@ -29,6 +31,8 @@ pub enum Order {
     Start(Moment),
     /// From now on, exactly these servers are cut off from their clients.
     CutOff(Vec<String>),
+    /// Drop every connection to these servers, as a network that had failed would.
+    HangUp(Vec<String>),
     /// Read the stored world into the history.
     Scan,
     /// Stop reading, and hand in your totals and logs.
@@ -160,6 +164,7 @@ pub struct Totals {
     pub avatars_lost: u64,
     /// What a meter measured.
     pub usage: Option<Usage>,
+    pub busiest_thread: Option<ThreadUsage>,
 }
 
 /// A connection that carries whole messages. It blocks.

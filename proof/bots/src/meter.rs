@@ -5,7 +5,11 @@ use meridian_world::{HashMap, Moment};
 use procfs::{WithCurrentSystemInfo, process::Process};
 use serde::{Deserialize, Serialize};
 
-use crate::{attackers, faults::proxy};
+use crate::{
+    attackers,
+    faults::proxy,
+    thread_meter::{ThreadMeter, ThreadUsage},
+};
 
 /// What servers used while they were measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,7 +37,7 @@ impl Usage {
 #[derive(Clone, Debug)]
 pub struct Sample {
     /// The same for all the processes that one server has been.
-    server: String,
+    pub server: String,
     pub pid: u32,
     pub cpu_ticks: u64,
     pub rss_bytes: u64,
@@ -81,6 +85,7 @@ pub struct Meter {
     last_ticks: HashMap<u32, u64>,
     ticks_by_server: HashMap<String, u64>,
     peak_rss_bytes: u64,
+    threads: ThreadMeter,
 }
 
 impl Meter {
@@ -91,7 +96,17 @@ impl Meter {
 
     /// The same, for servers that have just been sampled.
     pub(crate) fn record_servers(&mut self, now: Moment, servers: Vec<Option<Sample>>) {
-        self.record(now, servers.into_iter().flatten().chain(Sample::of_this_process()).collect());
+        let servers: Vec<_> = servers.into_iter().flatten().collect();
+        self.record_threads(now, &servers);
+        self.record(now, servers.into_iter().chain(Sample::of_this_process()).collect());
+    }
+
+    pub(crate) fn record_threads(&mut self, now: Moment, servers: &[Sample]) {
+        self.threads.record_if_due(now, servers);
+    }
+
+    pub(crate) fn busiest_thread(&self) -> Option<ThreadUsage> {
+        self.threads.busiest()
     }
 
     /// Takes in all that is running now. What a process uses after its last sample is lost.

@@ -29,11 +29,12 @@ pub(crate) struct Summary {
     pub mirrors: MirrorSizes,
     /// The share of the bytes of frames that went through a second server.
     pub relayed_share: f64,
+    pub views_opened: u64,
     pub views_opened_per_s: f64,
+    /// Views that changed server though their avatars stayed in one region.
+    pub views_displaced: u64,
     /// The times that a server became a region's owner.
     pub regions_moved: u64,
-    /// From the first sample to the last.
-    pub length: Duration,
 }
 
 /// One server's metrics at one moment.
@@ -43,6 +44,7 @@ struct Reading {
     frame_bytes: u64,
     relayed_frame_bytes: u64,
     views_opened: u64,
+    views_displaced: u64,
     leaderships: u64,
 }
 
@@ -99,6 +101,7 @@ fn scrape(agent: &ureq::Agent, admin_url: &str) -> Option<Reading> {
         frame_bytes: value("frame_bytes_total")?,
         relayed_frame_bytes: value("relayed_frame_bytes_total")?,
         views_opened: value("views_opened_total")?,
+        views_displaced: value("views_displaced_total")?,
         leaderships: value(r#"replication_events_total{event="leaderships"}"#)?,
     })
 }
@@ -109,12 +112,14 @@ fn summarize(samples: &[(Moment, Sample)]) -> Option<Summary> {
     let max = *sizes.iter().max()?;
     let span = samples.last()?.0 - samples.first()?.0;
     let frame_bytes = increase(samples, |it| it.frame_bytes);
+    let views_opened = increase(samples, |it| it.views_opened);
     Some(Summary {
         mirrors: MirrorSizes { mean: sizes.iter().sum::<u64>() as f64 / sizes.len() as f64, max },
         relayed_share: increase(samples, |it| it.relayed_frame_bytes) / frame_bytes.max(1.0),
-        views_opened_per_s: increase(samples, |it| it.views_opened) / span.as_secs_f64().max(0.001),
+        views_opened: views_opened as u64,
+        views_opened_per_s: views_opened / span.as_secs_f64().max(0.001),
+        views_displaced: increase(samples, |it| it.views_displaced) as u64,
         regions_moved: increase(samples, |it| it.leaderships) as u64,
-        length: span,
     })
 }
 

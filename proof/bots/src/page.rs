@@ -23,7 +23,8 @@ pub struct Page<'a>(pub &'a Figures);
 impl Display for Page<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Figures { workload, servers, run, report, .. } = self.0;
-        let title = escape(&format!("{workload} on {servers} servers"));
+        let pace = if self.0.slow_time > 1 { ", in slowed time" } else { "" };
+        let title = escape(&format!("{workload} on {servers} servers{pace}"));
         let (class, verdict) = match self.0.failure() {
             Some(failure) => ("failed", escape(&format!("Failed: {failure}."))),
             None => ("passed", "No promise was broken.".to_owned()),

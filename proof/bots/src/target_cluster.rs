@@ -2,12 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster};
 use meridian_placement::Map;
 use meridian_world::World;
 
-use crate::{Credentials, FaultPlan, ServerCores, faults::proxy::Proxy};
+use crate::{
+    Credentials, FaultPlan, ServerCores,
+    faults::proxy::Proxy,
+    preload::{self, DiskSpeed},
+};
 
 /// Which servers to measure.
 #[derive(Clone, Debug)]
@@ -54,6 +58,14 @@ impl TargetCluster {
         }
     }
 
+    /// Where regions belong, if that is known, once a local cluster has been opened as `cluster`.
+    pub(crate) fn map(&self, cluster: Option<&LocalCluster>) -> Result<Option<Map>> {
+        match self {
+            Self::Joined { map, .. } => Ok(map.as_deref().cloned()),
+            Self::Local(_) => cluster.map(LocalCluster::map).transpose(),
+        }
+    }
+
     /// What gets bots in, once a local cluster has been opened as `cluster`.
     pub(crate) fn credentials(&self, cluster: Option<&LocalCluster>) -> Result<Credentials> {
         match (self, cluster.filter(|it| it.is_secure()).map(LocalCluster::keys)) {
@@ -75,13 +87,21 @@ impl ClusterOptions {
         let mut plan = ClusterPlan::new(binary, &self.folder, world.clone(), self.servers);
         plan.is_secure = self.is_secure;
         if let Some(members) = self.faults.etcd_members {
+            ensure!(preload::slowdown() == 1, "etcd's clocks can't be slowed; use another plan");
             plan.directory = DirectoryPlan::Etcd { members: members.get() };
         }
+        let library = self.faults.slows_disks().then(preload::library).transpose()?;
         for (number, server) in plan.servers.iter_mut().enumerate() {
             if let ServerCores::Count(count) = self.cores {
                 server.cores = Some(count);
             }
             server.args.clone_from(&self.serve_args);
+            server.domain = self.faults.domains.map(|count| format!("domain-{}", number % count));
+            if let Some(library) = &library {
+                server
+                    .env
+                    .extend([library.clone(), DiskSpeed::of(&self.folder, number).variable()]);
+            }
             if let Some(proxy) = &proxy {
                 server.peer_port = Some(proxy.address_of(number).port());
                 server

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use meridian_world::{HashMap, Moment};
 
-use crate::meter::Sample;
+use crate::{meter::Sample, slowdown};
 
 /// What a cluster usually uses is its mean over this long before something is done to it.
 const USUAL_SPAN: Duration = Duration::from_secs(4);
@@ -50,6 +50,11 @@ impl UsageLog {
             servers.filter(|(server, _)| is_counted(*server)).map(|(_, ticks)| ticks).sum()
         };
         self.rate(span, ticks) / procfs::ticks_per_second() as f64
+    }
+
+    /// How many of this machine's cores that use took. In slowed time it is fewer.
+    pub fn real_cores(&self, span: &Range<Moment>, is_counted: impl Fn(usize) -> bool) -> f64 {
+        self.cores(span, is_counted) / f64::from(slowdown())
     }
 
     /// The changes that were acknowledged, for each second.

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     fs,
     io::{self, ErrorKind},
+    num::NonZeroUsize,
     ops::Range,
     path::{Path, PathBuf},
     time::Duration,
@@ -14,7 +15,7 @@ use meridian_checker::{Excuse, Fault, Scope};
 use meridian_launcher::LocalCluster;
 use meridian_placement::Map;
 use meridian_world::{Moment, RegionId, ServerId};
-use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use super::{
     FaultPlan, Injected,
@@ -23,9 +24,17 @@ use super::{
     proxy::{Proxy, Way},
     throttle::Throttle,
 };
-use crate::{clock::Clock, cores::Cores, link::Pulse, usage_log::UsageLog};
+use crate::{
+    clock::Clock,
+    cores::Cores,
+    link::{Order, Pulse},
+    preload::DiskSpeed,
+    usage_log::UsageLog,
+};
 
 const CHORE_INTERVAL: Duration = Duration::from_millis(200);
+/// When all clients lose their connections, they have 10 s to be back: this, and the usual 5 s.
+const RECONNECTING: Duration = Duration::from_secs(5);
 
 /// A fault that has not been healed.
 struct Outage {
@@ -46,6 +55,7 @@ pub struct FaultInjector {
     clock: Clock,
     proxy: Option<Proxy>,
     steps: VecDeque<(Moment, Step)>,
+    domains: Option<NonZeroUsize>,
     outages: Vec<Outage>,
     quotas: Vec<Quota>,
     throttles: Vec<Throttle>,
@@ -69,6 +79,7 @@ impl FaultInjector {
             clock,
             proxy,
             steps: VecDeque::new(),
+            domains: None,
             outages: Vec::new(),
             quotas: Vec::new(),
             throttles: Vec::new(),
@@ -85,6 +96,7 @@ impl FaultInjector {
     }
 
     pub fn schedule(&mut self, plan: &FaultPlan, timed: &Range<Moment>) {
+        self.domains = plan.domains;
         let steps = plan.steps_within(timed.end - timed.start).into_iter();
         self.steps = steps.map(|(at, step)| (timed.start + at, step)).collect();
     }
@@ -98,13 +110,13 @@ impl FaultInjector {
         healings.chain(chores).chain(self.directory_back).chain(next_step).min()
     }
 
-    /// Does and undoes whatever is due. Returns the servers that clients must then not reach.
+    /// Does and undoes whatever is due. Returns what the workers must then be told.
     pub fn act(
         &mut self,
         cluster: &mut LocalCluster,
         pulse: &Pulse,
         usage: &UsageLog,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<Order>> {
         let now = self.clock.now();
         let map = cluster.map().or_else(|error| self.map.clone().ok_or(error))?;
         self.map = Some(map.clone());
@@ -118,9 +130,11 @@ impl FaultInjector {
             match outage.step.harm {
                 Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.restart(outage.server)?,
                 Harm::Pause => cluster.resume(outage.server),
+                Harm::SlowDisk => DiskSpeed::of(cluster.folder(), outage.server).restore()?,
                 _ => {}
             }
         }
+        let mut orders = Vec::new();
         while let Some((_, step)) = self.steps.pop_front_if(|(at, _)| *at <= now) {
             self.last_targets = self.aim(&step.to, &cluster.urls(), &map, pulse);
             match step.harm {
@@ -129,14 +143,22 @@ impl FaultInjector {
                 Harm::Retire => self.operator.retire(&self.last_targets),
                 Harm::StopDirectory => {
                     cluster.directory().kill_all();
-                    self.directory_back = Some(now + step.for_s.map_or(Duration::ZERO, |it| it.0));
+                    self.directory_back = Some(now + step.length());
                 }
-                Harm::Squeeze => self.squeeze(&step),
+                Harm::Squeeze => self.overwhelm(&step, step.length(), Scope::Overload),
+                Harm::Reconnect => {
+                    self.overwhelm(&step, RECONNECTING, Scope::Everything);
+                    let urls = cluster.urls();
+                    orders.push(Order::HangUp(
+                        self.last_targets.iter().map(|&it| urls[it].clone()).collect(),
+                    ));
+                }
                 _ => self.strike(&step, cluster, &map)?,
             }
             if let Some(fraction) = step.fraction {
                 let servers = self.last_targets.clone();
-                let used = usage.cores(&UsageLog::just_before(now), |it| servers.contains(&it));
+                let used =
+                    usage.real_cores(&UsageLog::just_before(now), |it| servers.contains(&it));
                 let until = step.for_s.map(|span| now + span.0);
                 self.quotas.push(Quota { servers, cores: fraction * used, until });
             }
@@ -150,7 +172,8 @@ impl FaultInjector {
         self.note_stopped_regions(now, &map);
         let urls = cluster.urls();
         let without_clients = self.outages.iter().filter(|outage| outage.step.clients);
-        Ok(without_clients.map(|outage| urls[outage.server].clone()).collect())
+        orders.push(Order::CutOff(without_clients.map(|it| urls[it.server].clone()).collect()));
+        Ok(orders)
     }
 
     fn aim(&mut self, target: &Target, urls: &[String], map: &Map, pulse: &Pulse) -> Vec<usize> {
@@ -160,6 +183,16 @@ impl FaultInjector {
             Target::All => return all.collect(),
             Target::Same => return self.last_targets.clone(),
             Target::Servers(servers) => return servers.clone(),
+            Target::Third => {
+                let mut third = all.filter(is_healthy).sample(&mut self.rng, urls.len() / 3);
+                third.sort_unstable();
+                return third;
+            }
+            Target::Domain => {
+                let count = self.domains.map_or(urls.len(), NonZeroUsize::get);
+                let domain = self.rng.random_range(0..count);
+                return all.filter(|server| server % count == domain).collect();
+            }
             Target::Any => all.filter(is_healthy).choose(&mut self.rng),
             Target::BusiestOwner => {
                 map.servers_of(self.busiest_region).iter().map(|id| id.0 as usize).find(is_healthy)
@@ -171,12 +204,11 @@ impl FaultInjector {
         one.into_iter().collect()
     }
 
-    /// Notes a squeeze, which excuses everything while it lasts.
-    fn squeeze(&mut self, step: &Step) {
+    /// Notes a step that is more than a cluster can mask, and so excuses everything for `length`.
+    fn overwhelm(&mut self, step: &Step, length: Duration, scope: Scope) {
         let from = self.clock.now();
-        let until = from + step.for_s.map_or(Duration::ZERO, |span| span.0);
         self.injected.faults.push(Fault { at: from, what: describe(step, &self.last_targets) });
-        self.injected.excuses.push(Excuse { from, until, scope: Scope::Overload });
+        self.injected.excuses.push(Excuse { from, until: from + length, scope });
     }
 
     fn enforce(&self, quota: &Quota, cluster: &mut LocalCluster) -> Throttle {
@@ -203,6 +235,9 @@ impl FaultInjector {
                 Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.kill(server),
                 Harm::Pause => cluster.pause(server),
                 _ => {}
+            }
+            if let Some(operations_per_s) = step.operations_per_s {
+                DiskSpeed::of(cluster.folder(), server).limit(operations_per_s.get().into())?;
             }
             let ways = ways_to_cut(step, server, &servers, map);
             let until = step.for_s.map(|span| at + span.0);
@@ -275,8 +310,13 @@ fn ways_to_cut(step: &Step, server: usize, same_side: &[usize], map: &Map) -> Ve
 
 fn describe(step: &Step, servers: &[usize]) -> String {
     let servers: Vec<_> = servers.iter().map(usize::to_string).collect();
-    let mut what = format!("{:?} server {}", step.harm, servers.join(", ")).to_lowercase();
+    let harm = format!("{:?}", step.harm).to_lowercase().replace("slowdisk", "slow the disk of");
+    let mut what = format!("{harm} server {}", servers.join(", "));
     what.extend(step.fraction.map(|fraction| format!(" to {fraction} of its CPU")));
+    what.extend(step.operations_per_s.map(|rate| format!(" to {rate} operations a second")));
+    if step.harm == Harm::Reconnect {
+        return format!("break the clients' connections to server {}", servers.join(", "));
+    }
     what.extend(step.peers.map(|peers| format!(" from {peers} of its peers")));
     what.extend(step.clients.then_some(" and its clients"));
     what + &step.for_s.map_or(" for good".to_owned(), |span| format!(" for {:?}", span.0))

@@ -1,12 +1,16 @@
 //! Fault plans, as files. docs/benchmarking.md gives the format.
 
-use std::{fs, num::NonZeroUsize, time::Duration};
+use std::{
+    fs,
+    num::{NonZeroU32, NonZeroUsize},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 10] = [
+const BUILT_IN: [(&str, &str); 15] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -17,6 +21,11 @@ const BUILT_IN: [(&str, &str); 10] = [
     ("lifetime", include_str!("../../plans/lifetime.toml")),
     ("no-directory", include_str!("../../plans/no-directory.toml")),
     ("squeeze", include_str!("../../plans/squeeze.toml")),
+    ("squeeze-third", include_str!("../../plans/squeeze-third.toml")),
+    ("slow", include_str!("../../plans/slow.toml")),
+    ("slow-disk", include_str!("../../plans/slow-disk.toml")),
+    ("kill-domain", include_str!("../../plans/kill-domain.toml")),
+    ("reconnect", include_str!("../../plans/reconnect.toml")),
 ];
 /// The proxy needs threads for every pair of servers.
 const MAX_SERVERS_TO_PARTITION: usize = 32;
@@ -29,6 +38,8 @@ pub struct FaultPlan {
     repeat_every_s: Option<Seconds>,
     /// Runs the cluster on a real etcd, and not on the embedded directory.
     pub(crate) etcd_members: Option<NonZeroUsize>,
+    /// Deals the servers out to so many failure domains. Without this, each has its own.
+    pub(crate) domains: Option<NonZeroUsize>,
     steps: Vec<Spanned<Step>>,
 }
 
@@ -44,6 +55,8 @@ pub struct Step {
     pub for_s: Option<Seconds>,
     /// For a squeeze: the share of the CPU that they were using which they are left.
     pub fraction: Option<f64>,
+    /// For a slow disk: how much it can do.
+    pub operations_per_s: Option<NonZeroU32>,
     /// For a partition: from how many other servers. Without this, from all.
     pub peers: Option<usize>,
     /// For a partition: whether clients lose the server too.
@@ -72,6 +85,10 @@ pub enum Harm {
     Squeeze,
     /// The same, but as a machine's failure, which excuses only its first 5 s.
     Slow,
+    /// Each fsync takes as long as it would on a disk of so many operations a second.
+    SlowDisk,
+    /// All of its clients lose their connections at once.
+    Reconnect,
     /// No fault: new servers, with the next numbers.
     Join,
     /// No fault: SIGTERM and a new start, one server after another.
@@ -95,7 +112,7 @@ impl Harm {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 #[serde(
-    expecting = "`to` is any, all, same, busiest-owner, busiest-view-server, or a list of numbers"
+    expecting = "`to` is any, all, same, third, domain, busiest-owner, busiest-view-server, or a list of numbers"
 )]
 pub enum Target {
     /// A healthy server, drawn from the run's seed.
@@ -103,6 +120,10 @@ pub enum Target {
     All,
     /// The target of the step before.
     Same,
+    /// A third of the servers, drawn from the seed.
+    Third,
+    /// All the servers of one failure domain, drawn from the seed.
+    Domain,
     /// The owner of the region that takes the most changes.
     BusiestOwner,
     /// The server with the most viewers just then.
@@ -182,6 +203,23 @@ impl FaultPlan {
         self.steps.iter().any(|step| step.get_ref().harm.is_partition())
     }
 
+    /// Whether the servers must run with the library that can slow their disks.
+    pub(crate) fn slows_disks(&self) -> bool {
+        self.steps.iter().any(|step| step.get_ref().harm == Harm::SlowDisk)
+    }
+
+    /// Fails if a timed part of this length is too short for even the first step.
+    pub(crate) fn check_room(&self, timed: Duration) -> Result<()> {
+        let first = self.steps.first().map(Spanned::get_ref);
+        let end = first.map_or(Duration::ZERO, |step| step.at_s.0 + step.length());
+        ensure!(
+            first.is_none() || end < timed,
+            "the fault plan's first step ends {end:?} into the timed part, which lasts only \
+             {timed:?}; raise --seconds"
+        );
+        Ok(())
+    }
+
     /// The steps that there is room for in a timed part of this length, with their times.
     pub(crate) fn steps_within(&self, timed: Duration) -> Vec<(Duration, Step)> {
         let next_round = |begin: &Duration| Some(*begin + self.repeat_every_s?.0);
@@ -192,13 +230,16 @@ impl FaultPlan {
                 .map(move |step| (begin + step.get_ref().at_s.0, step.get_ref().clone()))
         });
         // A step may depend on any before it, so none is taken after one was left out.
-        steps
-            .take_while(|(at, step)| *at + step.for_s.map_or(Duration::ZERO, |it| it.0) < timed)
-            .collect()
+        steps.take_while(|(at, step)| *at + step.length() < timed).collect()
     }
 }
 
 impl Step {
+    /// How long until it is healed, or zero if it never is.
+    pub fn length(&self) -> Duration {
+        self.for_s.map_or(Duration::ZERO, |it| it.0)
+    }
+
     fn validate(&self, earlier: &[&Step], servers: usize) -> Result<()> {
         let is_in_order = earlier.last().is_none_or(|last| last.at_s.0 <= self.at_s.0);
         ensure!(is_in_order, "steps go in order of time");
@@ -220,6 +261,10 @@ impl Step {
             "`squeeze` and `slow` need a `fraction` above 0 and up to 1, and no other step takes one"
         );
         ensure!(self.harm != Harm::Squeeze || self.for_s.is_some(), "a squeeze needs `for_s`");
+        ensure!(
+            self.operations_per_s.is_some() == (self.harm == Harm::SlowDisk),
+            "`slow-disk` needs `operations_per_s`, and no other step takes it"
+        );
         if self.harm.is_partition() {
             let range = 2..=MAX_SERVERS_TO_PARTITION;
             ensure!(range.contains(&servers), "partitions need from 2 to {} servers", range.end());
@@ -252,6 +297,14 @@ mod tests {
             assert!(faults(60) >= if *name == "blackout" { 2 } else { 5 }, "{name}");
             assert_eq!(faults(120), 2 * faults(60), "{name}");
         }
+    }
+
+    #[test]
+    fn the_other_built_in_plans_fit_in_80_seconds() {
+        for (name, _) in &BUILT_IN[9..] {
+            FaultPlan::load(name, 6).unwrap().check_room(Duration::from_secs(80)).unwrap();
+        }
+        assert!(FaultPlan::load("slow", 6).unwrap().check_room(Duration::from_secs(60)).is_err());
     }
 
     #[test]

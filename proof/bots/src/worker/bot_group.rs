@@ -251,6 +251,7 @@ impl<E: Eyes> Work for BotGroup<E> {
         match order {
             Order::Start(start) => self.start = Some(start),
             Order::CutOff(urls) => self.network.cut_off(urls),
+            Order::HangUp(urls) => self.network.hang_up(&urls),
             Order::Scan => self.scan(),
             Order::Ping | Order::Take { .. } | Order::Finish => {}
         }
@@ -301,7 +302,7 @@ impl<E: Eyes> Work for BotGroup<E> {
             backlog: self.backlog.finish(),
             broken_sessions: self.books.broken_sessions,
             avatars_lost: self.books.avatars_lost,
-            usage: None,
+            ..Totals::default()
         }
     }
 }

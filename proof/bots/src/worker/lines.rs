@@ -95,7 +95,7 @@ pub struct Lines {
     tls: Option<ClientTls>,
     lines: HashMap<LineId, Line>,
     ready: Vec<LineId>,
-    /// Lines that could not even be dialled, and why.
+    /// Lines that could not even be dialled or were hung up, and why.
     failed: HashMap<LineId, String>,
     cut_off: Vec<String>,
     /// What is stuck on its way to a server that is cut off. Like TCP, it arrives late, not never.
@@ -124,6 +124,14 @@ impl Lines {
             self.obey(id, command);
         }
         self.ready.extend(self.lines.keys());
+    }
+
+    /// Has every line to these servers end when it is next read.
+    pub fn hang_up(&mut self, urls: &[String]) {
+        for (&id, _) in self.lines.iter().filter(|(_, line)| urls.contains(&line.url)) {
+            self.failed.insert(id, "the fault plan broke it".to_owned());
+            self.ready.push(id);
+        }
     }
 
     pub fn obey(&mut self, id: LineId, command: Command) {

@@ -178,7 +178,9 @@ impl Work for Metering {
 
     fn turn(&mut self, now: Moment) -> Result<Moment> {
         if self.timed.contains(&now) {
-            self.meter.record(now, Sample::of_all_servers());
+            let servers = Sample::of_all_servers();
+            self.meter.record_threads(now, &servers);
+            self.meter.record(now, servers);
         }
         Ok(now + SAMPLE_EVERY)
     }
@@ -189,6 +191,10 @@ impl Work for Metering {
     }
 
     fn finish(self) -> Totals {
-        Totals { usage: self.meter.usage(), ..Totals::default() }
+        Totals {
+            usage: self.meter.usage(),
+            busiest_thread: self.meter.busiest_thread(),
+            ..Totals::default()
+        }
     }
 }

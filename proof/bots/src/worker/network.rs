@@ -70,6 +70,11 @@ impl Network {
         self.lines.cut_off(urls);
     }
 
+    /// Breaks every connection to these servers. Distant bots hear of it half a round trip later.
+    pub fn hang_up(&mut self, urls: &[String]) {
+        self.lines.hang_up(urls);
+    }
+
     /// Does what a bot's session asks, once that has crossed the bot's `latency`.
     pub fn act(&mut self, bot: usize, latency: Latency, action: Action) {
         let (connection, command) = match action {
