@@ -25,6 +25,8 @@ const HELLO_COST: usize = 5;
 const WATCH_COST: usize = 5;
 /// A giant that appears is sent whole to everyone for a long way around.
 const GIANT_COST: usize = 20;
+/// An attachment may send a whole group to another region.
+const ATTACHMENT_COST: usize = 20;
 /// Data is sent on to every viewer of its object.
 const DATA_BYTES_A_MESSAGE: usize = 64;
 /// A long message takes time to decode, whatever is in it.
@@ -112,7 +114,9 @@ impl Accounts {
         let cost = |Change { edit, .. }: &Change| {
             let is_giant = edit.size_mm().is_some_and(|size_mm| self.caps.is_giant(size_mm));
             let data_bytes = edit.data().map_or(0, |data| data.len());
-            (if is_giant { GIANT_COST } else { 1 }) + data_bytes / DATA_BYTES_A_MESSAGE
+            let attachment = if edit.attachment().parent.is_some() { ATTACHMENT_COST } else { 1 };
+            (if is_giant { GIANT_COST } else { 1 }).max(attachment)
+                + data_bytes / DATA_BYTES_A_MESSAGE
         };
         self.charge(now, who, changes.into_iter().map(cost).sum::<usize>().saturating_sub(1))
     }

@@ -23,6 +23,8 @@ pub struct Caps {
     pub giants: u64,
     /// How many objects a player may have: it creates only with the first so many of its ids.
     pub objects: Option<u64>,
+    /// How many objects a player may hang from an avatar, and so bring aboard a vehicle.
+    pub carried: Option<u32>,
     /// How many messages a player may send. [`Accounts`](crate::Accounts) says what each counts for.
     pub messages_per_s: Option<NonZeroU32>,
 }
@@ -38,6 +40,7 @@ impl Caps {
         giant_size_mm: None,
         giants: 0,
         objects: None,
+        carried: None,
         messages_per_s: None,
     };
 
@@ -70,6 +73,7 @@ impl Default for Caps {
             giant_size_mm: Some(5000),
             giants: 1,
             objects: Some(100),
+            carried: Some(16),
             messages_per_s: NonZeroU32::new(100),
         }
     }

@@ -66,6 +66,11 @@ impl Grant {
             Role::Operator => return Err(Refusal::Forbidden),
             Role::Player => {}
         }
+        // Its avatar may ride anything. Its objects may not be hung on other people's.
+        let is_own = |id| self.avatar == Some(id) || self.rank_of(id).is_some();
+        if change.edit.parent().is_some_and(|parent| !is_own(parent)) {
+            return Err(Refusal::Forbidden);
+        }
         let is_creation = matches!(change.edit, Edit::Create(..));
         let size_mm = change.edit.size_mm();
         let is_within_caps = if self.avatar == Some(change.id) {

@@ -6,16 +6,26 @@ use meridian_protocol::frame::{Set, Skimmer};
 pub trait Holder: Default {
     /// Ends the old view's handles, and lists the ids and versions in order of position.
     fn renumber(&mut self) -> (Vec<u64>, Vec<u64>);
+    /// The parents of these objects, as a `Watch` lists them.
+    fn parents_of(&self, ids: &[u64]) -> Vec<u64>;
 }
 
 impl Holder for Set {
     fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
         self.renumber()
     }
+
+    fn parents_of(&self, ids: &[u64]) -> Vec<u64> {
+        self.parents_of(ids)
+    }
 }
 
 impl Holder for Skimmer {
     fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
         self.renumber()
+    }
+
+    fn parents_of(&self, ids: &[u64]) -> Vec<u64> {
+        self.parents_of(ids)
     }
 }

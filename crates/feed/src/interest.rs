@@ -1,6 +1,6 @@
 //! Where a server's viewers stand, and which objects can be seen from there.
 
-use meridian_world::{Area, Pose, Threshold};
+use meridian_world::{Area, Bounds, Threshold};
 use serde::{Deserialize, Serialize};
 
 /// The land on which a server is ready to have viewers, at any height.
@@ -57,16 +57,29 @@ pub(crate) struct Reach {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Ruler {
     squared_per_mm: u64,
+    /// Its square root, rounded down.
+    per_mm: u32,
 }
 
 impl Ruler {
     pub fn new(threshold: Threshold) -> Self {
-        Self { squared_per_mm: threshold.sight(1).0.saturating_add(1) }
+        let squared_per_mm = threshold.sight(1).0.saturating_add(1);
+        Self { squared_per_mm, per_mm: squared_per_mm.isqrt() as u32 }
     }
 
     #[inline]
-    pub fn reach(self, pose: Pose) -> Reach {
-        self.reach_from(Area::under(pose.place), pose.size_mm)
+    pub fn reach(self, bounds: Bounds) -> Reach {
+        self.reach_from(Area::under(bounds.place), self.size_mm(bounds))
+    }
+
+    /// The size of one object at the root's place that would reach as far as a whole group.
+    #[inline]
+    pub fn size_mm(self, Bounds { size_mm, radius_mm, .. }: Bounds) -> u32 {
+        if radius_mm == 0 {
+            size_mm
+        } else {
+            size_mm.saturating_add(radius_mm.div_ceil(self.per_mm))
+        }
     }
 
     /// Of an object that is anywhere in an area.
@@ -78,7 +91,7 @@ impl Ruler {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{Land, RegionId};
+    use meridian_world::{Land, Place, RegionId};
 
     use super::*;
 
@@ -95,8 +108,11 @@ mod tests {
         for threshold in ["0.02", "0.7", "0.333333", "3", "0.000000000001"] {
             let threshold: Threshold = threshold.parse().unwrap();
             for size_mm in [1, 2, 7, 1800, 499_999, 500_000] {
-                let reach = Ruler::new(threshold).reach(Pose { size_mm, ..Pose::default() });
-                assert!(reach.squared >= threshold.sight(size_mm).0);
+                let (place, sight) = (Place::default(), threshold.sight(size_mm));
+                let reach =
+                    |radius_mm| Ruler::new(threshold).reach(Bounds { place, size_mm, radius_mm });
+                assert!(reach(0).squared >= sight.0);
+                assert!(reach(777).squared >= (sight.0.isqrt() + 777).saturating_pow(2));
             }
         }
     }

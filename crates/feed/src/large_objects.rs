@@ -8,6 +8,8 @@ use std::cmp::Reverse;
 use meridian_region::{Region, Transition};
 use meridian_world::ObjectId;
 
+use crate::interest::Ruler;
+
 const MOST: usize = 128;
 
 /// It is drawn up when it is needed, and thrown away when it may have become untrue.
@@ -16,7 +18,7 @@ pub(crate) struct LargeObjects(Option<List>);
 
 #[derive(Debug)]
 pub(crate) struct List {
-    /// Some may have shrunk or gone since.
+    /// Roots, each for its whole group. Some may have shrunk, gone or been attached since.
     pub ids: Vec<ObjectId>,
     /// No other object that the region owns is larger.
     pub others_size_mm: u32,
@@ -25,15 +27,21 @@ pub(crate) struct List {
 impl LargeObjects {
     /// It must hear of every transition in its region.
     #[inline]
-    pub fn note(&mut self, transition: &Transition<'_>) {
-        let Some((pose, _)) = transition.after else { return };
-        self.0.take_if(|it| pose.size_mm > it.others_size_mm && !it.ids.contains(&transition.id));
+    pub fn note(&mut self, transition: &Transition<'_>, ruler: Ruler) {
+        let Some(size_mm) = transition.bounds_after().map(|it| ruler.size_mm(it)) else { return };
+        // A group whose root stays as it is may grow by a change to any of its objects.
+        let is_attached = || transition.after.is_some_and(|(_, data)| data.parent().is_some());
+        let has_grown = || transition.bounds_before().is_none_or(|it| ruler.size_mm(it) < size_mm);
+        self.0.take_if(|it| {
+            size_mm > it.others_size_mm
+                && if is_attached() { has_grown() } else { !it.ids.contains(&transition.id) }
+        });
     }
 
-    pub fn list(&mut self, region: &Region) -> &List {
+    pub fn list(&mut self, region: &Region, ruler: Ruler) -> &List {
         self.0.get_or_insert_with(|| {
-            let sized = |it: Transition<'_>| Some((Reverse(it.after?.0.size_mm), it.id));
-            let mut objects: Vec<_> = region.owned().filter_map(sized).collect();
+            let sized = |(id, bounds)| (Reverse(ruler.size_mm(bounds)), id);
+            let mut objects: Vec<_> = region.roots().map(sized).collect();
             if objects.len() > MOST {
                 objects.select_nth_unstable(MOST);
             }

@@ -15,9 +15,10 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::Departure;
+use meridian_region::{Departure, Found};
 use meridian_world::{
-    Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version, World,
+    Bounds, Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
+    World,
 };
 
 use crate::{
@@ -195,7 +196,9 @@ impl<K: Copy> Merge<K> {
 
     fn take_event(&mut self, now: Moment, page: &Page, e: Event, scene: &mut impl Scene<Key = K>) {
         let (id, version, pose, data, departure) = match e {
-            Event::Gone(id, last) => return self.take_gone(now, (id, last), page.stamp, scene),
+            Event::Gone(id, last, bounds) => {
+                return self.take_gone(now, (id, last, bounds), page.stamp, scene);
+            }
             Event::Present { id, version, pose, data, departure } => {
                 (id, version, pose, data.map(Cow::into_owned), departure)
             }
@@ -258,14 +261,14 @@ impl<K: Copy> Merge<K> {
     fn take_gone(
         &mut self,
         now: Moment,
-        (id, last): (ObjectId, Observation),
+        (id, last, bounds): (ObjectId, Observation, Option<Bounds>),
         stamp: Stamp,
         scene: &mut impl Scene<Key = K>,
     ) {
         if self.objects.get(&id).is_none_or(|known| known.stamp > stamp) {
             return;
         }
-        if self.is_in_reach(last) {
+        if self.is_in_reach(bounds) {
             // The interest has grown since the page was made.
             self.orphan(vec![id], stamp, scene);
         } else {
@@ -273,8 +276,8 @@ impl<K: Copy> Merge<K> {
         }
     }
 
-    fn is_in_reach(&self, observation: Observation) -> bool {
-        self.interest.is_reached_by(observation.pose.map(|pose| self.ruler.reach(pose)))
+    fn is_in_reach(&self, bounds: Option<Bounds>) -> bool {
+        self.interest.is_reached_by(bounds.map(|it| self.ruler.reach(it)))
     }
 
     fn bury(
@@ -338,12 +341,14 @@ impl<K: Copy> Merge<K> {
         &mut self,
         now: Moment,
         Orphan { id, stamp }: Orphan,
-        (found, clock): (Observation, Stamp),
+        (found, clock): (Option<&Found>, Stamp),
         scene: &mut impl Scene<Key = K>,
     ) {
         let is_same = |known: &Mirrored<K>| known.is_orphan && known.stamp == stamp;
-        if self.objects.get(&id).is_some_and(is_same) && !self.is_in_reach(found) {
-            self.bury(now, (id, found), Grave::By(clock), scene);
+        if self.objects.get(&id).is_some_and(is_same)
+            && !self.is_in_reach(found.map(|it| it.bounds))
+        {
+            self.bury(now, (id, Observation::of_read(found)), Grave::By(clock), scene);
         }
     }
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
-use meridian_world::{Data, Land, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{Bounds, Data, Land, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation};
@@ -114,8 +114,8 @@ pub(crate) enum Event<'a> {
         data: Option<Cow<'a, Data>>,
         departure: Option<Departure>,
     },
-    /// Deleted, or out of reach, as of this version.
-    Gone(ObjectId, Observation),
+    /// Deleted, or out of reach, as of this version. Unless it is deleted, it comes with its group's bounds.
+    Gone(ObjectId, Observation, Option<Bounds>),
 }
 
 impl<'a> Event<'a> {
@@ -123,7 +123,11 @@ impl<'a> Event<'a> {
     pub fn of(transition: &Transition<'a>, reached: bool, reaches: bool) -> Self {
         let Transition { id, version, after, sets_data, departure, .. } = *transition;
         match after.filter(|_| reaches) {
-            None => Self::Gone(id, Observation { version, pose: after.map(|(pose, _)| pose) }),
+            None => Self::Gone(
+                id,
+                Observation { version, pose: transition.placed() },
+                transition.bounds_after(),
+            ),
             Some((pose, data)) => {
                 let data = (sets_data || !reached).then_some(Cow::Borrowed(data));
                 Self::Present { id, version, pose, data, departure }
@@ -132,16 +136,16 @@ impl<'a> Event<'a> {
     }
 
     pub fn id(&self) -> ObjectId {
-        let (Self::Present { id, .. } | Self::Gone(id, _)) = self;
+        let (Self::Present { id, .. } | Self::Gone(id, ..)) = self;
         *id
     }
 
     fn fits(&self, land: &Land) -> bool {
         match self {
-            Self::Gone(_, last) => last.pose.is_none_or(|pose| pose.fits(land)),
+            Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {
-                pose.fits(land)
-                    && data.as_ref().is_none_or(|data| data.fits())
+                let fits_either = || pose.fits(land) || pose.fits_a_child();
+                data.as_ref().map_or_else(fits_either, |data| pose.fits_with(data, land))
                     && departure.is_none_or(|departure| land.has(departure.target))
             }
         }

@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use meridian_region::Found;
 use meridian_world::{Moment, RegionId, ServerId, Stamp, World};
 
 use crate::{
-    Ask, Delivery, Interest, Observation, Orphan, Scene, ToPublisher,
+    Ask, Delivery, Interest, Orphan, Scene, ToPublisher,
     merge::Merge,
     message::{Page, PageKind},
     stream::{Arrival, Stream},
@@ -135,7 +136,7 @@ impl<K: Copy> Mirror<K> {
         &mut self,
         now: Moment,
         orphan: Orphan,
-        (found, clock): (Observation, Stamp),
+        (found, clock): (Option<&Found>, Stamp),
         scene: &mut impl Scene<Key = K>,
     ) {
         self.merge.resolve(now, orphan, (found, clock), scene);

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use meridian_region::{Region, Transition};
-use meridian_world::{HashMap, Land, RegionId, ServerId, Stamp, World};
+use meridian_region::{InGroup, Region, Transition};
+use meridian_world::{Bounds, HashMap, Land, RegionId, ServerId, Stamp, World};
 
 use crate::{
     Ask, Delivery, Interest,
@@ -274,13 +274,15 @@ pub struct Edition<'a> {
 impl Edition<'_> {
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
     pub fn add(&mut self, transition: &Transition<'_>) {
-        self.large_objects.note(transition);
-        let before = transition.before.map(|pose| self.ruler.reach(pose));
-        let after = transition.after.map(|(pose, _)| self.ruler.reach(pose));
+        self.large_objects.note(transition, self.ruler);
+        let before = transition.bounds_before().map(|it| self.ruler.reach(it));
+        let after = transition.bounds_after().map(|it| self.ruler.reach(it));
+        let InGroup { is_unchanged, is_visitor, .. } = transition.group.unwrap_or_default();
         // The audience is ordered by distance from the region, and a departing object isn't in it.
-        let farthest = match transition.departure {
-            Some(_) => u64::MAX,
-            None => before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0),
+        // Nor was a visitor.
+        let farthest = match transition.departure.is_some() || is_visitor {
+            true => u64::MAX,
+            false => before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0),
         };
         self.encoded.clear();
         let near = self.audience.iter().take_while(|(gap_squared, _)| *gap_squared <= farthest);
@@ -288,6 +290,7 @@ impl Edition<'_> {
             let Subscriber { interest, events, .. } = &mut self.subscribers[at];
             match (interest.is_reached_by(before), interest.is_reached_by(after)) {
                 (false, false) => continue,
+                (true, true) if is_unchanged && transition.departure.is_none() => continue,
                 (true, true) => {
                     if self.encoded.is_empty() {
                         Event::of(transition, true, true).append_to(&mut self.encoded);
@@ -298,6 +301,17 @@ impl Edition<'_> {
             }
             self.reached = self.reached.max(rank + 1);
         }
+    }
+
+    /// Whether a group in this region reaches any subscriber with only one of these bounds.
+    pub fn has_other_audience(&self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
+        let [before, after] = [before, after].map(|it| it.map(|it| self.ruler.reach(it)));
+        let farthest = before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0);
+        let mut near = self.audience.iter().take_while(|(gap_squared, _)| *gap_squared <= farthest);
+        near.any(|&(_, at)| {
+            let interest = &self.subscribers[at].interest;
+            interest.is_reached_by(before) != interest.is_reached_by(after)
+        })
     }
 
     /// How far into the audience the entry reached, for [`Publisher::publish`].

@@ -65,7 +65,7 @@ impl Snapshots {
         let ruler = self.ruler;
         // What has departed may be new to the mirror. That it is gone is not this region's to say.
         let is_reached =
-            |it: &Transition| new.is_reached_by(it.after.map(|(pose, _)| ruler.reach(pose)));
+            |it: &Transition| new.is_reached_by(it.bounds_after().map(|it| ruler.reach(it)));
         let owned = self.that_may_reach(region, &old.contrast(new));
         let objects = owned.chain(region.departed().filter(is_reached));
         let events = self.events_between(objects, Some(old), new);
@@ -79,11 +79,11 @@ impl Snapshots {
         interest: &Interest,
     ) -> Box<dyn Iterator<Item = Transition<'a>> + 'a> {
         let (ruler, area) = (self.ruler, self.land.area_of(region.id()));
-        let large_objects = self.large_objects(region.id()).list(region);
+        let large_objects = self.large_objects(region.id()).list(region, ruler);
         if interest.is_reached_by(Some(ruler.reach_from(area, large_objects.others_size_mm))) {
             return Box::new(region.owned());
         }
-        Box::new(large_objects.ids.clone().into_iter().filter_map(|id| region.find_owned(id)))
+        Box::new(large_objects.ids.clone().into_iter().flat_map(|id| region.owned_under(id)))
     }
 
     /// What turns a mirror of `old` into a mirror of `new`.
@@ -96,7 +96,7 @@ impl Snapshots {
         let mut events = Vec::new();
         for object in objects {
             self.allowance_bytes -= LOOK_BYTES;
-            let reach = object.after.map(|(pose, _)| self.ruler.reach(pose));
+            let reach = object.bounds_after().map(|it| self.ruler.reach(it));
             let reached = old.is_some_and(|old| old.is_reached_by(reach));
             if reached != new.is_reached_by(reach) {
                 Event::of(&object, reached, !reached).append_to(&mut events);

@@ -11,8 +11,8 @@ use meridian_feed::{
     Delivery, Edition, Interest, Mirror, Observation, Orphan, Publisher, Scene, Source, ToPublisher,
 };
 use meridian_region::{
-    Admission, Answer, Batch, Command, Effects, Entry, Operation, Region, Request, Transition,
-    WriterId,
+    Admission, Answer, Batch, Command, Effects, Entry, Found, Operation, Region, Request,
+    Transition, WriterId,
 };
 use meridian_world::*;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -104,7 +104,7 @@ struct Run {
     interest: Area,
     shown: Shown,
     /// Reads of orphans that have been served, and whose answers are on their way.
-    readings: Vec<(Orphan, Observation)>,
+    readings: Vec<(Orphan, Option<Found>)>,
     /// With none, publishers can send any delivery again. With many, each loss costs a snapshot.
     ticks_an_exchange: u32,
 }
@@ -179,6 +179,7 @@ impl Run {
             as_avatar: false,
             pace: None,
             is_over_limit: false,
+            group: None,
         };
         let requests = vec![Request { writer: WriterId(1), operation }];
         let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };
@@ -258,7 +259,7 @@ impl Run {
     /// A read takes one exchange, and waits while its object is in a handoff or on a stalled server.
     fn read_orphans(&mut self) {
         for (orphan, found) in std::mem::take(&mut self.readings) {
-            self.mirror.resolve(self.now, orphan, (found, self.clock), &mut self.shown);
+            self.mirror.resolve(self.now, orphan, (found.as_ref(), self.clock), &mut self.shown);
         }
         for orphan in self.mirror.orphans() {
             let of_id = (orphan.id, Version(0))..=(orphan.id, Version(u64::MAX));
@@ -269,7 +270,7 @@ impl Run {
                 self.now >= owner.stalled_until && owner.region.owned().any(|it| it.id == orphan.id)
             };
             if found.is_none() || self.owners.iter().any(is_served) {
-                self.readings.push((orphan, Observation::of(found)));
+                self.readings.push((orphan, found.cloned().map(Found::from)));
             }
         }
     }

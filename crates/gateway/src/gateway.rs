@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::{Answer, Batch, Command, Operation, Request, WriterId};
-use meridian_world::{Edit, HashSet, Land, Moment, ObjectId, RegionId, ServerId, Stamp, Version};
+use meridian_region::{Answer, Batch, Command, Lead, Operation, Request, WriterId};
+use meridian_world::{
+    Edit, HashSet, Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, Version,
+};
 
 use crate::{
     ConnectionId,
@@ -72,6 +74,8 @@ pub struct Gateway {
     flights: BTreeMap<u64, Flight>,
     /// The ready tracks that have just missed their object.
     outrun: HashSet<TrackKey>,
+    /// The tracks that have been given a change which names a parent, since the last flush.
+    attaching: Vec<TrackKey>,
     routes: Vec<Route>,
     /// For each region, until when it counts as slow.
     slow_until: Vec<Moment>,
@@ -135,6 +139,7 @@ impl Gateway {
             ready: BTreeMap::new(),
             flights: BTreeMap::new(),
             outrun: HashSet::default(),
+            attaching: Vec::new(),
             routes,
             slow_until: vec![Moment(0); land.region_count()],
             owners: BTreeMap::new(),
@@ -220,7 +225,7 @@ impl Gateway {
         &mut self,
         now: Moment,
         (connection, subject): (ConnectionId, Subject),
-        pending: Pending,
+        mut pending: Pending,
         seen_in: impl Fn(ObjectId) -> Option<Sighting>,
     ) {
         let guess = || match subject {
@@ -238,6 +243,9 @@ impl Gateway {
                 track.chase(seen_in(id));
             }
             self.ready.entry(track.region).or_default().push(key);
+        }
+        if pending.parent().is_some() && self.attaching.last() != Some(&key) {
+            self.attaching.push(key);
         }
         track.push(pending, writer);
         track.used_at = now;
@@ -257,6 +265,7 @@ impl Gateway {
             *patience = LAST_PATIENCE.min(2 * *patience);
             self.slow_until[region.index()] = now + SLOW_SPELL;
         }
+        self.give_leads(clients);
         let mut batches = Vec::new();
         for (region, mut tracks) in std::mem::take(&mut self.ready) {
             let Some(owner) = clients.owner(region) else {
@@ -272,6 +281,20 @@ impl Gateway {
         }
         self.outrun.clear();
         batches
+    }
+
+    /// A parent that is in the mirror needn't be looked for. But no group is sent to a region that
+    /// has no owner, since it would be stuck on the way there.
+    fn give_leads(&mut self, clients: &impl Clients) {
+        self.attaching.sort_unstable();
+        self.attaching.dedup();
+        for key in self.attaching.drain(..) {
+            let parents = self.writers[key].queue.iter_mut().filter_map(Pending::parent);
+            for (parent, lead) in parents.filter(|(_, lead)| **lead == Lead::Unknown) {
+                let seen = clients.locate(parent).filter(|it| clients.owner(it.0).is_some());
+                *lead = seen.map_or(Lead::Unknown, |(region, _)| Lead::In(region));
+            }
+        }
     }
 
     /// Removes and returns the tracks that have just missed their object.
@@ -339,11 +362,13 @@ impl Gateway {
             }
             let (track, writer) = self.writers.with_writer(key);
             let connection = writer.connection;
-            match track.subject {
+            let sought = track.sought();
+            match sought.map_or(track.subject, Subject::Object) {
                 // It was only a guess that the object is there.
                 Subject::Object(id) if !track.is_told && self.land.home_of(id) != region => {
                     track.region = self.land.home_of(id);
                 }
+                _ if sought.is_some() => track.end_search(Lead::Refused(Refusal::Unavailable)),
                 _ if track.is_told && track.queue.iter().rev().all(may_have_happened) => {}
                 _ => {
                     let (kept, refused): (_, Vec<_>) =
@@ -388,7 +413,10 @@ impl Gateway {
             self.writers.prefetch(runs.iter().map(|(key, _)| *key));
             for &(key, count) in runs {
                 let mut run = answers.by_ref().take(count);
-                self.land_run(key, flight.region, &mut run, clients);
+                match self.writers[key].sought() {
+                    None => self.land_run(key, flight.region, &mut run, clients),
+                    Some(parent) => self.land_search(key, parent, run.next()),
+                }
                 run.for_each(drop);
             }
         }
@@ -419,6 +447,20 @@ impl Gateway {
                 self.misses += 1;
                 break;
             }
+            if let Answer::Seek(_) | Answer::Forwarded(_) = answer {
+                let pending = track.queue.last_mut().expect("a flight is no longer than its track");
+                pending.parent().into_iter().for_each(|(_, lead)| *lead = Lead::Unknown);
+                if let Answer::Forwarded(next) = answer {
+                    (track.region, pending.is_in_doubt) = (next, true);
+                    self.outrun.insert(key);
+                } else if let Some((parent, lead)) = pending.parent() {
+                    let seen = clients.locate(parent).map(|(region, _)| region);
+                    let first = seen.filter(|&it| it != asked).unwrap_or(self.land.home_of(parent));
+                    (*lead, track.region, track.is_told) = (Lead::SoughtFor(asked), first, false);
+                    self.outrun.insert(key);
+                }
+                break;
+            }
             if let Answer::Changed(outcome, region) = answer {
                 track.region = region;
                 track.chased =
@@ -437,6 +479,27 @@ impl Gateway {
         } else {
             self.ready.entry(track.region).or_default().push(key);
         }
+    }
+
+    /// Takes the answer to a track's read of the `parent` that its first change names.
+    fn land_search(&mut self, key: TrackKey, parent: ObjectId, answer: Option<Answer>) {
+        // A writer may create a parent and its children without waiting for any answer.
+        let is_being_made = self.writers.has_earlier_change(key, parent);
+        let track = &mut self.writers[key];
+        match answer {
+            Some(Answer::Read(Some(it))) => {
+                track.end_search(Lead::In(self.land.region_at(it.bounds.place)));
+            }
+            Some(Answer::Read(None)) if !is_being_made => {
+                track.end_search(Lead::Refused(Refusal::UnknownParent));
+            }
+            Some(Answer::Elsewhere(next)) => (track.region, track.is_told) = (next, true),
+            _ => {}
+        }
+        if self.outrun.len() < MAX_PURSUITS_A_STEP {
+            self.outrun.insert(key);
+        }
+        self.ready.entry(track.region).or_default().push(key);
     }
 
     /// Whatever may have gone to an earlier owner of `region` is sent again at once.

@@ -4,7 +4,7 @@
 //! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
-use meridian_region::{Answer, Batch, Operation, Request};
+use meridian_region::{Answer, Batch, Lead, Operation, Request};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
 use smallvec::SmallVec;
 
@@ -39,6 +39,15 @@ impl Pending {
     /// `is_in_doubt` says whether it has been sent on another connection.
     pub fn new(operation: Operation, number: u64, is_in_doubt: bool) -> Self {
         Self { operation, number, born: Stamp(0), is_in_doubt }
+    }
+
+    /// The parent that it names, and what is known of where that is.
+    #[inline]
+    pub(crate) fn parent(&mut self) -> Option<(ObjectId, &mut Lead)> {
+        let Operation::Change { change, group: Some(group), .. } = &mut self.operation else {
+            return None;
+        };
+        Some((change.edit.parent()?, &mut group.lead))
     }
 }
 
@@ -94,6 +103,10 @@ impl Track {
         writer: &Writer,
         clock: Stamp,
     ) -> usize {
+        if let Some(parent) = self.sought() {
+            requests.push(Request { writer: writer.id, operation: Operation::Read(parent) });
+            return 1;
+        }
         self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
         let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
         let run = &self.queue[..self.queue.len().min(most)];
@@ -109,8 +122,24 @@ impl Track {
         run.len()
     }
 
+    /// The parent that its first change waits for. Meanwhile it carries only a read of that.
+    #[inline]
+    pub fn sought(&mut self) -> Option<ObjectId> {
+        let (parent, lead) = self.queue.first_mut()?.parent()?;
+        matches!(lead, Lead::SoughtFor(_)).then_some(parent)
+    }
+
+    /// Takes what has been found out about that parent back to the child's region.
+    pub fn end_search(&mut self, found: Lead) {
+        let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
+        if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
+            (self.region, self.is_told) = (region, true);
+        }
+    }
+
     /// A copy of the first `count` operations may take effect without the gateway hearing of it.
     pub fn doubt(&mut self, count: usize) {
+        let count = if self.sought().is_some() { 0 } else { count };
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
 
@@ -177,6 +206,7 @@ mod tests {
             as_avatar: false,
             pace: None,
             is_over_limit: false,
+            group: None,
         };
         Pending::new(operation, sequence, false)
     }

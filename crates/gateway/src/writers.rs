@@ -9,13 +9,13 @@ use std::{
 };
 
 use meridian_index::prefetch;
-use meridian_region::WriterId;
-use meridian_world::{HashMap, Moment, RegionId, Stamp};
+use meridian_region::{Operation, WriterId};
+use meridian_world::{HashMap, Moment, ObjectId, RegionId, Stamp};
 use slab::Slab;
 
 use crate::{
     ConnectionId,
-    track::{Subject, Track},
+    track::{Pending, Subject, Track},
 };
 
 /// How long the route to an object that isn't being changed is remembered.
@@ -24,7 +24,7 @@ const TRACK_LIFE: Duration = Duration::from_secs(120);
 const LINGER: Duration = Duration::from_secs(1);
 
 /// Names a track for as long as it has operations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct TrackKey(u32);
 
 #[derive(Default)]
@@ -125,6 +125,15 @@ impl Writers {
         });
         writer.last = Some((subject, key));
         Some(key)
+    }
+
+    /// Whether a track's writer has an unanswered change to `other`, from before the track's first.
+    pub fn has_earlier_change(&self, key: TrackKey, other: ObjectId) -> bool {
+        let (writer, track) = &self.tracks[key.0 as usize];
+        let Some(theirs) = self.writers[*writer].find(Subject::Object(other)) else { return false };
+        let is_change = |it: &&Pending| matches!(it.operation, Operation::Change { .. });
+        let first = |track: &Track| track.queue.iter().find(is_change).map(|it| it.number);
+        first(&self[theirs]).is_some_and(|number| Some(number) < first(track))
     }
 
     pub fn with_writer(&mut self, key: TrackKey) -> (&mut Track, &mut Writer) {

@@ -2,7 +2,7 @@
 
 use meridian_world::{Place, Threshold};
 
-use crate::{Key, Round, columns::NO_SIGHT, grid::Reach, prefetch};
+use crate::{Key, Round, columns::NO_SIGHT, grid::Reach, groups::Link, prefetch};
 
 /// An object, in half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -33,17 +33,19 @@ pub(crate) struct Bodies {
     bodies: Vec<Body>,
     /// The low bits of the round of each one's last change: all that is read of a still object.
     changed: Vec<u32>,
+    /// By key, as far as the last that has been in a group.
+    links: Vec<Link>,
     /// The last round to begin. Changes now belong to the next.
     pub round: Round,
 }
 
 impl Bodies {
     pub fn new(threshold: Threshold) -> Self {
-        Self { threshold, bodies: Vec::new(), changed: Vec::new(), round: 0 }
+        Self { threshold, bodies: Vec::new(), changed: Vec::new(), links: Vec::new(), round: 0 }
     }
 
     pub fn clear(&mut self) {
-        (self.bodies, self.changed) = Default::default();
+        (self.bodies, self.changed, self.links) = Default::default();
     }
 
     pub fn len(&self) -> usize {
@@ -55,9 +57,50 @@ impl Bodies {
         &self.bodies[key as usize]
     }
 
+    /// Where an object is, if it is in the index.
+    #[inline]
+    pub fn place_of(&self, key: Key) -> Option<Place> {
+        self.bodies.get(key as usize).filter(|body| body.size_mm > 0).map(|body| body.place)
+    }
+
     #[inline]
     pub fn prefetch(&self, key: Key) {
         self.bodies.get(key as usize).into_iter().for_each(prefetch);
+        self.link(key).into_iter().for_each(prefetch);
+    }
+
+    /// The low bits of the round to which changes now belong.
+    #[inline]
+    pub fn coming_round(&self) -> u32 {
+        (self.round + 1) as u32
+    }
+
+    #[inline]
+    pub fn has_links(&self) -> bool {
+        !self.links.is_empty()
+    }
+
+    #[inline]
+    pub fn link(&self, key: Key) -> Option<&Link> {
+        self.links.get(key as usize)
+    }
+
+    #[inline]
+    pub fn link_mut(&mut self, key: Key) -> &mut Link {
+        while self.links.len() <= key as usize {
+            self.links.push(Link::alone(self.changed.get(self.links.len()).copied().unwrap_or(0)));
+        }
+        &mut self.links[key as usize]
+    }
+
+    /// The object is on its own from now on, and has changed.
+    #[inline]
+    pub fn unlink(&mut self, key: Key) {
+        let edited = self.coming_round();
+        if let Some(link) = self.links.get_mut(key as usize) {
+            link.set_parent(None);
+            (link.cover_mm, link.edited) = (0, edited);
+        }
     }
 
     /// The body to change, which is from now on counted as changed.
@@ -86,12 +129,25 @@ impl Bodies {
         body
     }
 
-    /// A test of whether a key has changed after `round`. Comparing ages lets the count wrap.
+    /// A test of whether some low bits are of a round after `round`. Comparing ages lets them wrap.
+    #[inline]
+    pub fn is_after(&self, round: Round) -> impl Fn(u32) -> bool + use<> {
+        let (now, span) = (self.round as u32, (self.round - round) as u32);
+        move |then| now.wrapping_sub(then) < span
+    }
+
+    /// A test of whether a key has changed, or been carried, after `round`.
     #[inline]
     pub fn changed_after(&self, round: Round) -> impl Fn(Key) -> bool {
-        let (now, span) = (self.round as u32, (self.round - round) as u32);
-        let changed = self.changed.as_slice();
-        move |key| now.wrapping_sub(changed[key as usize]) < span
+        let (is_recent, changed) = (self.is_after(round), self.changed.as_slice());
+        move |key| is_recent(changed[key as usize])
+    }
+
+    /// The same, but being carried doesn't count.
+    #[inline]
+    pub fn edited_after(&self, round: Round) -> impl Fn(Key) -> bool {
+        let is_recent = self.is_after(round);
+        move |key| is_recent(self.link(key).map_or(self.changed[key as usize], |it| it.edited))
     }
 
     /// The rule itself, for the pairs that are too close to call in floating point.

@@ -11,6 +11,7 @@ use crate::{
     Key, Mask, Round, Slot, Square,
     bodies::Bodies,
     columns::{Columns, NO_SIGHT, offset},
+    groups::CellGroups,
     lanes::{prefetch, with_lanes},
     mask::{WORD, slots},
 };
@@ -25,6 +26,7 @@ pub(crate) struct Cell {
     /// By slot, in whole words. Eyes keep the list that they last saw, so it is copied on write.
     pub keys: Arc<Vec<Key>>,
     pub columns: Columns,
+    pub groups: CellGroups,
     /// The low byte of each key.
     pub tags: Vec<[u8; WORD]>,
     /// The slots in use.
@@ -53,6 +55,7 @@ impl Cell {
             origin,
             keys: Arc::default(),
             columns: Columns::default(),
+            groups: CellGroups::default(),
             tags: Vec::new(),
             taken: Mask::default(),
             away: Mask::default(),
@@ -92,9 +95,12 @@ impl Cell {
         if bodies.round - self.tidied >= PATIENCE {
             self.tidy(bodies.round);
         }
-        let changed = with_lanes!(_lanes => self.copy_changes(bodies));
+        let mut changed = with_lanes!(_lanes => self.copy_changes(bodies));
         if !self.arrivals.is_empty() {
             self.admit_arrivals(&changed, bodies);
+        }
+        if bodies.has_links() {
+            self.groups.refresh(&self.keys, &mut changed, self.refreshed, bodies);
         }
         self.news.push_back((bodies.round, changed));
         self.refreshed = bodies.round;
@@ -110,6 +116,7 @@ impl Cell {
         for slot in self.long_away.iter() {
             self.columns.set(slot, [0.0; 3], NO_SIGHT);
         }
+        self.groups.tidy(&self.long_away, self.tidied);
         self.taken.subtract(&self.long_away);
         self.away.subtract(&self.long_away);
         self.long_away.copy(&self.away);
@@ -178,6 +185,7 @@ impl Cell {
             let slot: Slot = at * WORD + self.taken.words[at].trailing_ones() as usize;
             let body = bodies.get(key);
             self.columns.set(slot, offset(body.place, self.origin), body.sight);
+            self.groups.set(slot, key, bodies.link(key));
             self.taken.insert(slot);
             (keys[slot], self.tags[at][slot % WORD]) = (key, key as u8);
         }

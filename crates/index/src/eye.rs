@@ -45,6 +45,8 @@ pub struct Look {
     /// If the eye has a new list: the old and the new slot of each object that stayed.
     moves: Option<Vec<(Slot, Slot)>>,
     seen: Mask,
+    /// Those of `seen` that are in view only for what hangs from them.
+    supporting: Mask,
     lineage: Lineage,
     /// By position among the candidates that were tested: what was seen, what was within the
     /// cut-off for the nearest, and what was picked.
@@ -81,6 +83,11 @@ impl Eye {
     #[inline]
     pub fn key(&self, slot: Slot) -> Key {
         self.keys[slot]
+    }
+
+    /// Whether an object is in view. This searches the set.
+    pub fn has(&self, key: Key) -> bool {
+        self.seen.iter().any(|slot| self.key(slot) == key)
     }
 
     /// Replaces `keys` with the objects in `mask`, which is a part of the set.
@@ -135,6 +142,7 @@ impl Eye {
         } else {
             with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, close));
         }
+        cell.groups.add_ancestors(&mut look.seen, &mut look.supporting);
         look.entered.clear();
         look.left.clear();
         if cell.square == self.square && self.looked >= cell.fits_since {
@@ -153,7 +161,7 @@ impl Eye {
     pub(crate) fn changed(&self, cell: &Cell, bodies: &Bodies, look: &Look, changed: &mut Mask) {
         changed.clear();
         if let Some(moves) = &look.moves {
-            let has_changed = bodies.changed_after(look.since);
+            let has_changed = bodies.edited_after(look.since);
             let slots = moves.iter().map(|&(_, slot)| slot);
             slots.filter(|&slot| has_changed(self.key(slot))).for_each(|slot| changed.insert(slot));
         } else {
@@ -161,6 +169,29 @@ impl Eye {
             changed.intersect(&self.seen);
             look.entered.iter().for_each(|&(slot, _)| changed.remove(slot));
         }
+    }
+
+    pub(crate) fn reparented(&self, cell: &Cell, bodies: &Bodies, look: &Look, slots: &mut Mask) {
+        if look.moves.is_none() {
+            let changed = std::mem::take(slots);
+            let reparented = cell.groups.reparented_after(look.since);
+            return reparented.filter(|&it| changed.contains(it)).for_each(|it| slots.insert(it));
+        }
+        let is_recent = bodies.is_after(look.since);
+        for slot in slots.clone().iter() {
+            if !bodies.link(self.key(slot)).is_some_and(|link| is_recent(link.reparented)) {
+                slots.remove(slot);
+            }
+        }
+    }
+
+    pub(crate) fn withdraw(&mut self, cell: &Cell, look: &mut Look) -> Vec<Key> {
+        let before = self.seen.clone();
+        cell.groups.remove_orphans(&mut self.seen);
+        self.seen.subtract(&look.supporting);
+        cell.groups.add_ancestors(&mut self.seen, &mut look.supporting);
+        look.moves.iter_mut().for_each(|moves| moves.retain(|&(_, to)| self.seen.contains(to)));
+        before.iter().filter(|&slot| !self.seen.contains(slot)).map(|slot| self.key(slot)).collect()
     }
 
     pub(crate) fn best(

@@ -48,11 +48,64 @@ impl Index {
         }
     }
 
-    /// Adds, moves or resizes an object. It counts as changed even if it is as it was.
+    /// Adds, moves or resizes an object that is on its own. It counts as changed even if it is as it was.
     #[inline]
     pub fn set(&mut self, key: Key, place: Place, size_mm: u32) {
+        self.bodies.unlink(key);
+        self.put(key, place, size_mm, 0);
+    }
+
+    /// Puts an object of a group where it is in the world. That doesn't count as a change to it.
+    ///
+    /// Before the next round its parent must be in the index too, with a [cover](Index::set_cover).
+    #[inline]
+    pub fn carry(&mut self, key: Key, parent: Option<Key>, place: Place, size_mm: u32) {
+        let link = self.bodies.link_mut(key);
+        link.set_parent(parent);
+        let cover_mm = link.cover_mm;
+        self.put(key, place, size_mm, cover_mm);
+    }
+
+    /// Says from how far away anything that hangs from an object may be seen: 0 if nothing does.
+    pub fn set_cover(&mut self, key: Key, cover_mm: u32) {
+        let old_mm = std::mem::replace(&mut self.bodies.link_mut(key).cover_mm, cover_mm);
+        if let Some(place) = self.place_of(key).filter(|_| cover_mm != old_mm) {
+            self.put(key, place, self.bodies.get(key).size_mm, cover_mm);
+        }
+    }
+
+    /// An object of a group has changed. It must then be carried or removed.
+    pub fn note_edit(&mut self, key: Key) {
+        self.bodies.link_mut(key).edited = self.bodies.coming_round();
+    }
+
+    /// An object that is being changed has another parent than before, or none.
+    pub fn note_new_parent(&mut self, key: Key) {
+        self.bodies.link_mut(key).reparented = self.bodies.coming_round();
+    }
+
+    /// Whether any object has been in a group.
+    #[inline]
+    pub fn has_groups(&self) -> bool {
+        self.bodies.has_links()
+    }
+
+    /// Where an object is, if it is in the index.
+    #[inline]
+    pub fn place_of(&self, key: Key) -> Option<Place> {
+        self.bodies.place_of(key)
+    }
+
+    /// An object that is in the index, its parent, and so on up to its root.
+    pub fn upward(&self, key: Key) -> impl Iterator<Item = Key> {
+        std::iter::successors(Some(key), |&key| self.bodies.link(key)?.parent())
+    }
+
+    #[inline]
+    fn put(&mut self, key: Key, place: Place, size_mm: u32, cover_mm: u32) {
         let body = self.bodies.set(key, place, size_mm);
-        let (old, new) = (body.reach, self.grid.reach(place, body.radius_mm, body.reach));
+        let radius_mm = body.radius_mm.max(cover_mm);
+        let (old, new) = (body.reach, self.grid.reach(place, radius_mm, body.reach));
         if new != old {
             body.reach = new;
             self.edges.register(&self.grid, key, old, new);
@@ -130,6 +183,22 @@ impl Index {
     /// After a look: puts in `changed` the objects that stayed in view, and were set meanwhile.
     pub fn changed(&self, eye: &Eye, look: &Look, changed: &mut Mask) {
         eye.changed(&self.prepared(eye), &self.bodies, look, changed);
+    }
+
+    /// After a look: keeps those of the `changed` objects that have another parent than before.
+    pub fn keep_reparented(&self, eye: &Eye, look: &Look, changed: &mut Mask) {
+        eye.reparented(&self.prepared(eye), &self.bodies, look, changed);
+    }
+
+    /// After a look: adds to a part of the set all that its objects hang from.
+    pub fn add_ancestors(&self, eye: &Eye, part: &mut Mask) {
+        self.prepared(eye).groups.add_ancestors(part, &mut Mask::default());
+    }
+
+    /// After a look and [`Eye::forget`]: also takes out whatever hangs from an object that was
+    /// forgotten, or is in view only for the sake of one. Returns those.
+    pub fn withdraw(&self, eye: &mut Eye, look: &mut Look) -> Vec<Key> {
+        eye.withdraw(&self.prepared(eye), look)
     }
 
     /// After a look: puts in `best` a `wanted` number of the objects in view, the first in `order`.

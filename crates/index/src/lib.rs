@@ -10,6 +10,7 @@
 //!   list and the edge between them, or else from a sweep.
 //! - Viewers that stand close together sift that list once, and each tests only what is left.
 //! - A viewer's set is a bit mask over that list, so its enters and leaves are an exclusive or.
+//! - An object may hang from another, which is then in every set that it is in.
 //!
 //! ```
 //! use meridian_index::{Eye, Index, Look};
@@ -43,6 +44,7 @@ mod columns;
 mod edges;
 mod eye;
 mod grid;
+mod groups;
 mod index;
 mod lanes;
 mod mask;

@@ -82,9 +82,9 @@ pub fn gather(Subject { id, world, probe }: &Subject, ask: Ask) -> Option<Sample
 fn slice(view: &View, first: usize, window: Area) -> (Vec<Dot>, Option<usize>) {
     let mut dots = Vec::with_capacity(SLICE);
     let objects = view.objects_from(first).take(SLICE).flatten();
-    dots.extend(objects.filter(|it| window.contains(it.pose.place)).map(|it| Dot {
+    dots.extend(objects.filter(|(_, place)| window.contains(*place)).map(|(it, place)| Dot {
         id: it.id,
-        place: it.pose.place,
+        place,
         size_mm: it.pose.size_mm,
         is_viewer: false,
     }));

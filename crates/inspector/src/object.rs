@@ -1,7 +1,7 @@
 //! One object as one server has it, and how it stands with a viewer whose view runs there.
 
 use meridian_view::{Edge, Prospect};
-use meridian_world::{Object, ObjectId};
+use meridian_world::{Object, ObjectId, Offset};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -16,17 +16,16 @@ pub struct Ask {
 /// Either half is null if this server doesn't have it. Both are read at one moment.
 pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
     let Subject { world, probe, .. } = subject;
-    let (object, edges, viewer, is_viewer) = probe.with_front(move |front| {
+    let (object, (edges, children), viewer, is_viewer) = probe.with_front(move |front| {
         let viewer = front.views().viewers().find(|viewer| Some(viewer.avatar()) == ask.viewer);
         let viewer =
             viewer.and_then(|it| Some((front.views().view().prospect(it, id)?, it.is_throttled())));
         let is_viewer = front.views().viewers().any(|viewer| viewer.avatar() == id);
-        (
-            front.views().view().get(id).cloned(),
-            front.views().view().edges_of(id),
-            viewer,
-            is_viewer,
-        )
+        let view = front.views().view();
+        let object =
+            view.get(id).zip(view.observe(id).and_then(|it| it.pose)).zip(view.root_of(id));
+        let object = object.map(|((it, placed), root)| (it.clone(), placed, root.clone()));
+        (object, (view.edges_of(id), view.children_of(id)), viewer, is_viewer)
     })?;
 
     let viewer = viewer.map(|(prospect, is_throttled)| {
@@ -37,18 +36,22 @@ pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
             "set_size": set_size,
             "is_throttled": is_throttled,
             "is_candidate": is_candidate,
-            "is_visible": object.as_ref().map(|it| world.threshold.is_visible(&it.pose, from)),
+            "is_visible": object.as_ref().map(|(_, it, _)| world.threshold.is_visible(it, from)),
             "is_held": is_held,
         })
     });
-    let object = object.map(|Object { version, pose, data, .. }| {
+    let object = object.map(|(Object { version, pose: own, data, .. }, pose, root)| {
         let edge = |&Edge { line, level }| json!({"line": line, "level": level});
         json!({
             "version": version,
             "place": pose.place,
             "size_mm": pose.size_mm,
             "data_bytes": data.len(),
-            "region": world.land.region_at(pose.place),
+            "region": world.land.region_at(root.pose.place),
+            "parent": data.parent(),
+            "offset": data.parent().map(|_| Offset::from(own.place)),
+            "root": root.id,
+            "children": children,
             "sight_mm": world.threshold.sight(pose.size_mm).radius_mm(),
             "edges": Vec::from_iter(edges.iter().map(edge)),
         })

@@ -1,8 +1,8 @@
 //! Between the world's types and the schema's.
 
 use meridian_world::{
-    Change, Data, Edit, Extras, ExtrasPatch, Land, Object, ObjectId, Outcome, Patch, Place, Pose,
-    Refusal, Rotation, Version, World,
+    Attachment, Change, Data, Edit, Extras, ExtrasPatch, Land, Object, ObjectId, Offset, Outcome,
+    Patch, Place, Pose, Refusal, Rotation, Version, World,
 };
 
 use crate::{
@@ -18,6 +18,18 @@ impl From<Place> for wire::Place {
 
 impl From<wire::Place> for Place {
     fn from(wire::Place { x, y, z }: wire::Place) -> Self {
+        Self { x, y, z }
+    }
+}
+
+impl From<Offset> for wire::Offset {
+    fn from(Offset { x, y, z }: Offset) -> Self {
+        Self { x, y, z }
+    }
+}
+
+impl From<wire::Offset> for Offset {
+    fn from(wire::Offset { x, y, z }: wire::Offset) -> Self {
         Self { x, y, z }
     }
 }
@@ -40,7 +52,9 @@ impl From<&Object> for wire::Object {
         Self {
             id: object.id.0,
             version: object.version.0,
-            place: Some(object.pose.place.into()),
+            place: extras.parent.is_none().then(|| object.pose.place.into()),
+            parent: extras.parent.map_or(0, |it| it.0),
+            offset: extras.parent.map(|_| Offset::from(object.pose.place).into()),
             size_mm: object.pose.size_mm,
             rotation: Some(object.pose.rotation.into()),
             data: object.data.to_vec(),
@@ -51,12 +65,16 @@ impl From<&Object> for wire::Object {
 
 impl From<wire::Object> for Object {
     fn from(object: wire::Object) -> Self {
+        let parent = Some(ObjectId(object.parent)).filter(|it| it.0 != 0);
         let pose = Pose {
-            place: object.place.unwrap_or_default().into(),
+            place: match parent {
+                None => object.place.unwrap_or_default().into(),
+                Some(_) => Offset::from(object.offset.unwrap_or_default()).into(),
+            },
             size_mm: object.size_mm,
             rotation: object.rotation.unwrap_or_default().into(),
         };
-        let extras = Extras { is_avatar: object.is_avatar };
+        let extras = Extras { is_avatar: object.is_avatar, parent };
         let data = Data::from(&object.data[..]).with_extras(extras);
         Self { id: ObjectId(object.id), version: Version(object.version), pose, data }
     }
@@ -98,7 +116,9 @@ impl wire::Change {
             Edit::Login(pose, _) => (Verb::Login, Some(pose.rotation)),
             Edit::Update(patch) => (Verb::Update, patch.rotation),
             Edit::Delete => (Verb::Delete, None),
+            Edit::DeleteWithChildren => (Verb::DeleteWithChildren, None),
         };
+        let Attachment { parent, offset } = change.edit.attachment();
         Self {
             sequence,
             id: change.id.0,
@@ -107,6 +127,8 @@ impl wire::Change {
             size_mm: change.edit.size_mm(),
             rotation: rotation.map(Into::into),
             data: change.edit.data().map(|data| data.to_vec()),
+            parent: parent.map(|parent| parent.map_or(0, |it| it.0)),
+            offset: offset.map(Into::into),
             expected_version: change.expected.map(|version| version.0),
         }
     }
@@ -116,19 +138,28 @@ impl TryFrom<wire::Change> for Change {
     type Error = Malformed;
 
     fn try_from(change: wire::Change) -> Result<Self, Malformed> {
+        let parent = change.parent.map(|id| Some(ObjectId(id)).filter(|it| it.0 != 0));
+        let attachment = Attachment { parent, offset: change.offset.map(Into::into) };
         let patch = Patch {
             place: change.place.map(Into::into),
             size_mm: change.size_mm,
             rotation: change.rotation.map(Into::into),
             data: change.data.as_deref().map(Into::into),
-            extras: ExtrasPatch {}.boxed(),
+            extras: ExtrasPatch { attachment }.boxed(),
         };
         let whole = |patch: Patch, edit: fn(_, _) -> Edit| {
-            if patch.place.is_none() || patch.size_mm.is_none() {
-                return Err("a creation or a login needs a place and a size");
-            }
-            let pose = patch.applied_to(Pose::default());
-            let mut data = Data::from(patch.data.unwrap_or_default());
+            let place = match (patch.place, parent.flatten(), attachment.offset) {
+                (place, None, None) => place,
+                (None, Some(_), offset) => offset.map(Place::from),
+                _ => None,
+            };
+            let Some(place) = place.filter(|_| patch.size_mm.is_some()) else {
+                return Err(
+                    "a creation or a login needs a size, and a place or else a parent and an offset",
+                );
+            };
+            let pose = Pose { place, ..patch.applied_to(Pose::default()) };
+            let mut data = Data::from(patch.data.unwrap_or_default()).with_parent(parent.flatten());
             // Whatever is wrong with them is refused later, when the whole change is validated.
             patch.extras.inspect(|it| data.edit_extras(|extras| _ = it.apply_to(extras)));
             Ok(edit(pose, data))
@@ -138,6 +169,7 @@ impl TryFrom<wire::Change> for Change {
             Verb::Create => whole(patch, Edit::Create)?,
             Verb::Login => whole(patch, Edit::Login)?,
             Verb::Delete => Edit::Delete,
+            Verb::DeleteWithChildren => Edit::DeleteWithChildren,
         };
         Ok(Self { id: ObjectId(change.id), edit, expected: change.expected_version.map(Version) })
     }
@@ -168,7 +200,8 @@ macro_rules! refusal_codes {
 
 refusal_codes! {
     BadId, OffLand, BadSize, DataTooLong, UnknownId, DuplicateId, WrongVersion, Superseded,
-    Unavailable, Forbidden, OverLimit, Forgotten
+    Unavailable, Forbidden, OverLimit, Forgotten,
+    UnknownParent, WrongParent, Cycle, GroupTooLarge
 }
 
 impl wire::Notice {

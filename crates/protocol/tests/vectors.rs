@@ -84,8 +84,12 @@ fn requests_are_encoded_as_the_vectors_say() {
         features: 0,
     };
     let transfer = wire::Hello { transfer: vec![9, 8], ..hello.clone() };
-    let watch =
-        wire::Watch { floor: vec![4], held_ids: vec![1, 1 << 40], held_versions: vec![200, 1] };
+    let watch = wire::Watch {
+        floor: vec![4],
+        held_ids: vec![1, 1 << 40],
+        held_versions: vec![200, 1],
+        held_parents: Vec::new(),
+    };
     let zeros = Patch { size_mm: Some(0), data: Some([][..].into()), ..Patch::default() };
     let edits = [
         (Edit::Login(POSE, [5][..].into()), None),

@@ -133,7 +133,7 @@ impl Census {
 
     pub fn collect(&mut self, id: ObjectId, new: Doubtful) {
         // Of two at one version, the one that had arrived may have more receipts.
-        let rank = |it: &Doubtful| (it.record.version, it.is_from_old_copy);
+        let rank = |it: &Doubtful| (it.record.progress(), it.is_from_old_copy);
         let old = self.doubtful.remove(&id);
         let is_from_old_copy = old.iter().chain([&new]).any(|it| it.is_from_old_copy);
         let newest = old.filter(|old| rank(old) >= rank(&new)).unwrap_or(new);

@@ -1,7 +1,8 @@
 //! What a region's log holds, and what a region answers.
 
 use meridian_world::{
-    Change, Land, Object, ObjectId, Outcome, Place, Refusal, RegionId, ServerId, Stamp,
+    Bounds, Change, Land, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId, ServerId,
+    Stamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -125,10 +126,7 @@ impl Command {
     fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Serve(batch) | Self::Pursue { batch, .. } => {
-                batch.requests.iter().all(|request| match &request.operation {
-                    Operation::Change { change, .. } => change.validate(land).is_ok(),
-                    Operation::Touch(_) | Operation::Read(_) | Operation::Scan => true,
-                })
+                batch.requests.iter().all(|request| request.operation.fits(land))
             }
             Self::Admit(shipment) => shipment.fits(land),
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
@@ -200,6 +198,8 @@ pub enum Operation {
         /// It breaks the gateway's caps, and is to be refused unless it was made before. Another
         /// gateway may have other caps, so only the region can give an answer that stands.
         is_over_limit: bool,
+        /// Present if it names a parent, or deletes an object with its children.
+        group: Option<Box<GroupTerms>>,
     },
     /// Note that this avatar's client is still there.
     Touch(ObjectId),
@@ -209,7 +209,58 @@ pub enum Operation {
     Scan,
 }
 
+/// What a region needs to know, beyond the change itself, to alter a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GroupTerms {
+    /// What the gateway has found out about the parent that the change names.
+    pub lead: Lead,
+    /// Present if the writer is a player.
+    pub player: Option<PlayerLimits>,
+}
+
+impl GroupTerms {
+    pub(crate) fn player_of(request: &Request) -> Option<&PlayerLimits> {
+        let Operation::Change { group, .. } = &request.operation else { return None };
+        group.as_ref()?.player.as_ref()
+    }
+}
+
+/// Where to find a parent that is not in its child's region.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lead {
+    /// The gateway has yet to look.
+    #[default]
+    Unknown,
+    /// The gateway is looking, and will then come back to this region.
+    SoughtFor(RegionId),
+    /// It was there a moment ago.
+    In(RegionId),
+    /// There was none, or its region had stopped.
+    Refused(Refusal),
+}
+
+/// What a player may do to a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PlayerLimits {
+    /// The first and last of its ids. Its deletions spare all other children.
+    pub objects: Option<(ObjectId, ObjectId)>,
+    /// The most objects that may hang from an avatar.
+    pub most_carried: Option<u32>,
+}
+
+impl PlayerLimits {
+    pub(crate) fn owns(&self, id: ObjectId) -> bool {
+        self.objects.is_some_and(|(first, last)| (first..=last).contains(&id))
+    }
+}
+
 impl Operation {
+    pub(crate) fn fits(&self, land: &Land) -> bool {
+        let Self::Change { change, group, .. } = self else { return true };
+        let is_astray = |it: &GroupTerms| matches!(it.lead, Lead::In(region) if !land.has(region));
+        change.validate(land).is_ok() && !group.as_deref().is_some_and(is_astray)
+    }
+
     /// The one object that it is about, if there is one.
     pub(crate) fn object(&self) -> Option<ObjectId> {
         match self {
@@ -230,24 +281,48 @@ pub enum Answer {
     /// The answer to a touch by a writer that has made no change to the id. Its login may yet come.
     Unmet,
     /// The object, if there is one.
-    Read(Option<Box<Object>>),
+    Read(Option<Box<Found>>),
     /// All that the region holds.
     Scanned(Box<Contents>),
     /// Nothing was done, since the record isn't here. Try this region next.
     Elsewhere(RegionId),
     /// The answer to a scan, from a recovered region that doesn't know yet which ids are in use.
     Unavailable,
+    /// Nothing was done, since this parent isn't here. Ask again with a [`Lead`].
+    Seek(ObjectId),
+    /// The change has gone with the record to this region, where it may be made. Ask again there.
+    Forwarded(RegionId),
+}
+
+/// What a read has found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The object.
+    pub object: Object,
+    /// Its pose in the world, which is its own unless it has a parent.
+    pub world: Pose,
+    /// Those of its group.
+    pub bounds: Bounds,
+}
+
+impl From<Object> for Found {
+    /// For an object on its own.
+    fn from(object: Object) -> Self {
+        Self { world: object.pose, bounds: object.pose.into(), object }
+    }
 }
 
 impl Answer {
     /// Whether every region and place that a gateway would go by is on `land`.
     pub fn fits(&self, land: &Land) -> bool {
         match self {
-            Self::Changed(_, region) | Self::Elsewhere(region) => land.has(*region),
+            Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
+                land.has(*region)
+            }
             Self::Touched(Ok(place)) => land.contains(*place),
-            Self::Read(Some(object)) => object.pose.fits(land),
+            Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
-            Self::Unavailable => true,
+            Self::Unavailable | Self::Seek(_) => true,
         }
     }
 }

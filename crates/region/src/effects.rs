@@ -1,6 +1,6 @@
 //! What applying an entry means for the rest of the cluster.
 
-use meridian_world::{Data, ObjectId, Pose, RegionId, ServerId, Stamp, Version};
+use meridian_world::{Bounds, Data, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Admission, Affected, Answer, Command};
@@ -12,6 +12,10 @@ pub trait Effects {
 
     /// An object changed, arrived or was deleted.
     fn changed(&mut self, transition: Transition<'_>);
+    /// Whether anybody who hears of a group with one of these bounds would not with the other.
+    fn has_other_audience(&mut self, _before: Option<Bounds>, _after: Option<Bounds>) -> bool {
+        true
+    }
     /// A gateway's batch was served, with one answer for each request.
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
     /// `command` is for `region`. Like any command, it may be dropped.
@@ -49,6 +53,44 @@ pub struct Transition<'a> {
     pub sets_data: bool,
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,
+    /// Absent if the object is on its own, and was so before. Only then are its poses sure to be
+    /// in the world.
+    pub group: Option<InGroup>,
+}
+
+/// What a step meant for an object's group. Whoever hears of one of a group must hear of all.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InGroup {
+    /// Its group's bounds before, unless it is new to this region.
+    pub before: Option<Bounds>,
+    /// Its place in the world and its group's bounds after, unless it was deleted.
+    pub after: Option<(Place, Bounds)>,
+    /// Only another object of its group has changed.
+    pub is_unchanged: bool,
+    /// It has just come to this region for an attachment, from anywhere on the land.
+    pub is_visitor: bool,
+}
+
+impl Transition<'_> {
+    /// The bounds of the object or its group before the step, unless it is new to this region.
+    #[inline]
+    pub fn bounds_before(&self) -> Option<Bounds> {
+        self.group.map_or(self.before.map(Bounds::from), |group| group.before)
+    }
+
+    /// The same after the step, unless it was deleted.
+    #[inline]
+    pub fn bounds_after(&self) -> Option<Bounds> {
+        let own = self.after.map(|(pose, _)| pose.into());
+        self.group.map_or(own, |group| group.after.map(|(_, bounds)| bounds))
+    }
+
+    /// Its pose after the step, with its place in the world.
+    pub fn placed(&self) -> Option<Pose> {
+        let (pose, _) = self.after?;
+        let place = self.group.and_then(|it| it.after).map_or(pose.place, |(place, _)| place);
+        Some(Pose { place, ..pose })
+    }
 }
 
 /// The moment at which a region gave an object up.

@@ -9,13 +9,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_world::{Land, ObjectId, RegionId, Stamp};
+use meridian_world::{Land, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, census::Doubtful, format1, record::Record, whereabouts::Hint};
+use crate::{
+    Departure, Operation, Request, Transition, census::Doubtful, format1, group::Group,
+    record::Record, whereabouts::Hint,
+};
 
 /// Keeps a backlog from becoming one huge log entry at the target.
-const MAX_SHIPMENT_HANDOFFS: usize = 4096;
+const MAX_SHIPMENT_RECORDS: usize = 4096;
 /// More than any channel will ever carry, and far from overflowing.
 pub(crate) const MAX_HANDOFFS: u64 = 1 << 62;
 
@@ -31,6 +34,44 @@ pub(crate) enum Handoff {
     Doubtful(ObjectId, Doubtful),
     /// All of the home's records that the source held as the epoch began. It follows the doubtful ones.
     Claims(Vec<(ObjectId, Hint)>),
+    Group {
+        group: Group,
+        departed: Stamp,
+        /// Present if the group is not sent to stay, but for one of its objects to find a parent.
+        visit: Option<Box<Visit>>,
+    },
+}
+
+/// A change that travels with its object to the region of the parent that it names.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Visit {
+    pub request: Request,
+    /// When its batch was sent.
+    pub sent: Stamp,
+    /// For a creation: no earlier record of the id ended at a higher version.
+    pub collected: Version,
+    hops_left: u8,
+}
+
+impl Visit {
+    /// Two groups that each look for a parent in the other pass each other on the way. They are
+    /// allowed different numbers of hops, so that one soon goes back and is found.
+    pub fn new(request: Request, sent: Stamp, collected: Version) -> Self {
+        let is_lower = matches!(&request.operation,
+            Operation::Change { change, .. } if Some(change.id) < change.edit.parent());
+        let hops_left = 1 + ((sent.0 + u64::from(is_lower)) % 2) as u8 * 2;
+        Self { request, sent, collected, hops_left }
+    }
+
+    /// The same visit to one more region, if it may go on.
+    pub fn next_hop(&self) -> Option<Self> {
+        Some(Self { hops_left: self.hops_left.checked_sub(1)?, ..self.clone() })
+    }
+
+    fn fits(&self, Group(members): &Group, land: &Land) -> bool {
+        let Operation::Change { change, .. } = &self.request.operation else { return false };
+        self.request.operation.fits(land) && members.iter().any(|(id, _)| *id == change.id)
+    }
 }
 
 /// A run of handoffs from one outbox.
@@ -52,8 +93,12 @@ impl Shipment {
 
     pub(crate) fn fits(&self, land: &Land) -> bool {
         let fits = |handoff: &Handoff| match handoff {
-            Handoff::Record { record, .. } => record.fits(land),
-            Handoff::Doubtful(_, doubtful) => doubtful.record.fits(land),
+            Handoff::Record { record, .. } | Handoff::Doubtful(_, Doubtful { record, .. }) => {
+                record.fits(land) && !record.is_in_group()
+            }
+            Handoff::Group { group, visit, .. } => {
+                group.fits(land) && visit.as_ref().is_none_or(|visit| visit.fits(group, land))
+            }
             Handoff::Hints(hints) | Handoff::Claims(hints) => {
                 hints.iter().all(|(_, hint)| land.has(hint.region))
             }
@@ -93,15 +138,17 @@ impl Outbox {
     }
 
     /// The records in it, each of which may or may not have been admitted.
-    pub fn unpack(self) -> Vec<(ObjectId, Doubtful)> {
+    pub fn unpack(self, land: &Land) -> Vec<(ObjectId, Doubtful)> {
+        let doubt = |(id, record)| (id, Doubtful { record, is_from_old_copy: false });
         let unpack = |handoff| match handoff {
-            Handoff::Record { id, record, .. } => {
-                Some((id, Doubtful { record, is_from_old_copy: false }))
+            Handoff::Record { id, record, .. } => vec![doubt((id, record))],
+            Handoff::Group { group, .. } => {
+                group.dissolve(land).into_iter().map(|(id, it)| doubt((id, it.into()))).collect()
             }
-            Handoff::Doubtful(id, doubtful) => Some((id, doubtful)),
-            Handoff::Hints(_) | Handoff::Claims(_) => None,
+            Handoff::Doubtful(id, doubtful) => vec![(id, doubtful)],
+            Handoff::Hints(_) | Handoff::Claims(_) => Vec::new(),
         };
-        self.waiting.into_values().flatten().filter_map(unpack).collect()
+        self.waiting.into_values().flatten().flat_map(unpack).collect()
     }
 
     pub fn confirmed(&self, target: RegionId) -> u64 {
@@ -157,7 +204,12 @@ impl Outbox {
         let confirmed = self.confirmed(target);
         let first = from.max(confirmed);
         let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
-        let handoffs: Vec<_> = waiting.take(MAX_SHIPMENT_HANDOFFS).cloned().collect();
+        let mut records = 0;
+        let has_room = |handoff: &&Handoff| {
+            records += if let Handoff::Group { group, .. } = handoff { group.0.len() } else { 1 };
+            records <= MAX_SHIPMENT_RECORDS
+        };
+        let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
         (!handoffs.is_empty()).then_some(Shipment {
             source,
             lineage,
@@ -167,11 +219,21 @@ impl Outbox {
         })
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (ObjectId, &Record, Departure)> {
-        self.waiting.iter().flat_map(|(&target, queue)| {
-            queue.iter().zip(self.confirmed(target)..).filter_map(move |(handoff, sequence)| {
-                let Handoff::Record { id, record, departed } = handoff else { return None };
-                Some((*id, &**record, Departure { target, sequence, stamp: *departed }))
+    /// Every object in it, as it was when it departed.
+    pub fn objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
+        self.waiting.iter().flat_map(move |(&target, queue)| {
+            queue.iter().zip(self.confirmed(target)..).flat_map(move |(handoff, sequence)| {
+                let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
+                let (one, many) = match handoff {
+                    Handoff::Record { id, record, departed } => {
+                        (Some(record.arrival(*id, Some(departure(departed)))), None)
+                    }
+                    Handoff::Group { group, departed, .. } => {
+                        (None, Some(group.arrivals(departure(departed), land)))
+                    }
+                    _ => (None, None),
+                };
+                one.into_iter().chain(many.into_iter().flatten())
             })
         })
     }

@@ -17,17 +17,22 @@ mod encoding;
 mod format;
 mod format1;
 mod gait;
+mod group;
 mod handoff;
 mod horizon;
 mod packing;
+mod placement;
 mod receipts;
 mod record;
 mod region;
 mod whereabouts;
 
 pub use census::Affected;
-pub use command::{Answer, Batch, Command, Contents, Entry, Operation, Request, WriterId};
-pub use effects::{Departure, Effects, Transition, Unheard};
+pub use command::{
+    Answer, Batch, Command, Contents, Entry, Found, GroupTerms, Lead, Operation, PlayerLimits,
+    Request, WriterId,
+};
+pub use effects::{Departure, Effects, InGroup, Transition, Unheard};
 pub use encoding::append;
 pub use gait::Pace;
 pub use handoff::{Admission, Shipment};

@@ -48,6 +48,7 @@ impl Move {
             as_avatar,
             pace: None,
             is_over_limit: false,
+            group: None,
         } = *operation
         else {
             return None;
@@ -76,6 +77,7 @@ impl Move {
             as_avatar,
             pace: None,
             is_over_limit: false,
+            group: None,
         }
     }
 }
@@ -145,6 +147,7 @@ mod tests {
             as_avatar: true,
             pace,
             is_over_limit: false,
+            group: None,
         };
         let rotation = Some(Rotation { yaw: 12, pitch: 13, roll: 14 });
         let mut over_limit = change(&moved, None, None);

@@ -1,12 +1,15 @@
 //! All that is known of one id, and how a change alters it.
 
 use meridian_world::{
-    Change, Data, Edit, Land, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId, Stamp,
-    Version,
+    Attachment, Bounds, Data, Edit, Land, MAX_GROUP_RADIUS_MM, Object, ObjectId, Offset, Outcome,
+    Place, Pose, Refusal, RegionId, Rotation, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, Pace, Transition, WriterId, format1, gait::Gait, receipts::Receipts};
+use crate::{
+    Departure, Operation, Pace, Request, Transition, WriterId, format1, gait::Gait, group::Links,
+    handoff::MAX_HANDOFFS, placement::Placement, receipts::Receipts,
+};
 
 /// An id's object, or what remains of it after a deletion.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,8 +17,10 @@ pub(crate) struct Record {
     pub version: Version,
     pub body: Option<Body>,
     pub receipts: Receipts,
-    /// Present if the object has ever been an avatar with a cap on its speed.
+    /// Present if the object has ever had a cap on its speed.
     gait: Option<Box<Gait>>,
+    /// Present if it has ever had children, or been handed off in a group.
+    pub links: Option<Box<Links>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,14 +45,76 @@ impl Body {
 }
 
 impl Record {
-    /// The region in which this record belongs.
-    pub fn residence(&self, id: ObjectId, land: &Land) -> RegionId {
-        self.pose().map_or_else(|| land.home_of(id), |pose| land.region_at(pose.place))
+    /// The region in which this record belongs, unless it goes wherever its root does.
+    #[inline]
+    pub fn residence(&self, id: ObjectId, land: &Land) -> Option<RegionId> {
+        let Some(body) = &self.body else { return Some(land.home_of(id)) };
+        body.data.parent().is_none().then(|| land.region_at(body.pose.place))
+    }
+
+    /// Rises with each change and each handoff, so it says which of two pointers is the newer.
+    pub fn progress(&self) -> Version {
+        Version(self.version.0.saturating_add(self.links.as_ref().map_or(0, |it| it.handoffs)))
+    }
+
+    #[inline]
+    pub fn parent(&self) -> Option<ObjectId> {
+        self.body.as_ref()?.data.parent()
+    }
+
+    /// How far it is from its parent, if it has one.
+    pub fn offset_mm(&self) -> u32 {
+        self.pose().map_or(0, |pose| Offset::from(pose.place).length_mm())
+    }
+
+    #[inline]
+    pub fn children(&self) -> &[ObjectId] {
+        self.links.as_ref().map_or(&[], |links| &links.children)
+    }
+
+    pub fn links_mut(&mut self) -> &mut Links {
+        self.links.get_or_insert_default()
+    }
+
+    #[inline]
+    pub fn is_in_group(&self) -> bool {
+        self.parent().is_some() || !self.children().is_empty()
+    }
+
+    #[inline]
+    pub fn is_root(&self) -> bool {
+        !self.children().is_empty() && self.parent().is_none()
+    }
+
+    /// Whether `edit` needs to look at other objects. A root's move doesn't.
+    #[inline]
+    pub fn concerns_group(&self, edit: &Edit) -> bool {
+        self.parent().is_some()
+            || edit.attachment() != Attachment::default()
+            || (edit.is_deletion() && !self.children().is_empty())
+    }
+
+    /// The bounds of a root's group, or of an object on its own.
+    pub fn bounds(&self) -> Option<Bounds> {
+        self.pose().map(|pose| self.bounds_at(pose))
+    }
+
+    /// What they would be if it had this pose.
+    pub fn bounds_at(&self, pose: Pose) -> Bounds {
+        let below = self.links.as_ref().filter(|it| !it.children.is_empty());
+        let (size_mm, radius_mm) = below.map_or((0, 0), |it| (it.size_mm, it.radius_mm));
+        Bounds { place: pose.place, size_mm: size_mm.max(pose.size_mm), radius_mm }
     }
 
     pub fn fits(&self, land: &Land) -> bool {
-        let fits = |body: &Body| body.pose.fits(land) && body.data.fits();
-        self.body.iter().all(fits) && self.gait.iter().all(|gait| land.contains(gait.place))
+        let are_sound = |links: &Links| {
+            (self.body.is_some() || links.children.is_empty())
+                && links.handoffs < MAX_HANDOFFS
+                && links.former.is_none_or(|it| it.offset.length_mm() <= MAX_GROUP_RADIUS_MM)
+        };
+        self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
+            && self.links.as_deref().is_none_or(are_sound)
+            && self.gait.iter().all(|gait| land.contains(gait.place))
     }
 
     pub fn pose(&self) -> Option<Pose> {
@@ -66,64 +133,128 @@ impl Record {
     /// The step that brought the record to its present state, as if it had just arrived.
     pub fn arrival(&self, id: ObjectId, departure: Option<Departure>) -> Transition<'_> {
         let after = self.body.as_ref().map(|body| (body.pose, &body.data));
-        Transition { id, version: self.version, before: None, after, sets_data: true, departure }
+        Transition {
+            id,
+            version: self.version,
+            before: None,
+            after,
+            sets_data: true,
+            departure,
+            group: None,
+        }
     }
 
-    /// Makes `change` whole, or refuses it and changes nothing.
-    ///
-    /// The id may have had an earlier record, which ended at a version no higher than `collected`.
-    pub fn change(
-        &mut self,
-        change: &Change,
-        writer: WriterId,
-        as_avatar: bool,
-        pace: Option<Pace>,
-        collected: Version,
-    ) -> Outcome {
-        if matches!(change.edit, Edit::Update(_) | Edit::Delete) {
-            self.body.as_ref().ok_or(Refusal::UnknownId)?;
-            if as_avatar {
-                self.touch(writer)?;
+    /// Checks all that a change needs of its writer and of this record, wherever it leaves the object.
+    #[inline]
+    pub fn admits(&self, &Request { writer, ref operation }: &Request) -> Result<(), Refusal> {
+        let Operation::Change { ref change, as_avatar, is_over_limit, .. } = *operation else {
+            return Ok(());
+        };
+        if is_over_limit {
+            return Err(Refusal::OverLimit);
+        }
+        if !matches!(change.edit, Edit::Create(..) | Edit::Login(..)) {
+            let body = self.body.as_ref().ok_or(Refusal::UnknownId)?;
+            if as_avatar && body.login.is_none_or(|login| login.writer != writer) {
+                return Err(Refusal::Superseded);
             }
         }
         if change.expected.is_some_and(|expected| expected != self.version) {
             return Err(Refusal::WrongVersion);
         }
-        if let (Some(pace), Some(to)) = (pace, change.edit.place()) {
-            let from = self.pose().map_or(to, |pose| pose.place);
-            if !self.gait.get_or_insert_with(|| Gait::new(from).into()).try_move(to, pace) {
-                return Err(Refusal::OverLimit);
+        match (&change.edit, &self.body) {
+            (Edit::Create(..), Some(_)) | (Edit::Login(..), Some(Body { login: None, .. })) => {
+                Err(Refusal::DuplicateId)
             }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes a change whole, or refuses it and changes nothing.
+    ///
+    /// The id may have had an earlier record, which ended at a version no higher than `collected`.
+    /// One that [concerns a group](Self::concerns_group) comes with where the object was in the
+    /// world, and how it is to hang.
+    #[inline]
+    pub fn change(
+        &mut self,
+        request: &Request,
+        collected: Version,
+        in_group: Option<(Option<Place>, Placement)>,
+    ) -> Outcome {
+        let Request { writer, ref operation } = *request;
+        let Operation::Change { ref change, as_avatar, ref pace, .. } = *operation else {
+            unreachable!("only a change is made")
+        };
+        if as_avatar {
+            _ = self.touch(writer);
+        }
+        self.admits(request)?;
+        // What a player's object carries along would otherwise escape the caps.
+        if let Some(pace) = pace.as_deref().filter(|_| as_avatar || !self.children().is_empty()) {
+            let (from, to) = match in_group {
+                Some((from, placement)) => (from, Some(placement.world)),
+                None => (self.pose().map(|pose| pose.place), change.edit.place()),
+            };
+            to.map_or(Ok(()), |to| self.travel(from, to, *pace))?;
         }
         match (&change.edit, &mut self.body) {
-            (Edit::Create(pose, data), None) => {
-                self.body = Some(Body::new(*pose, data.clone(), None));
-            }
-            (Edit::Login(pose, data), None | Some(Body { login: Some(_), .. })) => {
+            (Edit::Create(pose, data), _) => self.body = Some(Body::new(*pose, data.clone(), None)),
+            (Edit::Login(pose, data), _) => {
                 let login = Some(Login { writer, silent_sweeps: 0 });
                 self.body = Some(Body::new(*pose, data.clone(), login));
             }
-            (Edit::Create(..) | Edit::Login(..), Some(_)) => return Err(Refusal::DuplicateId),
             (Edit::Update(patch), Some(body)) => {
                 patch.apply_to_data(&mut body.data)?;
                 body.pose = patch.applied_to(body.pose);
             }
-            (Edit::Update(_) | Edit::Delete, _) => self.body = None,
+            _ => return Ok(self.delete()),
         }
-        // A service may move an avatar as it likes, and the player goes on from there.
-        if let (Some(gait), Some(body)) = (&mut self.gait, &self.body) {
+        if let Some((_, Placement { parent, place, rotation, .. })) = in_group {
+            self.hang(parent, place, rotation);
+        }
+        if self.version == Version(0) {
+            self.version = collected;
+        }
+        Ok(self.take_version())
+    }
+
+    /// Holds a move to the caps. A service or a vehicle may have taken the object anywhere since its
+    /// last, so that is counted `from` where it is, or else from where it was deleted.
+    fn travel(&mut self, from: Option<Place>, to: Place, pace: Pace) -> Result<(), Refusal> {
+        let gait = self.gait.get_or_insert_with(|| Gait::new(to).into());
+        gait.place = from.unwrap_or(gait.place);
+        if gait.try_move(to, pace) { Ok(()) } else { Err(Refusal::OverLimit) }
+    }
+
+    /// Deletes an object that has neither parent nor children, and returns the deletion's version.
+    pub fn delete(&mut self) -> Version {
+        if let (Some(gait), Some(body)) = (&mut self.gait, self.body.take()) {
             gait.place = body.pose.place;
         }
-        self.version = if self.version == Version(0) { collected } else { self.version }.next();
-        Ok(self.version)
+        self.take_version()
+    }
+
+    pub fn take_version(&mut self) -> Version {
+        self.version = self.version.next();
+        self.version
+    }
+
+    /// Gives the object a parent or none, and a place and rotation that go with that.
+    pub fn hang(&mut self, parent: Option<ObjectId>, place: Place, rotation: Rotation) {
+        let Some(body) = &mut self.body else { return };
+        body.pose = Pose { place, rotation, ..body.pose };
+        if body.data.parent() != parent {
+            body.data.edit_extras(|extras| extras.parent = parent);
+        }
     }
 
     /// Notes that `writer` is still there, if this is still its avatar.
-    pub fn touch(&mut self, writer: WriterId) -> Result<Place, Refusal> {
+    pub fn touch(&mut self, writer: WriterId) -> Result<(), Refusal> {
         let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
         let login = body.login.as_mut().filter(|login| login.writer == writer);
         login.ok_or(Refusal::Superseded)?.silent_sweeps = 0;
-        Ok(body.pose.place)
+        Ok(())
     }
 
     /// Drops the receipts from before `horizon`, and says whether the whole record may go.
@@ -151,6 +282,6 @@ impl From<format1::Record> for Record {
             Body::new(pose, data.into(), login)
         });
         let gait = old.gait.map(|gait| Box::new(gait.into()));
-        Self { version: old.version, body, receipts: old.receipts.into(), gait }
+        Self { version: old.version, body, receipts: old.receipts.into(), gait, links: None }
     }
 }

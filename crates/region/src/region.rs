@@ -1,18 +1,23 @@
 //! The region itself: applying entries, and what its owner reads from it.
 
 mod collection;
+mod groups;
 mod recovery;
 mod snapshot;
+mod strays;
 
-use std::hint::black_box;
+use std::{collections::BTreeSet, hint::black_box};
 
-use meridian_world::{HashMap, Land, ObjectId, Pose, Refusal, RegionId, Stamp, Version};
+use meridian_world::{
+    Bounds, HashMap, Land, Object, ObjectId, Pose, Refusal, RegionId, Stamp, Version,
+};
 use serde::Deserialize;
 
+use self::groups::Before;
 pub use self::snapshot::SnapshotPart;
 use crate::{
-    Answer, Batch, Command, Contents, Departure, Effects, Entry, Operation, Request, Shipment,
-    Transition,
+    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, Operation, Request,
+    Shipment, Transition,
     census::{Census, News},
     format::Stored,
     format1,
@@ -41,6 +46,8 @@ pub struct Region {
     whereabouts: Whereabouts,
     horizon: Horizon,
     census: Census,
+    /// Objects that wait for their parent after a census, each after that parent.
+    strays: BTreeSet<(ObjectId, ObjectId)>,
     /// The real state, for as long as the log has had no entry in the current format.
     #[serde(skip)]
     format1: Option<Box<format1::Region>>,
@@ -69,6 +76,7 @@ impl Region {
             whereabouts: Whereabouts::default(),
             horizon: Horizon::default(),
             census: Census::default(),
+            strays: BTreeSet::new(),
             format1: None,
             #[cfg(feature = "planted-bugs")]
             admits_twice: false,
@@ -108,6 +116,8 @@ impl Region {
     fn serve<E: Effects>(&mut self, batch: Batch, effects: &mut E) {
         let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
         let mut unsettled: Option<Unsettled> = None;
+        // A change that waits for its parent to be found, which none behind it may overtake.
+        let mut seeking = None;
         for requests in batch.requests.chunks(LOOKAHEAD) {
             self.warm(requests);
             for request in requests {
@@ -116,10 +126,24 @@ impl Region {
                 {
                     self.settle(run, effects);
                 }
+                if !E::HEARD && matches!(request.operation, Operation::Scan) {
+                    continue;
+                }
+                let id = request.operation.object();
+                let answer = match seeking.filter(|(child, _)| *child == (request.writer, id)) {
+                    Some((_, parent)) => Some(Answer::Seek(parent)),
+                    None => self.answer(request, batch.sent, &mut unsettled),
+                };
+                let answer = answer.unwrap_or_else(|| {
+                    unsettled.take().into_iter().for_each(|run| self.settle(run, effects));
+                    let answer = self.serve_in_group(request, batch.sent, effects);
+                    if let Answer::Seek(parent) = answer {
+                        seeking = Some(((request.writer, id), parent));
+                    }
+                    answer
+                });
                 if E::HEARD {
-                    answers.push(self.answer(request, batch.sent, &mut unsettled));
-                } else if !matches!(request.operation, Operation::Scan) {
-                    self.answer(request, batch.sent, &mut unsettled);
+                    answers.push(answer);
                 }
             }
         }
@@ -147,39 +171,34 @@ impl Region {
         }
     }
 
+    /// Returns `None`, having done nothing, for a new change that concerns a group.
     fn answer(
         &mut self,
-        &Request { writer, ref operation }: &Request,
+        request: &Request,
         sent: Stamp,
         unsettled: &mut Option<Unsettled>,
-    ) -> Answer {
-        let Some(id) = operation.object() else { return self.scan() };
+    ) -> Option<Answer> {
+        let Request { writer, ref operation } = *request;
+        let Some(id) = operation.object() else { return Some(self.scan()) };
         let record = match self.records.get_mut(&id) {
             None => match self.next_stop(id) {
-                next if next != self.id => return Answer::Elsewhere(next),
+                next if next != self.id => return Some(Answer::Elsewhere(next)),
                 _ => None,
             },
             found => found,
         };
-        let Operation::Change {
-            ref change,
-            sequence,
-            retry_depth,
-            age_ms,
-            as_avatar,
-            ref pace,
-            is_over_limit,
-        } = *operation
-        else {
-            return match operation {
-                Operation::Touch(_) => {
-                    record.map_or(Answer::Unmet, |record| match record.touch(writer) {
-                        Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
-                        result => Answer::Touched(result),
-                    })
-                }
-                _ => Answer::Read(record.and_then(|record| record.object(id)).map(Box::new)),
-            };
+        let Operation::Change { ref change, sequence, retry_depth, age_ms, .. } = *operation else {
+            return Some(match (operation, record) {
+                (Operation::Touch(_), None) => Answer::Unmet,
+                (Operation::Touch(_), Some(record)) => match record.touch(writer) {
+                    Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
+                    result => {
+                        let place = self.forest().world_place(id, &self.land);
+                        Answer::Touched(result.and(place.ok_or(Refusal::UnknownId)))
+                    }
+                },
+                _ => Answer::Read(self.read(id).map(Box::new)),
+            });
         };
         // Even a refusal needs a record, for its receipt: a late copy must be refused too.
         let record = match record {
@@ -187,26 +206,34 @@ impl Region {
             None => self.records.entry(id).or_default(),
         };
         record.receipts.refuse_before(self.horizon.stamp());
-        if let Some(outcome) = record.receipts.recall(writer, sequence, Batch::born(sent, age_ms)) {
-            return Answer::Changed(outcome, record.residence(id, &self.land));
-        }
-        let (before, sets_data) = (record.pose(), change.edit.sets_data());
-        let outcome = match is_over_limit {
-            true => Err(Refusal::OverLimit),
-            false => record.change(
-                change,
-                writer,
-                as_avatar,
-                pace.as_deref().copied(),
-                self.horizon.version(),
-            ),
+        let outcome = match record.receipts.recall(writer, sequence, Batch::born(sent, age_ms)) {
+            Some(outcome) => outcome,
+            None if record.concerns_group(&change.edit) => return None,
+            None => {
+                let (before, sets_data) = (record.pose(), change.edit.sets_data());
+                let outcome = record.change(request, self.horizon.version(), None);
+                let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
+                record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
+                if outcome.is_ok() {
+                    let run = unsettled.get_or_insert(Unsettled { id, before, sets_data });
+                    run.sets_data |= sets_data;
+                }
+                outcome
+            }
         };
-        let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
-        record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
-        if outcome.is_ok() {
-            unsettled.get_or_insert(Unsettled { id, before, sets_data }).sets_data |= sets_data;
-        }
-        Answer::Changed(outcome, record.residence(id, &self.land))
+        Some(Answer::Changed(outcome, record.residence(id, &self.land).unwrap_or(self.id)))
+    }
+
+    fn read(&self, id: ObjectId) -> Option<Found> {
+        let (object, forest) = (self.records.get(&id)?.object(id)?, self.forest());
+        let (world, bounds) =
+            (forest.world_pose(id, &self.land)?, forest.root_of(id).record.bounds()?);
+        Some(Found { object, world, bounds })
+    }
+
+    /// A record that is known to be here.
+    fn record(&mut self, id: ObjectId) -> &mut Record {
+        self.records.get_mut(&id).expect("a group is all in one region")
     }
 
     /// Tells of changes just made, and hands the record off if it now belongs elsewhere.
@@ -216,24 +243,33 @@ impl Region {
         effects: &mut impl Effects,
     ) {
         let record = &self.records[&id];
-        let target = record.residence(id, &self.land);
-        let departure = (target != self.id).then(|| Departure {
-            target,
-            sequence: self.outbox.next_sequence(target),
-            stamp: self.stamp,
-        });
+        if !record.children().is_empty() {
+            return self.settle_root((id, before, sets_data), effects);
+        }
+        let departure = self.departure_to(record.residence(id, &self.land).unwrap_or(self.id));
         effects.changed(Transition { before, sets_data, ..record.arrival(id, departure) });
-        if departure.is_some() {
+        if let Some(Departure { target, .. }) = departure {
             self.depart(id, target);
         }
+    }
+
+    /// How the next handoff to `target` would depart, unless that is this region.
+    #[inline]
+    fn departure_to(&self, target: RegionId) -> Option<Departure> {
+        let (stamp, is_away) = (self.stamp, target != self.id);
+        is_away.then(|| Departure { target, sequence: self.outbox.next_sequence(target), stamp })
     }
 
     /// The one moment at which ownership moves.
     fn depart(&mut self, id: ObjectId, target: RegionId) {
         let record = Box::new(self.records.remove(&id).expect("only an owner hands off"));
-        let home = Some(self.land.home_of(id)).filter(|&home| home != self.id);
-        self.whereabouts.departed(id, Hint { region: target, version: record.version }, home);
+        self.note_departure(id, &record, target);
         self.outbox.post(target, Handoff::Record { id, record, departed: self.stamp });
+    }
+
+    fn note_departure(&mut self, id: ObjectId, record: &Record, target: RegionId) {
+        let home = Some(self.land.home_of(id)).filter(|&home| home != self.id);
+        self.whereabouts.departed(id, Hint { region: target, version: record.progress() }, home);
     }
 
     fn admit(&mut self, shipment: Shipment, effects: &mut impl Effects) {
@@ -250,6 +286,7 @@ impl Region {
         for handoff in handoffs {
             match handoff {
                 Handoff::Record { id, record, .. } => self.take_ownership(id, *record, effects),
+                Handoff::Group { group, visit, .. } => self.admit_group(group, visit, effects),
                 Handoff::Hints(hints) => self.hear(hints),
                 Handoff::Doubtful(id, doubtful) => self.census.collect(id, doubtful),
                 Handoff::Claims(claims) => {
@@ -266,13 +303,17 @@ impl Region {
     fn take_ownership(&mut self, id: ObjectId, record: Record, effects: &mut impl Effects) {
         // Only a forced recovery in format 1 can have left two records. The newer one lives on.
         let rival = self.records.get(&id);
-        if rival.is_some_and(|rival| rival.version > record.version) {
+        if rival.is_some_and(|rival| rival.version > record.version || rival.is_in_group()) {
             return;
         }
         let before = rival.and_then(Record::pose);
         effects.changed(Transition { before, ..record.arrival(id, None) });
         self.whereabouts.arrived(id);
+        let may_reunite = record.links.is_some() || !self.strays.is_empty();
         self.records.insert(id, record);
+        if may_reunite {
+            self.reunite(id, effects);
+        }
     }
 
     fn confirm(&mut self, target: RegionId, admitted: u64) {
@@ -307,10 +348,18 @@ impl Region {
         // Replicas' tables differ in order, and their outboxes must not.
         vanished.sort_unstable();
         for (id, _) in vanished {
-            let record = self.records.get_mut(&id).expect("it was just counted");
-            let before = record.body.take().map(|body| body.pose);
-            record.version = record.version.next();
-            self.settle(Unsettled { id, before, sets_data: false }, effects);
+            // One that hung from another of them may have been handed off, and goes at a later sweep.
+            let Some(record) = self.records.get_mut(&id) else { continue };
+            if record.is_in_group() {
+                let mut before = Before::default();
+                before.note(self.forest(), id, false);
+                self.delete_tree(id, &|_| false);
+                self.publish(before, None, effects);
+            } else {
+                let before = record.pose();
+                record.delete();
+                self.settle(Unsettled { id, before, sets_data: false }, effects);
+            }
         }
     }
 
@@ -323,13 +372,13 @@ impl Region {
 
     fn contents(&self) -> Contents {
         let mut contents = Contents::default();
-        let owned = self.records.iter().map(|(id, record)| (*id, record, None));
-        let departed = self.outbox.records().map(|(id, record, how)| (id, record, Some(how)));
-        for (id, record, departure) in owned.chain(departed) {
+        for Transition { id, version, after, departure, .. } in self.owned().chain(self.departed())
+        {
+            let Some((pose, data)) = after else { continue };
             let list =
                 if departure.is_some() { &mut contents.departed } else { &mut contents.owned };
-            list.extend(record.object(id));
-            contents.avatars.extend(record.is_avatar().then_some(id));
+            list.push(Object { id, version, pose, data: data.clone() });
+            contents.avatars.extend(data.extras().is_avatar.then_some(id));
         }
         contents.away.extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.id));
         contents
@@ -348,19 +397,32 @@ impl Region {
         self.stamp
     }
 
-    /// Every object that the region owns, as if it had just arrived.
+    /// Every object that the region owns, as if it had just arrived. Parents precede their children.
     pub fn owned(&self) -> impl Iterator<Item = Transition<'_>> {
-        self.records.iter().map(|(id, record)| record.arrival(*id, None))
+        let loose = self.records.iter().filter(|(_, record)| !record.is_in_group());
+        let roots = self.records.iter().filter(|(_, record)| record.is_root());
+        let groups = roots.flat_map(|(id, _)| self.forest().arrivals(*id, None, self.land));
+        loose.map(|(id, record)| record.arrival(*id, None)).chain(groups)
     }
 
-    /// One of those.
-    pub fn find_owned(&self, id: ObjectId) -> Option<Transition<'_>> {
-        Some(self.records.get(&id)?.arrival(id, None))
+    /// Each of those that has no parent, with its group's bounds.
+    pub fn roots(&self) -> impl Iterator<Item = (ObjectId, Bounds)> {
+        let roots = self.records.iter().filter(|(_, record)| record.parent().is_none());
+        roots.filter_map(|(id, record)| Some((*id, record.bounds()?)))
+    }
+
+    /// One of those, and all that hangs from it.
+    pub fn owned_under(&self, root: ObjectId) -> impl Iterator<Item = Transition<'_>> {
+        let record = self.records.get(&root);
+        let loose = record.filter(|it| !it.is_in_group()).map(|it| it.arrival(root, None));
+        let group = record.filter(|it| it.is_root());
+        let group = group.map(|_| self.forest().arrivals(root, None, self.land));
+        loose.into_iter().chain(group.into_iter().flatten())
     }
 
     /// Every object in the outbox, as it was when it departed.
     pub fn departed(&self) -> impl Iterator<Item = Transition<'_>> {
-        self.outbox.records().map(|(id, record, departure)| record.arrival(id, Some(departure)))
+        self.outbox.objects(self.land)
     }
 
     /// Where a record that isn't here was last known to go, and at which version.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format1;
 
-/// The record went to `region`, at `version`.
+/// The record went to `region`, when its [progress](crate::record::Record::progress) was `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Hint {
     pub region: RegionId,

@@ -86,18 +86,20 @@ fn only_an_avatar_is_listed_as_one_and_swept() {
         serve(world, 1, change(1, edit));
         let region = &world[A.index()];
         assert_eq!((scan(region).avatars == [CUP], region.wants_sweep()), (is_avatar, is_avatar));
-        assert!(region.owned().map(|it| it.id).eq([CUP]) && region.find_owned(CUP).is_some());
+        assert!(region.owned().map(|it| it.id).eq([CUP]) && region.owned_under(CUP).count() == 1);
         assert_eq!((scan(&world[HOME.index()]).away, scan(region).away), (vec![CUP], vec![]));
     }
 }
 
 #[test]
 fn a_move_that_is_too_fast_is_refused() {
-    let world = &mut with_a_cup_in(A);
+    let world = &mut regions();
+    serve(world, 1, change(1, Edit::Login(pose_in(A), Default::default())));
     let [speed_mm_per_s, teleport_burst] = [1000, 1].map(|n| n.try_into().unwrap());
     let outcomes = [2, 3].map(|sequence| {
         let mut operation = change(sequence, move_to(if sequence == 2 { B } else { A }));
-        let Operation::Change { pace, .. } = &mut operation else { unreachable!() };
+        let Operation::Change { pace, as_avatar, .. } = &mut operation else { unreachable!() };
+        *as_avatar = true;
         let at = Stamp(1_500_000);
         *pace = Some(Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst }.into());
         let Answer::Changed(outcome, _) = serve(world, 1, operation) else { unreachable!() };

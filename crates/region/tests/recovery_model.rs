@@ -184,7 +184,7 @@ fn at_rest(state: &State) -> Option<Vec<Region>> {
 
 /// Of the records that some change has made.
 fn versions(regions: &[Region]) -> Vec<Version> {
-    let all = regions.iter().filter_map(|region| Some(region.find_owned(CUP)?.version));
+    let all = regions.iter().filter_map(|region| Some(region.owned_under(CUP).next()?.version));
     all.filter(|version| *version > Version(0)).collect()
 }
 
@@ -195,7 +195,8 @@ fn is_answered(regions: &[Region], mut from: RegionId) -> bool {
         let read = batch(0, [Operation::Read(CUP)]);
         match commit(&mut regions[from.index()].clone(), &read).answers.remove(0) {
             Answer::Elsewhere(next) => from = next,
-            answer => return answer == Answer::Read(stored.first().cloned().map(Box::new)),
+            Answer::Read(found) => return found.map(|it| it.object).as_ref() == stored.first(),
+            _ => return false,
         }
     }
     false

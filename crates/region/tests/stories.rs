@@ -62,6 +62,7 @@ fn of_two_writers_that_expect_one_version_only_the_first_wins() {
         as_avatar: false,
         pace: None,
         is_over_limit: false,
+        group: None,
     };
     assert_eq!(outcome(world, 1, guarded.clone()), Ok(Version(2)));
     assert_eq!(outcome(world, 2, guarded), Err(Refusal::WrongVersion));

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use meridian_protocol::wire::close::Reason;
 use meridian_view::Observation;
-use meridian_world::{
-    Change, Edit, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version,
-};
+use meridian_world::{Change, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version};
 
 use crate::farewell::Farewell;
 
@@ -122,6 +120,8 @@ impl Avatar {
         self.unanswered += 1;
         if let Some(place) = change.edit.place().filter(|_| now >= self.distrusted_until) {
             self.pending_move = Some((sequence, place));
+        } else if change.edit.parent().is_some() {
+            self.pending_move = None;
         }
     }
 
@@ -136,7 +136,7 @@ impl Avatar {
         self.answered = self.answered.max(sequence);
         self.unanswered = self.unanswered.saturating_sub(1);
         self.pending_move.take_if(|(pending, _)| *pending <= sequence);
-        let is_logout = change.edit == Edit::Delete && outcome.is_ok();
+        let is_logout = change.edit.is_deletion() && outcome.is_ok();
         self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });
         match outcome {
             Ok(version) if version >= self.version => {
@@ -173,7 +173,10 @@ impl Avatar {
 
     /// A view has seen it. Returns whether that is news.
     pub fn observe(&mut self, Observation { version, pose }: Observation) -> bool {
-        let is_news = version > self.version;
+        // A rider is carried along without any change of its own.
+        let is_carried =
+            version == self.version && pose.is_some_and(|it| Some(it.place) != self.place);
+        let is_news = version > self.version || is_carried;
         if is_news {
             (self.version, self.place) = (version, pose.map(|pose| pose.place));
         }
@@ -251,7 +254,7 @@ mod tests {
     }
 
     fn move_to(place: Place) -> Change {
-        let edit = Edit::Update(Patch { place: Some(place), ..Patch::default() });
+        let edit = meridian_world::Edit::Update(Patch { place: Some(place), ..Patch::default() });
         Change { id: ObjectId(1), edit, expected: None }
     }
 

@@ -4,7 +4,7 @@ use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_mesh::Work;
 use meridian_protocol::wire::{self, Notice, close::Reason};
-use meridian_region::{Contents, Operation, Pace};
+use meridian_region::{Contents, GroupTerms, Lead, Operation, Pace, PlayerLimits};
 use meridian_world::{Change, Edit, Moment, Object, Outcome, Refusal};
 
 use crate::{Context, SessionCounters, avatar::Avatar, context::Shared, farewell::Farewell};
@@ -98,6 +98,10 @@ impl Requests {
         let avatar = avatar.filter(|avatar| avatar.id() == change.id);
         let as_avatar = avatar.is_some();
         change.validate(&cx.map.world.land)?;
+        if change.edit.parent().is_some() {
+            // Attachments stay switched off until the simulator has judged them.
+            return Err(Refusal::Forbidden);
+        }
         // Every server refuses the same changes for any other reason, but caps may differ. So a
         // change over a cap goes to its region, which knows whether an earlier copy was made.
         let is_over_limit = match (&change.edit, permit) {
@@ -115,11 +119,16 @@ impl Requests {
             .filter(|_| !is_over_limit)
             .for_each(|avatar| avatar.note_change(cx.now, sequence, &change));
         let caps = &shared.caps;
-        let pace =
-            caps.speed_mm_per_s.filter(|_| as_avatar && who.is_player()).map(|speed_mm_per_s| {
-                let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
-                Box::new(Pace { at: cx.wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst })
-            });
+        let pace = caps.speed_mm_per_s.filter(|_| who.is_player()).map(|speed_mm_per_s| {
+            let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
+            Box::new(Pace { at: cx.wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst })
+        });
+        let is_about_group =
+            change.edit.parent().is_some() || change.edit == Edit::DeleteWithChildren;
+        let group = is_about_group.then(|| {
+            let limits = PlayerLimits { objects: who.grant().objects, most_carried: caps.carried };
+            Box::new(GroupTerms { lead: Lead::Unknown, player: who.is_player().then_some(limits) })
+        });
         let subject = Subject::Object(change.id);
         let operation = Operation::Change {
             change,
@@ -129,6 +138,7 @@ impl Requests {
             as_avatar,
             pace,
             is_over_limit,
+            group,
         };
         cx.submit((self.connection, subject), Pending::new(operation, sequence, is_resent), near);
         shared.counters.changes += 1;

@@ -8,7 +8,7 @@ use meridian_protocol::{
     Malformed,
     wire::{self, Notice, close::Reason, request::Kind},
 };
-use meridian_region::{Answer, Operation};
+use meridian_region::{Answer, Found, Operation};
 use meridian_relay::{FrameHeader, FromView};
 use meridian_world::{Moment, Object, ObjectId, Place, Refusal, RegionId, ServerId, World};
 use prost::Message;
@@ -269,16 +269,16 @@ impl Session {
     fn judge_reading<'a>(
         &self,
         id: ObjectId,
-        found: Option<&'a Object>,
+        found: Option<&'a Found>,
         world: &World,
     ) -> Result<&'a Object, Refusal> {
         if self.who.grant().may_read(id) {
-            return found.ok_or(Refusal::UnknownId);
+            return found.map(|it| &it.object).ok_or(Refusal::UnknownId);
         }
-        let is_seen = |it: &&Object| {
-            self.sight_checks.eye().is_some_and(|from| world.threshold.is_visible(&it.pose, from))
+        let is_seen = |it: &&Found| {
+            self.sight_checks.eye().is_some_and(|from| world.threshold.is_visible(&it.world, from))
         };
-        found.filter(is_seen).ok_or(Refusal::Forbidden)
+        found.filter(is_seen).map(|it| &it.object).ok_or(Refusal::Forbidden)
     }
 
     /// Tells the client, once, that a region has stopped.

@@ -90,7 +90,9 @@ impl ViewLink {
         self.expect(header.number)?;
         if let Self::Opening { at, held, .. } = self {
             let set = held.objects.iter().map(|&(id, known)| (id, known.least_version()));
-            let copy = (at.0 != me).then(|| Box::new(Skimmer::holding(set)));
+            let copy = (at.0 != me).then(|| {
+                Box::new(Skimmer::holding(set).with_parents(held.parents.iter().copied()))
+            });
             *self = Self::Live(Live {
                 at: *at,
                 since: now,
@@ -116,8 +118,12 @@ impl ViewLink {
         let (held, was_live) = match mem::replace(self, Self::Moved { since: now }) {
             Self::Opening { held, .. } => (Some(held), false),
             Self::Live(Live { copy, floor, .. }) => {
-                let followed =
-                    || copy.map(|mut it| Arc::new(HeldSet::claimed(floor, it.renumber())));
+                let followed = || {
+                    let mut copy = copy?;
+                    let (ids, versions) = copy.renumber();
+                    let parents = copy.parents_of(&ids);
+                    Some(Arc::new(HeldSet::claimed(floor, (ids, versions)).with_parents(&parents)))
+                };
                 (handed_back.or_else(followed), true)
             }
             _ => (None, false),

@@ -100,18 +100,21 @@ impl Viewing {
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
-        let wire::Watch { floor, held_ids: ids, held_versions: versions } = watch;
+        let wire::Watch { floor, held_ids: ids, held_versions: versions, held_parents: parents } =
+            watch;
         if !matches!(self.link, ViewLink::Unwatched { .. }) {
             return Err(Farewell::malformed("a viewer sends one Watch, and none after a transfer"));
         } else if ids.len() != versions.len() || !ids.is_sorted_by(|a, b| a < b) {
             return Err(Farewell::malformed(
                 "a Watch lists ids in rising order, and a version for each",
             ));
+        } else if !parents.is_empty() && parents.len() != ids.len() {
+            return Err(Farewell::malformed("a Watch lists a parent for each id, or for none"));
         } else if ids.len() > MAX_HELD {
             let problem = format!("a Watch may list {MAX_HELD} objects; start a new session");
             return Err(Farewell(Reason::OverLimit, problem));
         }
-        let mut held = HeldSet::claimed(Stamp(0), (ids, versions));
+        let mut held = HeldSet::claimed(Stamp(0), (ids, versions)).with_parents(&parents);
         if !(floor.is_empty() && held.objects.is_empty()) {
             let problem =
                 "the floor was not signed by this cluster for this set; start a new session";

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use meridian_feed::{Delivery, Mirror, Observation};
+use meridian_region::Found;
 use meridian_view::{Config, DigestKey, Key, Reading, View};
-use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId, Stamp, World};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World};
 
 use crate::{
     coverage::Coverage,
@@ -99,14 +100,14 @@ impl MirrorState {
         &mut self,
         (now, clock): (Moment, Stamp),
         id: ObjectId,
-        found: Option<Option<&Object>>,
+        found: Option<Option<&Found>>,
     ) {
         let in_vain = |lookup: &Lookup| found.is_none() || lookup.orphan.is_some();
         let lookup = self.lookups.finish(id, self.view.steps(), in_vain);
-        let Some((Lookup { asked, orphan }, found)) = lookup.zip(found.map(Observation::of)) else {
+        let Some((Lookup { asked, orphan }, found)) = lookup.zip(found) else {
             return;
         };
-        self.view.handle_reading(id, Reading { found, asked, clock });
+        self.view.handle_reading(id, Reading { found: Observation::of_read(found), asked, clock });
         if let Some(orphan) = orphan {
             self.mirror.resolve(now, orphan, (found, clock), &mut self.view);
         }

@@ -6,10 +6,10 @@ use meridian_balancer::{Balancer, Effort};
 use meridian_feed::{Delivery, Mirror, ToPublisher};
 use meridian_gateway::ConnectionId;
 use meridian_mesh::Health;
-use meridian_region::WriterId;
+use meridian_region::{Found, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId, Stamp, Workers, World};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World};
 
 use crate::{
     FrameSink,
@@ -344,7 +344,7 @@ impl ViewServer {
         &mut self,
         clocks: (Moment, Stamp),
         id: ObjectId,
-        found: Option<Option<&Object>>,
+        found: Option<Option<&Found>>,
     ) {
         self.state.handle_lookup(clocks, id, found);
     }

@@ -5,14 +5,19 @@
 //!
 //! A brought object is dropped only on evidence: a version, no older than the client's, that is
 //! deleted or out of sight. That comes from the last view, from this mirror, or from a read by id.
+//!
+//! Whatever is held back or kept, the client never has a child without its parent.
+
+mod held_groups;
 
 use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
-use meridian_index::{Eye, Slot};
+use meridian_index::{Eye, Index, Look};
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashMap, ObjectId, Place, RegionId, Stamp, Threshold};
+use meridian_world::{HashMap, HashSet, ObjectId, Place, RegionId, Stamp, Threshold};
 
+use self::held_groups::HeldGroups;
 use crate::{
     HeldSet, Key, Known, Source, Step,
     objects::{Entry, Objects},
@@ -40,6 +45,8 @@ pub(crate) struct Moves {
     pub leaves: Vec<Key>,
     pub rebinds: Vec<(u32, Key, Carry)>,
     pub enters: Vec<Key>,
+    /// Objects that stay, with another parent than before.
+    pub restated: Vec<Key>,
 }
 
 impl Moves {
@@ -49,6 +56,7 @@ impl Moves {
         self.leaves.clear();
         self.rebinds.clear();
         self.enters.clear();
+        self.restated.clear();
     }
 }
 
@@ -86,6 +94,8 @@ pub(crate) struct Admission {
     floor: Stamp,
     /// What the client holds, and no frame has named yet, in order of id.
     brought: Vec<Brought>,
+    /// Present while any of that has a parent.
+    groups: Option<Box<HeldGroups>>,
     /// The last step before the viewer came.
     began: Step,
     is_holding_back: bool,
@@ -97,11 +107,14 @@ struct Brought {
     position: u32,
     known: Known,
     is_rebound: bool,
+    /// The mirror's state is fit to send, so it is gone if it is not in view. Only for children.
+    is_mirrored: bool,
 }
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
 pub(crate) struct Gate<'a> {
     pub objects: &'a Objects,
+    pub index: &'a Index,
     pub feeds: &'a Feeds,
     pub readings: &'a Readings,
     pub threshold: Threshold,
@@ -133,8 +146,10 @@ impl Admission {
             position,
             known,
             is_rebound: false,
+            is_mirrored: false,
         });
-        Self { floor: held.floor, brought: brought.collect(), began: now, is_holding_back: false }
+        let (brought, groups) = (brought.collect(), HeldGroups::new(&held.parents));
+        Self { floor: held.floor, brought, groups, began: now, is_holding_back: false }
     }
 
     pub fn floor(&self) -> Stamp {
@@ -150,29 +165,69 @@ impl Admission {
         self.brought.iter().map(|brought| (brought.id, brought.known))
     }
 
-    /// Whether this object could enter now.
-    pub fn allows(&self, key: Key, gate: &mut Gate) -> bool {
-        let entry = gate.objects.entry(key);
-        let at = self.brought.binary_search_by_key(&entry.object.id, |brought| brought.id);
-        is_current(entry, at.ok().map(|at| self.brought[at].known), self.floor, gate)
+    /// Those of them that have a parent, each with it.
+    pub fn unnamed_parents(&self) -> impl Iterator<Item = (ObjectId, ObjectId)> {
+        self.groups.iter().flat_map(|groups| groups.parents())
+    }
+
+    /// Works out which brought parents must wait for their children. Call it before each look.
+    pub fn prepare(&mut self, eye: &Eye, gate: &mut Gate) {
+        let Some(mut groups) = self.groups.take() else { return };
+        groups.pin(|id, groups| {
+            let Some(at) = self.position_of(id) else { return true };
+            let key = gate.objects.find(id, None).filter(|&key| gate.index.place_of(key).is_some());
+            self.brought[at].is_mirrored =
+                key.is_some_and(|key| self.allows_under(Some(groups), key, eye, gate));
+            self.brought[at].is_mirrored
+                || self.brought[at].gone_by(self.floor, self.began, gate).is_some()
+        });
+        self.groups = Some(groups);
+    }
+
+    /// Whether this object and all that it hangs from are in the set, or could enter now.
+    pub fn allows(&self, key: Key, eye: &Eye, gate: &mut Gate) -> bool {
+        self.allows_under(self.groups.as_deref(), key, eye, gate)
+    }
+
+    fn allows_under(
+        &self,
+        groups: Option<&HeldGroups>,
+        key: Key,
+        eye: &Eye,
+        gate: &mut Gate,
+    ) -> bool {
+        gate.index.upward(key).all(|key| {
+            let entry = gate.objects.entry(key);
+            let known = self.position_of(entry.object.id).map(|at| self.brought[at].known);
+            !groups.is_some_and(|groups| groups.is_pinned(entry.object.id))
+                && (is_current(entry, known, self.floor, gate) || known.is_none() && eye.has(key))
+        })
+    }
+
+    fn position_of(&self, id: ObjectId) -> Option<usize> {
+        self.brought.binary_search_by_key(&id, |brought| brought.id).ok()
     }
 
     /// Decides on each object that has come into view, and on all that is left of the old set.
     pub fn admit(
         &mut self,
-        entered: &[(Slot, Key)],
+        look: &mut Look,
         eye: &mut Eye,
         gate: &mut Gate,
         (claims, moves): (&mut Claims, &mut Moves),
     ) {
         self.is_holding_back = false;
+        let entered = look.entered_slots();
         if !entered.is_empty() && !self.brought.is_empty() {
             claims.note(&self.brought, gate.objects);
         }
         let entries = gate.objects.entries(entered, |&(_, key)| key);
         for (&(slot, key), entry) in entered.iter().zip(entries) {
             let brought = claims.find(key).map(|at| &mut self.brought[at]);
-            if !is_current(entry, brought.as_ref().map(|it| it.known), self.floor, gate) {
+            let is_pinned = self.groups.as_ref().is_some_and(|it| it.is_pinned(entry.object.id));
+            if is_pinned
+                || !is_current(entry, brought.as_ref().map(|it| it.known), self.floor, gate)
+            {
                 eye.forget(slot);
                 self.is_holding_back = true;
             } else if let Some(brought) = brought {
@@ -183,9 +238,23 @@ impl Admission {
             }
         }
         claims.clear();
+        if self.is_holding_back && gate.index.has_groups() {
+            self.withdraw(gate.index.withdraw(eye, look), moves);
+        }
         if !self.brought.is_empty() {
             self.drop_what_is_gone(gate, moves);
         }
+    }
+
+    /// These objects were in view only together with one that is held back.
+    fn withdraw(&mut self, keys: Vec<Key>, moves: &mut Moves) {
+        let mut named = HashSet::from_iter(keys.iter().copied());
+        moves.enters.retain(|key| !named.remove(key));
+        for (position, ..) in moves.rebinds.extract_if(.., |(_, key, _)| named.remove(key)) {
+            let at = self.brought.partition_point(|brought| brought.position < position);
+            self.brought[at].is_rebound = false;
+        }
+        moves.leaves.extend(keys.into_iter().filter(|key| named.contains(key)));
     }
 
     fn drop_what_is_gone(&mut self, gate: &mut Gate, moves: &mut Moves) {
@@ -194,12 +263,21 @@ impl Admission {
             if brought.is_rebound {
                 return false;
             }
-            let Some(gone_by) = brought.gone_by(floor, began, gate) else { return true };
+            let groups = self.groups.as_deref();
+            if groups.is_some_and(|it| it.is_pinned(brought.id)) {
+                return true;
+            }
+            let is_unseen = brought.is_mirrored && groups.is_some_and(|it| it.is_child(brought.id));
+            let gone_by = if is_unseen { Some(floor) } else { brought.gone_by(floor, began, gate) };
+            let Some(gone_by) = gone_by else { return true };
             self.floor = self.floor.max(gone_by);
             moves.drops.push(brought.position);
             moves.dropped_ids.push(brought.id);
             false
         });
+        let mut groups = self.groups.take();
+        groups.take_if(|groups| !groups.keep(|id| self.position_of(id).is_some()));
+        self.groups = groups;
         if self.brought.is_empty() {
             self.brought.shrink_to_fit();
         }
@@ -210,18 +288,22 @@ impl Brought {
     /// If there is evidence that it is deleted or out of sight, returns a stamp below which it
     /// must not enter again.
     fn gone_by(&self, floor: Stamp, began: Step, gate: &mut Gate) -> Option<Stamp> {
-        let mirrored = gate.objects.observe(self.id);
+        let key = gate.objects.find(self.id, None);
+        let placed = key.and_then(|key| Some((key, gate.objects.placed(key, gate.index)?)));
+        // One whose parent the mirror lacks may be anywhere.
+        let mirrored =
+            gate.objects.observe(self.id, gate.index).filter(|_| key.is_none() || placed.is_some());
         if let Known::Observed { last, .. } = self.known {
             let newest = mirrored.filter(|it| it.version > last.version).unwrap_or(last);
             if !gate.sees(newest) {
                 return Some(floor);
             }
         }
-        let entry = gate.objects.find(self.id, None).map(|key| gate.objects.entry(key));
-        if let Some(Entry { source, object, .. }) = entry.filter(|it| it.source.region.is_some()) {
+        let placed = placed.map(|(key, pose)| (gate.objects.entry(key).source, pose));
+        if let Some((source, pose)) = placed.filter(|(source, _)| source.region.is_some()) {
             // Its feed will settle the matter once that has passed the floor.
-            let is_unseen = !gate.threshold.is_visible(&object.pose, gate.from);
-            return (gate.passes(*source, floor) && is_unseen).then_some(floor);
+            let is_unseen = !gate.threshold.is_visible(&pose, gate.from);
+            return (gate.passes(source, floor) && is_unseen).then_some(floor);
         }
         let Some(reading) = gate.readings.after(self.id, began) else {
             gate.awaited.missing.push(self.id);

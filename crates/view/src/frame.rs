@@ -4,11 +4,12 @@ use std::{iter, ops::Range};
 
 use meridian_index::{Key, Look, Mask, Order};
 use meridian_protocol::frame::{Rebind, Writer};
-use meridian_world::{Object, ObjectId, RegionId, Stamp};
+use meridian_world::{ObjectId, Place, Pose, RegionId, Stamp};
 
 use crate::{
     Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
+    filling::Filling,
     objects::Entry,
     ration::{LARGEST, NEAREST, Share},
 };
@@ -30,6 +31,7 @@ pub struct Scratch {
     aged: Mask,
     chosen: Mask,
     nearest: Mask,
+    reparented: Mask,
     keys: Vec<Key>,
     missed: Vec<Key>,
     frames: Vec<(Range<usize>, u64)>,
@@ -82,30 +84,35 @@ impl View {
         let Some(avatar) = viewer.avatar_key.filter(|_| is_aimed) else {
             return Written::default();
         };
+        let Some(Pose { place: from, .. }) = self.objects.placed(avatar, &self.index) else {
+            return Written::default();
+        };
         let mut gate = Gate {
             objects: &self.objects,
+            index: &self.index,
             feeds: &self.feeds,
             readings: &self.readings,
             threshold: self.threshold,
-            from: self.objects.entry(avatar).object.pose.place,
+            from,
             awaited: &mut scratch.awaited,
         };
         let is_newcomer = self.objects.born(avatar) > viewer.looked;
-        if is_newcomer && !viewer.admission.allows(avatar, &mut gate) {
+        let is_riding = self.objects.entry(avatar).object.data.parent().is_some();
+        viewer.admission.prepare(&viewer.eye, &mut gate);
+        if (is_newcomer || is_riding) && !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
             return Written::default();
         }
         scratch.moves.clear();
         self.index.look(&mut viewer.eye, &mut scratch.look);
         scratch.moves.leaves.extend(scratch.look.left());
-        let entered = scratch.look.entered_slots();
         let notes = (&mut scratch.claims, &mut scratch.moves);
-        viewer.admission.admit(entered, &mut viewer.eye, &mut gate, notes);
+        viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes);
         self.digest_leaves(viewer, &scratch.moves);
 
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
         viewer.looked = self.now;
-        let written = self.write(viewer, &self.objects.entry(avatar).object, since, scratch, out);
+        let written = self.write(viewer, (avatar, from), since, scratch, out);
         viewer.ration.spend(written.bytes);
         written
     }
@@ -142,12 +149,18 @@ impl View {
             }
         }
         let changed = scratch.fresh.len();
+        if self.index.has_groups() {
+            self.restate_reparented(viewer, scratch);
+        }
         scratch.fresh.subtract(&scratch.aged);
         viewer.owed.unite(&scratch.fresh);
         match viewer.ration.plan(self.now, changed, viewer.owed.len(), self.delays) {
             None => viewer.owed.clear(),
             Some(share) => {
                 self.choose_share(viewer, avatar, share, scratch);
+                if self.index.has_groups() {
+                    self.choose_ancestors(viewer, share, scratch);
+                }
                 scratch.fresh.intersect(&scratch.chosen);
                 scratch.aged.intersect(&scratch.chosen);
                 viewer.owed.subtract(&scratch.chosen);
@@ -177,25 +190,36 @@ impl View {
         }
     }
 
-    /// For a set that is being filled. The avatar comes first, however many share its very place.
-    fn put_nearest_first(&self, enters: &mut [Key], avatar: &Object) {
-        // Floats' bits are in their order, and sort faster than the exact numbers would.
-        let rank = |Entry { object, .. }: &Entry| {
-            let distance = object.pose.place.distance_squared(avatar.pose.place) as f32;
-            distance.to_bits() + u32::from(object.id != avatar.id)
-        };
-        let ranks = self.objects.entries(enters, |&key| key).map(rank).zip(&*enters);
-        let mut ranked: Vec<_> =
-            ranks.map(|(rank, &key)| u64::from(rank) << Key::BITS | u64::from(key)).collect();
-        ranked.sort_unstable();
-        enters.iter_mut().zip(ranked).for_each(|(key, ranked)| *key = ranked as Key);
+    /// A new parent can't wait its turn, since the old one may be leaving in this very frame.
+    fn restate_reparented(&self, viewer: &mut Viewer, scratch: &mut Scratch) {
+        let Scratch { look, fresh, aged, reparented, moves, .. } = scratch;
+        reparented.copy(fresh);
+        self.index.keep_reparented(&viewer.eye, look, reparented);
+        moves.restated.extend(reparented.iter().map(|slot| viewer.eye.key(slot)));
+        [fresh, aged, &mut viewer.owed].into_iter().for_each(|mask| mask.subtract(reparented));
+    }
+
+    /// An object is only as fresh as its ancestors. So theirs is the turn of whatever is near, and
+    /// of whatever this frame says anything about.
+    fn choose_ancestors(&self, viewer: &Viewer, share: Share, scratch: &mut Scratch) {
+        let Scratch { look, chosen, nearest, reparented: below, .. } = scratch;
+        chosen.intersect(&viewer.owed);
+        below.unite(chosen);
+        if share.nearest {
+            below.unite(nearest);
+        }
+        below.insert(viewer.avatar_slot);
+        look.entered_slots().iter().for_each(|&(slot, _)| below.insert(slot));
+        below.intersect(viewer.eye.seen());
+        self.index.add_ancestors(&viewer.eye, below);
+        chosen.unite(below);
     }
 
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
     fn write(
         &self,
         viewer: &mut Viewer,
-        avatar: &Object,
+        viewpoint: (Key, Place),
         since: [Step; 2],
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
@@ -205,16 +229,18 @@ impl View {
         let written = Written {
             bytes: 0,
             enters: moves.enters.len(),
-            updates: updates + moves.rebinds.len(),
+            updates: updates + moves.rebinds.len() + moves.restated.len(),
             leaves: moves.drops.len() + moves.leaves.len(),
         };
         if written == Written::default() {
             return written;
         }
+        let avatar = &self.objects.entry(viewpoint.0).object;
+        let filling = Filling { objects: &self.objects, index: &self.index };
         let mut count = moves.enters.len();
         if count > 1 && 2 * count > viewer.eye.seen().len() {
-            self.put_nearest_first(&mut moves.enters, avatar);
-            count = count.min(FIRST_ENTERS);
+            let urgent = filling.sort(moves, viewpoint);
+            count = filling.cut(&moves.enters, urgent + FIRST_ENTERS);
         }
         let (first, mut rest) = moves.enters.split_at(count);
         let enters = |keys| {
@@ -229,10 +255,11 @@ impl View {
             object: &entry.object,
             carry,
         });
+        let restated = moves.restated.iter().map(|&key| (key, &self.objects.entry(key).object));
         let mut writer = Writer::new(out, avatar.version, viewer.features)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
-            .rebinds(rebinds)
+            .rebinds_and_restatements(rebinds, restated)
             .enters(enters(first))
             .updates(updates);
         for (mask, since) in [fresh, aged].into_iter().zip(since) {
@@ -246,7 +273,7 @@ impl View {
         }
         frames.push((start..out.len(), self.digest_enters(viewer, first)));
         while !rest.is_empty() {
-            count = rest.len().min(2 * count);
+            count = filling.cut(rest, 2 * count);
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
             Writer::new(out, avatar.version, viewer.features)
                 .drops(&[])

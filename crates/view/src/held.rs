@@ -12,6 +12,8 @@ pub struct HeldSet {
     pub floor: Stamp,
     /// In rising order of id, which gives each its position.
     pub objects: Vec<(ObjectId, Known)>,
+    /// Each of those that has a parent, as the client has it, with that parent.
+    pub parents: Vec<(ObjectId, ObjectId)>,
 }
 
 /// What is known of one held object.
@@ -32,7 +34,17 @@ impl HeldSet {
     /// The set of a client that has these ids, in rising order, at these versions or later ones.
     pub fn claimed(floor: Stamp, (ids, versions): (Vec<u64>, Vec<u64>)) -> Self {
         let known = versions.into_iter().map(|version| Known::AtLeast(Version(version)));
-        Self { floor, objects: ids.into_iter().map(ObjectId).zip(known).collect() }
+        Self {
+            floor,
+            objects: ids.into_iter().map(ObjectId).zip(known).collect(),
+            parents: Vec::new(),
+        }
+    }
+
+    /// The same set, given its objects' parents as a `Watch` lists them.
+    pub fn with_parents(self, parents: &[u64]) -> Self {
+        let pairs = self.objects.iter().zip(parents).filter(|(_, parent)| **parent != 0);
+        Self { parents: pairs.map(|((id, _), &parent)| (*id, ObjectId(parent))).collect(), ..self }
     }
 }
 

@@ -3,7 +3,7 @@
 use meridian_index::Edge;
 use meridian_world::{Area, Object, ObjectId, Place};
 
-use crate::{View, Viewer};
+use crate::{Key, View, Viewer};
 
 /// How one object stands with one viewer.
 #[derive(Clone, Copy, Debug)]
@@ -21,10 +21,16 @@ pub struct Prospect {
 }
 
 impl View {
-    /// The mirror from position `first` on, with gaps. An object keeps its position while it is in
-    /// the mirror, so a large one can be read a part at a time.
-    pub fn objects_from(&self, first: usize) -> impl Iterator<Item = Option<&Object>> {
-        self.objects.by_key(first)
+    /// The mirror from position `first` on, with gaps, and where in the world each object is. An
+    /// object keeps its position while it is in the mirror, so a large one can be read in parts.
+    pub fn objects_from(&self, first: usize) -> impl Iterator<Item = Option<(&Object, Place)>> {
+        let objects = self.objects.by_key(first).zip(first as Key..);
+        objects.map(|(object, key)| Some((object?, self.objects.placed(key, &self.index)?.place)))
+    }
+
+    /// The objects that hang straight from one.
+    pub fn children_of(&self, id: ObjectId) -> Vec<ObjectId> {
+        self.groups.children_of(id).collect()
     }
 
     /// The edges on which an object is registered.

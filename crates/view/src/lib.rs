@@ -11,7 +11,9 @@
 
 mod admission;
 mod config;
+mod filling;
 mod frame;
+mod groups;
 mod held;
 mod inspection;
 mod objects;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use meridian_feed::Observation;
-use meridian_index::{prefetch, prefetch_at};
+use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
 use meridian_world::{Data, HashMap, Object, ObjectId, Pose, Version};
 
@@ -143,16 +143,25 @@ impl Objects {
     }
 
     /// The newest news of an object that is in the mirror, or lingers.
-    pub fn observe(&self, id: ObjectId) -> Option<Observation> {
-        self.last_key(id).map(|key| self.observe_key(key))
+    pub fn observe(&self, id: ObjectId, index: &Index) -> Option<Observation> {
+        self.last_key(id).map(|key| self.observe_key(key, index))
     }
 
-    pub fn observe_key(&self, key: Key) -> Observation {
-        let Object { version, pose, .. } = self.entry(key).object;
+    /// One that is unplaced has no pose, as if it were deleted.
+    pub fn observe_key(&self, key: Key, index: &Index) -> Observation {
+        let version = self.entry(key).object.version;
         match self.is_removed(key) {
             true => self.last_seen[&key],
-            false => Observation { version, pose: Some(pose) },
+            false => Observation { version, pose: self.placed(key, index) },
         }
+    }
+
+    /// An object's pose with its place in the world, unless the mirror lacks one of its ancestors.
+    #[inline]
+    pub fn placed(&self, key: Key, index: &Index) -> Option<Pose> {
+        let Object { pose, ref data, .. } = self.entry(key).object;
+        let Some(_) = data.parent() else { return Some(pose) };
+        index.place_of(key).map(|place| Pose { place, ..pose })
     }
 
     pub fn is_removed(&self, key: Key) -> bool {

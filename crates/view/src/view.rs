@@ -4,12 +4,14 @@ use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_protocol::frame::Carry;
 use meridian_world::{
-    Data, Object, ObjectId, Place, Pose, RegionId, Stamp, Threshold, Version, World,
+    Data, Land, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp, Threshold,
+    Version, World,
 };
 
 use crate::{
     Config, DigestKey, Features, HeldSet, Key, Known, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds},
+    groups::Groups,
     objects::{LINGER, Objects},
     ration::{Delays, Ration},
     readings::Readings,
@@ -33,10 +35,12 @@ const LOOKAHEAD: usize = 16;
 #[derive(Debug)]
 pub struct View {
     config: Config,
+    land: Land,
     pub(crate) threshold: Threshold,
     pub(crate) digest_key: DigestKey,
     pub(crate) index: Index,
     pub(crate) objects: Objects,
+    pub(crate) groups: Groups,
     pub(crate) records: Records,
     pub(crate) feeds: Feeds,
     pub(crate) readings: Readings,
@@ -56,10 +60,12 @@ impl View {
     pub fn new(world: &World, config: Config, digest_key: DigestKey) -> Self {
         Self {
             config,
+            land: world.land,
             threshold: world.threshold,
             digest_key,
             index: Index::new(world),
             objects: Objects::default(),
+            groups: Groups::new(world.land, world.threshold),
             records: Records::new(&config),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
             readings: Readings::default(),
@@ -77,9 +83,15 @@ impl View {
         self.objects.find(id, None).map(|key| &self.objects.entry(key).object)
     }
 
+    /// The root of an object's group, or the object itself. Its region owns the object.
+    pub fn root_of(&self, id: ObjectId) -> Option<&Object> {
+        let upward = std::iter::successors(self.get(id), |below| self.get(below.data.parent()?));
+        upward.take(MAX_GROUP_DEPTH + 1).find(|it| it.data.parent().is_none())
+    }
+
     /// The newest news of an object that is in the mirror, or was until a few seconds ago.
     pub fn observe(&self, id: ObjectId) -> Option<Observation> {
-        self.objects.observe(id)
+        self.objects.observe(id, &self.index)
     }
 
     /// How many steps have been taken.
@@ -96,12 +108,12 @@ impl View {
     /// Where the viewer's avatar is, if it is in the mirror.
     pub fn place_of(&self, viewer: &Viewer) -> Option<Place> {
         let key = self.objects.find(viewer.avatar, viewer.avatar_key)?;
-        Some(self.objects.entry(key).object.pose.place)
+        Some(self.objects.placed(key, &self.index)?.place)
     }
 
     /// Where the viewer's avatar is, if the mirror has `id` in sight of it.
     pub fn sees(&self, viewer: &Viewer, id: ObjectId) -> Option<Place> {
-        let pose = self.get(id)?.pose;
+        let pose = self.objects.placed(self.objects.find(id, None)?, &self.index)?;
         self.place_of(viewer).filter(|&from| self.threshold.is_visible(&pose, from))
     }
 
@@ -114,6 +126,7 @@ impl View {
     /// Whether, since the last call, an avatar that a viewer was seeing from has jumped or gone.
     pub fn take_has_an_avatar_jumped(&mut self) -> bool {
         std::mem::take(&mut self.has_an_avatar_jumped)
+            | (self.groups.take_longest_ride() > JUMP_MM.pow(2))
     }
 
     /// A server has failed, so changes are about to come that are nearly as old as a crowd's may be.
@@ -132,7 +145,7 @@ impl View {
     pub fn is_held(&self, viewer: &Viewer, id: ObjectId) -> bool {
         let key =
             self.objects.find(id, None).filter(|&key| self.objects.born(key) <= viewer.looked);
-        key.is_some_and(|key| viewer.eye.seen().iter().any(|slot| viewer.eye.key(slot) == key))
+        key.is_some_and(|key| viewer.eye.has(key))
     }
 
     /// A viewer for a client that has `held`. It starts with the default budget and tick.
@@ -181,6 +194,8 @@ impl View {
     pub fn export(&self, viewer: &Viewer, floor: Stamp) -> Option<HeldSet> {
         let mut floor = floor.max(viewer.floor());
         let mut objects: Vec<_> = viewer.admission.unnamed().collect();
+        let mut parents: Vec<_> = viewer.admission.unnamed_parents().collect();
+        let old_parents = self.groups.parents_at(viewer.looked);
         let slots: Vec<_> = viewer.eye.seen().iter().collect();
         for (&slot, entry) in
             slots.iter().zip(self.objects.entries(&slots, |&it| viewer.eye.key(it)))
@@ -191,7 +206,8 @@ impl View {
             }
             let is_owed = viewer.owed.contains(slot);
             let since = if is_owed { viewer.ration.oldest() } else { viewer.looked };
-            let lacks = if self.objects.is_removed(key) {
+            let last = self.objects.observe_key(key, &self.index);
+            let lacks = if self.objects.is_removed(key) || last.pose.is_none() {
                 // The next view may drop it for this, and must then not show it as it was before.
                 floor = floor.max(entry.source.stamp);
                 Carry::StateAndData
@@ -202,11 +218,12 @@ impl View {
             } else {
                 Carry::Nothing
             };
-            let last = self.objects.observe_key(key);
+            let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
+            parents.extend(parent.map(|parent| (entry.object.id, parent)));
             objects.push((entry.object.id, Known::Observed { last, lacks }));
         }
         objects.sort_unstable_by_key(|(id, _)| *id);
-        Some(HeldSet { floor, objects })
+        Some(HeldSet { floor, objects, parents })
     }
 
     /// Whether the viewer should be in the coming step: once a tick, or at once while it arrives.
@@ -230,6 +247,7 @@ impl View {
         self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
         self.objects.free_old_keys(self.now);
         self.readings.forget_old(self.now);
+        self.groups.forget_old(self.now);
         self.records.begin(self.now + 1);
         self.shrink_if_unused();
     }
@@ -275,6 +293,28 @@ impl View {
     }
 }
 
+impl View {
+    /// Tells the index of an object that has come or changed.
+    #[inline]
+    fn place(&mut self, key: Key) {
+        let object = &self.objects.entry(key).object;
+        if self.groups.includes(object) {
+            self.groups.place(key, &self.objects, &mut self.index);
+        } else {
+            self.index.set(key, object.pose.place, object.pose.size_mm);
+        }
+    }
+
+    /// The object no longer hangs from `old`.
+    #[cold]
+    fn reparent(&mut self, key: Key, old: Option<ObjectId>) {
+        self.groups.note_new_parent(key, old, self.now + 1);
+        self.index.note_new_parent(key);
+        old.into_iter()
+            .for_each(|old| self.groups.unlist(key, old, &self.objects, &mut self.index));
+    }
+}
+
 impl Scene for View {
     type Key = Key;
 
@@ -290,8 +330,7 @@ impl Scene for View {
             self.records.add(key);
             key
         };
-        let Pose { place, size_mm, .. } = self.objects.entry(key).object.pose;
-        self.index.set(key, place, size_mm);
+        self.place(key);
         key
     }
 
@@ -304,6 +343,12 @@ impl Scene for View {
 
     fn update(&mut self, key: Key, to: Version, pose: Pose, data: Option<Data>, source: Source) {
         let entry = self.objects.entry_mut(key);
+        let old_parent = entry.object.data.parent();
+        let parent = data.as_ref().map_or(old_parent, Data::parent);
+        // Without its data, an event doesn't say whether its place is an offset.
+        if !if parent.is_some() { pose.fits_a_child() } else { self.land.contains(pose.place) } {
+            return;
+        }
         let is_later = source.stamp > std::mem::replace(&mut entry.source, source).stamp;
         // Only a forced recovery takes an object back. Viewers must follow it there.
         if to > entry.object.version || (is_later && entry.differs(to, pose, data.as_ref())) {
@@ -311,7 +356,10 @@ impl Scene for View {
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
-            self.index.set(key, pose.place, pose.size_mm);
+            if parent != old_parent {
+                self.reparent(key, old_parent);
+            }
+            self.place(key);
         }
     }
 
@@ -323,7 +371,14 @@ impl Scene for View {
         self.has_an_avatar_jumped |= self.objects.is_avatar(key);
         self.objects.entry_mut(key).source = Source { region: None, stamp };
         self.objects.remove(key, last, self.now + 1);
-        self.index.remove(key);
+        let object = &self.objects.entry(key).object;
+        if !self.groups.includes(object) {
+            return self.index.remove(key);
+        }
+        self.groups.unplace(key, object.id, MAX_GROUP_DEPTH, &mut self.index);
+        if let Some(parent) = object.data.parent() {
+            self.groups.unlist(key, parent, &self.objects, &mut self.index);
+        }
     }
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {

@@ -27,14 +27,16 @@ pub enum Edit {
     Login(Pose, Data),
     /// Sets some fields and keeps the rest.
     Update(Patch),
-    /// Deletes an object, or logs an avatar out.
+    /// Deletes an object, or logs an avatar out. Its children are detached, and stay where they are.
     Delete,
+    /// Deletes an object and all that hangs from it, but for avatars and what they carry.
+    DeleteWithChildren,
 }
 
 /// The fields that an update sets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Patch {
-    /// A new place, near or far.
+    /// A new place in the world, near or far. An attached object takes an offset instead.
     pub place: Option<Place>,
     /// A new size.
     pub size_mm: Option<u32>,
@@ -73,12 +75,20 @@ impl Patch {
 }
 
 impl Edit {
-    /// The place that this edit sets, if it sets one.
+    /// Whether it deletes its object.
+    #[inline]
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::Delete | Self::DeleteWithChildren)
+    }
+
+    /// The place in the world that this edit sets, if it sets one.
     pub fn place(&self) -> Option<Place> {
         match self {
-            Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.place),
+            Self::Create(pose, data) | Self::Login(pose, data) => {
+                data.parent().is_none().then_some(pose.place)
+            }
             Self::Update(patch) => patch.place,
-            Self::Delete => None,
+            Self::Delete | Self::DeleteWithChildren => None,
         }
     }
 
@@ -87,7 +97,7 @@ impl Edit {
         match self {
             Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.size_mm),
             Self::Update(patch) => patch.size_mm,
-            Self::Delete => None,
+            Self::Delete | Self::DeleteWithChildren => None,
         }
     }
 
@@ -96,7 +106,7 @@ impl Edit {
         match self {
             Self::Create(_, data) | Self::Login(_, data) => Some(data.bytes()),
             Self::Update(patch) => patch.data.as_ref(),
-            Self::Delete => None,
+            Self::Delete | Self::DeleteWithChildren => None,
         }
     }
 
@@ -110,7 +120,7 @@ impl Edit {
         match self {
             Self::Create(_, data) | Self::Login(_, data) => data.extras().validate(),
             Self::Update(Patch { extras: Some(patch), .. }) => patch.validate(),
-            Self::Update(_) | Self::Delete => Ok(()),
+            Self::Update(_) | Self::Delete | Self::DeleteWithChildren => Ok(()),
         }
     }
 }
@@ -127,6 +137,7 @@ impl Change {
         } else if self.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
             Err(Refusal::DataTooLong)
         } else {
+            self.validate_attachment()?;
             self.edit.validate_extras()
         }
     }
@@ -163,4 +174,12 @@ pub enum Refusal {
     OverLimit,
     #[error("the retry is too old to recognise, and may have taken effect; read the object")]
     Forgotten,
+    #[error("there is no such parent; create it first")]
+    UnknownParent,
+    #[error("an object with a parent takes an offset, and one without takes a place in the world")]
+    WrongParent,
+    #[error("an object can't hang from itself, or from anything that hangs from it")]
+    Cycle,
+    #[error("a group has at most 256 objects, 8 levels and 500 m of offsets below its root")]
+    GroupTooLarge,
 }

@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Visitor};
 use triomphe::ThinArc;
 
-use crate::Extras;
+use crate::{Extras, ObjectId};
 
 /// The most opaque data that one object may carry.
 pub const MAX_DATA_BYTES: usize = 1024;
@@ -103,6 +103,18 @@ impl Data {
     #[inline]
     pub fn extras(&self) -> &Extras {
         self.extras.as_deref().unwrap_or(&Extras::NONE)
+    }
+
+    /// The object that its object hangs from.
+    #[inline]
+    pub fn parent(&self) -> Option<ObjectId> {
+        self.extras.as_ref()?.parent
+    }
+
+    /// The same, but for an object that hangs from `parent`.
+    pub fn with_parent(mut self, parent: Option<ObjectId>) -> Self {
+        self.edit_extras(|extras| extras.parent = parent);
+        self
     }
 
     /// The same bytes with other extras.

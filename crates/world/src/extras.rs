@@ -2,18 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{Attachment, ObjectId, Refusal};
 
 /// All that an object has besides its pose and its opaque bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extras {
     /// Whether a client has logged in as this object. Only a region sets it.
     pub is_avatar: bool,
+    /// The object that it hangs from. Its place and rotation are then relative to that one's.
+    pub parent: Option<ObjectId>,
 }
 
 impl Extras {
     /// Those of a plain object.
-    pub const NONE: Self = Self { is_avatar: false };
+    pub const NONE: Self = Self { is_avatar: false, parent: None };
 
     /// Checks that an object may have them.
     pub fn validate(&self) -> Result<(), Refusal> {
@@ -23,7 +25,10 @@ impl Extras {
 
 /// The extras that an update sets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ExtrasPatch {}
+pub struct ExtrasPatch {
+    /// A new parent or offset. A region sets those itself, since they depend on other objects.
+    pub attachment: Attachment,
+}
 
 impl ExtrasPatch {
     /// Checks everything that can be checked without knowing the object.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Data, Land, Place, number};
+use crate::{Data, Land, MAX_GROUP_RADIUS_MM, Offset, Place, number};
 
 /// The largest legal size. The smallest is 1 mm.
 pub const MAX_SIZE_MM: u32 = 500_000;
@@ -43,11 +43,11 @@ pub struct Rotation {
 /// The part of an object that changes often.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pose {
-    /// Where it is.
+    /// Where it is. For an object with a parent, this holds an [`Offset`] from that.
     pub place: Place,
     /// How big it is, which decides from how far it is seen.
     pub size_mm: u32,
-    /// Which way it faces.
+    /// Which way it faces, relative to its parent if it has one.
     pub rotation: Rotation,
 }
 
@@ -56,6 +56,18 @@ impl Pose {
     #[inline]
     pub fn fits(&self, land: &Land) -> bool {
         land.contains(self.place) && (1..=MAX_SIZE_MM).contains(&self.size_mm)
+    }
+
+    /// Whether an object with a parent may have it.
+    pub fn fits_a_child(&self) -> bool {
+        Offset::from(self.place).length_mm() <= MAX_GROUP_RADIUS_MM
+            && (1..=MAX_SIZE_MM).contains(&self.size_mm)
+    }
+
+    /// Whether an object on `land` may have it together with `data`.
+    #[inline]
+    pub fn fits_with(&self, data: &Data, land: &Land) -> bool {
+        data.fits() && if data.parent().is_some() { self.fits_a_child() } else { self.fits(land) }
     }
 }
 

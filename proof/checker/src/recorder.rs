@@ -119,7 +119,7 @@ impl ChangeLog {
             Edit::Create(pose, _) => ("create", Some(pose.rotation)),
             Edit::Login(pose, _) => ("login", Some(pose.rotation)),
             Edit::Update(patch) => ("update", patch.rotation),
-            Edit::Delete => ("delete", None),
+            Edit::Delete | Edit::DeleteWithChildren => ("delete", None),
         };
         let data = change.edit.data();
         (self.0.word(verb).number(scheduled.0).number(session).number(sequence))

@@ -86,7 +86,7 @@ impl Script {
                 pose = match timed.change.edit {
                     Edit::Create(pose, _) | Edit::Login(pose, _) => Some(pose),
                     Edit::Update(patch) => pose.map(|pose| patch.applied_to(pose)),
-                    Edit::Delete => None,
+                    Edit::Delete | Edit::DeleteWithChildren => None,
                 };
                 changes_in_last_s += u32::from(*instant_ms - timed.t_ms < 1000);
                 if timed.t_ms > self.warmup_ms {

@@ -63,7 +63,7 @@ fn check_legal(script: &Script) {
             Edit::Create(..) => alive.insert(id),
             Edit::Login(..) => alive.replace(id).is_none() || script.world.name == "churn",
             Edit::Update(_) => alive.contains(&id),
-            Edit::Delete => alive.remove(&id),
+            Edit::Delete | Edit::DeleteWithChildren => alive.remove(&id),
         };
         assert!(is_in_turn && timed.change.validate(&script.world.land).is_ok(), "{timed:?}");
     }

@@ -106,7 +106,7 @@ fn watching(watch: wire::Watch) -> Vec<Saying> {
 }
 
 fn holding(held_ids: Vec<u64>) -> Vec<Saying> {
-    watching(wire::Watch { held_versions: vec![1; held_ids.len()], held_ids, floor: Vec::new() })
+    watching(wire::Watch { held_versions: vec![1; held_ids.len()], held_ids, ..Default::default() })
 }
 
 fn after_hello(message: Saying) -> Vec<Saying> {

@@ -50,7 +50,8 @@ impl<S: Holder> Session<S> {
         self.switch_to(now, id, url);
         if self.config.avatar.is_some() {
             let (floor, (held_ids, held_versions)) = (self.floor.clone(), self.set.renumber());
-            self.send(Kind::Watch(wire::Watch { floor, held_ids, held_versions }));
+            let held_parents = self.set.parents_of(&held_ids);
+            self.send(Kind::Watch(wire::Watch { floor, held_ids, held_versions, held_parents }));
         }
         Ok(())
     }

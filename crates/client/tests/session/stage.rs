@@ -18,6 +18,10 @@ pub const WINDOW: u32 = 300;
 pub struct Ids(pub Vec<u64>);
 
 impl Holder for Ids {
+    fn parents_of(&self, _: &[u64]) -> Vec<u64> {
+        Vec::new()
+    }
+
     fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
         self.0.sort_unstable();
         (self.0.clone(), vec![1; self.0.len()])

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use meridian_region::Departure;
+use meridian_region::{Departure, Found};
 use meridian_world::*;
 
 use super::{SILENCE, Versions, at, world};
@@ -49,8 +49,11 @@ impl Stage {
 
     /// Answers a read of each orphan, served at the stamp `clock`.
     fn read_orphans(&mut self, found: Observation, clock: u64) {
+        let (id, version) = (ObjectId(7), found.version);
+        let found =
+            found.pose.map(|pose| Found::from(Object { id, version, pose, data: Data::default() }));
         for orphan in Vec::from_iter(self.mirror.orphans()) {
-            self.mirror.resolve(self.now, orphan, (found, Stamp(clock)), &mut self.shown);
+            self.mirror.resolve(self.now, orphan, (found.as_ref(), Stamp(clock)), &mut self.shown);
         }
     }
 
@@ -88,7 +91,7 @@ fn present(id: u64, version: u64) -> Event<'static> {
 }
 
 fn deleted(id: u64, version: u64) -> Event<'static> {
-    Event::Gone(ObjectId(id), Observation { version: Version(version), pose: None })
+    Event::Gone(ObjectId(id), Observation { version: Version(version), pose: None }, None)
 }
 
 fn departure_to(target: u32) -> Option<Departure> {
@@ -210,7 +213,7 @@ fn a_read_says_nothing_of_an_orphan_that_has_been_heard_of_since() {
         let orphan = stage.mirror.orphans().next().unwrap();
         stage.tell(1, page(1, 30, Changes, &[present(7, 3)]));
         is_lost_again.then(|| stage.tell(1, page(1, 40, Snapshot, &[])));
-        stage.mirror.resolve(stage.now, orphan, (NOTHING, Stamp(20)), &mut stage.shown);
+        stage.mirror.resolve(stage.now, orphan, (None, Stamp(20)), &mut stage.shown);
         assert_eq!(stage.shown.list(), [(7, 3)]);
     }
 }
@@ -239,7 +242,15 @@ fn a_lagging_feeds_word_that_it_is_gone_does_not_let_in_what_the_read_keeps_out(
 fn an_object_that_has_left_an_older_interest_stays_if_it_reaches_the_newest() {
     for (x, stays) in [(2500, false), (1000, true)] {
         let mut stage = with_an_object();
-        stage.tell(0, page(0, 10, Changes, &[Event::Gone(ObjectId(7), at_x(x))]));
+        stage.tell(
+            0,
+            page(
+                0,
+                10,
+                Changes,
+                &[Event::Gone(ObjectId(7), at_x(x), at_x(x).pose.map(Bounds::from))],
+            ),
+        );
         assert_eq!(stage.shown.list().len(), usize::from(stays), "at {x} mm");
     }
 }
@@ -249,7 +260,11 @@ fn an_impossible_event_is_not_shown_and_starts_the_feed_again() {
     let off_the_land = Pose { place: Place::new(3000, 0, 0), ..POSE };
     for impossible in [
         event(off_the_land, &[], None),
-        Event::Gone(ObjectId(7), Observation { version: Version(1), pose: Some(off_the_land) }),
+        Event::Gone(
+            ObjectId(7),
+            Observation { version: Version(1), pose: Some(off_the_land) },
+            None,
+        ),
         event(POSE, &[0; MAX_DATA_BYTES + 1], None),
         event(POSE, &[], departure_to(3)),
     ] {

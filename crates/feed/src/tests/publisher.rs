@@ -31,6 +31,7 @@ fn create(region: &mut Region, count: usize, size_mm: u32) {
             as_avatar: false,
             pace: None,
             is_over_limit: false,
+            group: None,
         };
         Request { writer: WriterId(1), operation }
     };

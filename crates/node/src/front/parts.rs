@@ -182,7 +182,8 @@ impl<O: Outlet> Parts<O> {
 
 /// Where the mirror last saw an object.
 fn locate(views: &ViewServer, world: &World, id: ObjectId) -> Option<Sighting> {
-    views.view().get(id).map(|object| (world.land.region_at(object.pose.place), object.version))
+    let (object, root) = (views.view().get(id)?, views.view().root_of(id)?);
+    Some((world.land.region_at(root.pose.place), object.version))
 }
 
 /// A session whose view runs on its own server.

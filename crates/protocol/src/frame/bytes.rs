@@ -1,6 +1,6 @@
 //! The numbers and groups of numbers that frames are made of.
 
-use meridian_world::{Place, Pose, Rotation, Version};
+use meridian_world::{Object, Place, Pose, Rotation, Version};
 
 use super::extras::Outgoing;
 
@@ -8,6 +8,24 @@ use super::extras::Outgoing;
 pub(super) type Problem = &'static str;
 
 const CUT_SHORT: Problem = "a frame ends in mid-record";
+
+/// An object's place as its varints have it. An offset's signs go to the lowest bits, as in Protobuf.
+#[inline(always)]
+pub(super) fn written_place(object: &Object) -> Place {
+    let Place { x, y, z } = object.pose.place;
+    let zigzag = |it: u32| it << 1 ^ (it.cast_signed() >> 31).cast_unsigned();
+    match object.data.parent() {
+        None => object.pose.place,
+        Some(_) => Place::new(zigzag(x), zigzag(y), zigzag(z)),
+    }
+}
+
+/// Undoes [`written_place`].
+#[inline(always)]
+pub(super) fn read_place(written: Place, has_parent: bool) -> Place {
+    let [x, y, z] = [written.x, written.y, written.z].map(|it| it >> 1 ^ (it & 1).wrapping_neg());
+    if has_parent { Place::new(x, y, z) } else { written }
+}
 
 /// The part of a frame that has yet to be read.
 pub(super) struct Reader<'a>(pub &'a [u8]);
@@ -165,9 +183,10 @@ impl Packer<'_> {
     }
 
     #[inline(always)]
-    pub fn state(&mut self, version: Version, Pose { place, size_mm, rotation }: &Pose) {
-        self.varint(version.0);
-        for length_mm in [place.x, place.y, place.z, *size_mm] {
+    pub fn state(&mut self, object: &Object) {
+        let (Pose { size_mm, rotation, .. }, place) = (object.pose, written_place(object));
+        self.varint(object.version.0);
+        for length_mm in [place.x, place.y, place.z, size_mm] {
             self.varint(length_mm);
         }
         for angle in [rotation.yaw, rotation.pitch, rotation.roll] {

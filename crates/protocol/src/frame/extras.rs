@@ -1,6 +1,6 @@
 //! An object's extras, which follow its opaque bytes. A mask beside their length says which do.
 
-use meridian_world::{Data, Extras, MAX_DATA_BYTES};
+use meridian_world::{Data, Extras, MAX_DATA_BYTES, ObjectId};
 
 use super::bytes::{Problem, Reader};
 
@@ -8,7 +8,8 @@ use super::bytes::{Problem, Reader};
 const LENGTH_BITS: u32 = 11;
 
 const AVATAR: u32 = 1;
-const KNOWN: u32 = AVATAR;
+const PARENT: u32 = 2;
+const KNOWN: u32 = AVATAR | PARENT;
 
 /// Data as it is to be written for one client.
 #[derive(Clone, Copy)]
@@ -21,9 +22,11 @@ pub(super) struct Outgoing<'a> {
 impl<'a> Outgoing<'a> {
     #[inline]
     pub fn new(data: &'a Data, with_extras: bool) -> Self {
-        let extras = if with_extras { data.extras() } else { &Extras::NONE };
+        let extras = data.extras();
         let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
-        let mask = bit(AVATAR, extras.is_avatar);
+        let optional = bit(AVATAR, extras.is_avatar);
+        // No client can place an object without knowing its parent.
+        let mask = bit(PARENT, extras.parent.is_some()) | bit(optional, with_extras);
         Self { bytes: data, extras, mask }
     }
 
@@ -43,8 +46,11 @@ impl<'a> Outgoing<'a> {
 }
 
 /// One item for each bit of the mask that has one, from the lowest bit up.
-#[allow(clippy::ptr_arg, reason = "no item is defined yet")]
-fn append_items(_extras: &Extras, _mask: u32, _frame: &mut Vec<u8>) {}
+fn append_items(extras: &Extras, mask: u32, frame: &mut Vec<u8>) {
+    if let Some(parent) = extras.parent.filter(|_| mask & PARENT != 0) {
+        prost::encoding::encode_varint(parent.0, frame);
+    }
+}
 
 /// Data as it was read. Nothing is allocated for a plain object or a plain avatar.
 pub(super) struct Incoming<'a> {
@@ -65,7 +71,13 @@ impl<'a> Incoming<'a> {
         let bytes = reader.take(length)?;
         let mut extras = Extras::NONE;
         extras.is_avatar = mask & AVATAR != 0;
+        extras.parent = (mask & PARENT != 0).then(|| reader.varint().map(ObjectId)).transpose()?;
         Ok(Self { bytes, extras })
+    }
+
+    #[inline]
+    pub fn parent(&self) -> Option<ObjectId> {
+        self.extras.parent
     }
 }
 

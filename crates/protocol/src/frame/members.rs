@@ -8,6 +8,9 @@ use super::{
     extras::Incoming,
 };
 
+/// In place of a rebind's position and carry: an object that has a handle is given whole.
+pub(super) const RESTATEMENT: u32 = 3;
+
 /// One record from the sections before the updates.
 pub(super) enum Move<'a> {
     Drop {
@@ -23,6 +26,12 @@ pub(super) enum Move<'a> {
         data: Option<Incoming<'a>>,
     },
     Enter {
+        handle: Handle,
+        id: ObjectId,
+        state: (Version, Pose),
+        data: Incoming<'a>,
+    },
+    Restate {
         handle: Handle,
         id: ObjectId,
         state: (Version, Pose),
@@ -46,7 +55,11 @@ pub(super) fn read_moves<'a>(
     for _ in 0..reader.varint32()? {
         let (head, handle) = (reader.varint32()?, reader.varint32()?);
         let (position, carry) = (head >> 2, head & 0b11);
-        if carry > Carry::StateAndData as u32 {
+        if head == RESTATEMENT {
+            let (id, state) = (ObjectId(reader.varint()?), reader.state()?);
+            on_move(Move::Restate { handle, id, state, data: Incoming::read(reader)? })?;
+            continue;
+        } else if carry > Carry::StateAndData as u32 {
             return Err("a rebind is of an unknown kind");
         }
         let state = (carry >= Carry::State as u32).then(|| reader.state()).transpose()?;
@@ -59,6 +72,12 @@ pub(super) fn read_moves<'a>(
         on_move(Move::Enter { handle, id, state: reader.state()?, data: Incoming::read(reader)? })?;
     }
     Ok((avatar_version, reader.varint32()?))
+}
+
+/// The parent of each of `ids` or 0, as a `Watch` lists them. It is empty if none has a parent.
+pub(super) fn list_parents(ids: &[u64], parent: impl Fn(ObjectId) -> Option<ObjectId>) -> Vec<u64> {
+    let parents = ids.iter().map(|&id| parent(ObjectId(id)).map_or(0, |it| it.0));
+    Some(Vec::from_iter(parents)).filter(|all| all.iter().any(|&it| it != 0)).unwrap_or_default()
 }
 
 pub(super) const NO_SUCH_HANDLE: Problem = "a leave names a handle that is not in the set";

@@ -2,12 +2,12 @@
 
 use std::collections::hash_map::Entry;
 
-use meridian_world::{HashMap, Object, ObjectId, Version};
+use meridian_world::{Data, HashMap, Land, Object, ObjectId, Pose, Version};
 
 use super::{
     Handle,
-    bytes::{Problem, Reader},
-    members::{Brought, Move, NO_SUCH_HANDLE, read_moves},
+    bytes::{Problem, Reader, read_place},
+    members::{Brought, Move, NO_SUCH_HANDLE, list_parents, read_moves},
     update,
 };
 use crate::Malformed;
@@ -82,7 +82,7 @@ impl Set {
                 self.names.insert(object.id, Name::Handle(handle));
                 if let Some((version, pose)) = state {
                     let data = data.map_or_else(|| object.data.clone(), Into::into);
-                    let sent = Object { id: object.id, version, pose, data };
+                    let sent = assemble(object.id, (version, pose), data);
                     *named = version;
                     if sent != *object {
                         *object = sent;
@@ -95,10 +95,17 @@ impl Set {
                 if self.names.contains_key(&id) {
                     return Err("an object enters that is in the set already");
                 }
-                let object = Object { id, version, pose, data: data.into() };
+                let object = assemble(id, (version, pose), data.into());
                 let member = bind(&mut self.bound, handle, Member { object, named: version })?;
                 self.names.insert(id, Name::Handle(handle));
                 on_event(Event::Enter(&member.object));
+                return Ok(());
+            }
+            Move::Restate { handle, id, state, data } => {
+                let member = self.bound.get_mut(&handle).filter(|it| it.object.id == id);
+                let member = member.ok_or("a frame restates an object that is not in the set")?;
+                *member = Member { object: assemble(id, state, data.into()), named: state.0 };
+                on_event(Event::Update(&member.object));
                 return Ok(());
             }
         };
@@ -128,6 +135,16 @@ impl Set {
         Some(&member.object)
     }
 
+    /// The parents of these objects, as a `Watch` lists them.
+    pub fn parents_of(&self, ids: &[u64]) -> Vec<u64> {
+        list_parents(ids, |id| self.get(id)?.data.parent())
+    }
+
+    /// An object's size, and its place and rotation in the world, if it is in the set.
+    pub fn world_pose(&self, id: ObjectId, land: &Land) -> Option<Pose> {
+        meridian_world::world_pose(self.get(id)?, land, |parent| self.get(parent))
+    }
+
     /// Every object in the set, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &Object> {
         self.bound.values().chain(self.brought.iter()).map(|member| &member.object)
@@ -142,6 +159,13 @@ impl Set {
     pub fn is_empty(&self) -> bool {
         self.names.is_empty()
     }
+}
+
+/// Only its data says whether an object's place was written as an offset.
+#[inline]
+fn assemble(id: ObjectId, (version, pose): (Version, Pose), data: Data) -> Object {
+    let place = read_place(pose.place, data.parent().is_some());
+    Object { id, version, pose: Pose { place, ..pose }, data }
 }
 
 fn bind(

@@ -5,7 +5,7 @@ use meridian_world::{HashMap, ObjectId, Version};
 use super::{
     Handle,
     bytes::{Problem, Reader},
-    members::{Brought, Move, NO_SUCH_HANDLE, read_moves},
+    members::{Brought, Move, NO_SUCH_HANDLE, list_parents, read_moves},
 };
 use crate::Malformed;
 
@@ -20,6 +20,8 @@ pub struct Skimmer {
     /// Each undoes the first binding of its handle that is still there.
     left: Vec<Handle>,
     brought: Brought<Member>,
+    /// Of those that have one, and of some that have left.
+    parents: HashMap<ObjectId, ObjectId>,
     len: usize,
 }
 
@@ -55,6 +57,16 @@ impl Skimmer {
         }
     }
 
+    /// The same set, in which each of these children hangs from its parent.
+    pub fn with_parents(self, parents: impl Iterator<Item = (ObjectId, ObjectId)>) -> Self {
+        Self { parents: parents.collect(), ..self }
+    }
+
+    /// The parents of these objects, as a `Watch` lists them.
+    pub fn parents_of(&self, ids: &[u64]) -> Vec<u64> {
+        list_parents(ids, |id| self.parents.get(&id).copied())
+    }
+
     /// Applies one frame's enters and leaves. After an error the skimmer must not be used again.
     pub fn apply(&mut self, frame: &[u8]) -> Result<Skimmed, Malformed> {
         let mut skimmed = Skimmed::default();
@@ -79,18 +91,35 @@ impl Skimmer {
                 self.left.push(handle);
                 skimmed.leaves += 1;
             }
-            Move::Rebind { position, handle, state, .. } => {
+            Move::Rebind { position, handle, state, data } => {
                 let held = self.brought.take(position)?;
+                data.into_iter().for_each(|data| self.note_parent(held.id, data.parent()));
                 let named = state.map_or(held.named, |(version, _)| version);
                 self.bound.push((handle, Member { named, ..held }));
                 skimmed.updates += u32::from(state.is_some());
             }
-            Move::Enter { handle, id, state: (named, _), .. } => {
+            Move::Enter { handle, id, state: (named, _), data } => {
+                self.note_parent(id, data.parent());
                 self.bound.push((handle, Member { id, named }));
                 skimmed.enters += 1;
             }
+            Move::Restate { handle, id, state: (named, _), data } => {
+                self.note_parent(id, data.parent());
+                self.left.push(handle);
+                self.bound.push((handle, Member { id, named }));
+                skimmed.updates += 1;
+            }
         }
         Ok(())
+    }
+
+    #[inline]
+    fn note_parent(&mut self, id: ObjectId, parent: Option<ObjectId>) {
+        match parent {
+            Some(parent) => _ = self.parents.insert(id, parent),
+            None if self.parents.is_empty() => {}
+            None => _ = self.parents.remove(&id),
+        }
     }
 
     fn match_up(&mut self) -> Result<(), Problem> {
@@ -102,6 +131,10 @@ impl Skimmer {
             let unmatched = leaves.get_mut(handle).filter(|count| **count > 0);
             unmatched.map(|count| *count -= 1).is_none()
         });
+        if self.parents.len() > 2 * self.len {
+            let held = self.bound.iter().map(|(_, member)| member).chain(self.brought.iter());
+            self.parents = held.filter_map(|it| self.parents.remove_entry(&{ it.id })).collect();
+        }
         if expected == Some(self.bound.len()) { Ok(()) } else { Err(NO_SUCH_HANDLE) }
     }
 

@@ -7,7 +7,7 @@ use meridian_world::{Object, Pose, Version};
 
 use super::{
     Handle,
-    bytes::{Pack, Problem, Reader, Short},
+    bytes::{Pack, Problem, Reader, Short, read_place, written_place},
     extras::Incoming,
 };
 
@@ -51,7 +51,10 @@ impl Drift {
     /// The drift of one change, from `old` to this version and pose.
     #[inline]
     pub fn between(old: &Object, version: Version, pose: &Pose) -> Self {
-        let gap = |from: u32, to: u32| u16::try_from(from.abs_diff(to)).unwrap_or(u16::MAX);
+        // An offset wraps round as it passes zero.
+        let gap = |from: u32, to: u32| {
+            u16::try_from(from.wrapping_sub(to).cast_signed().unsigned_abs()).unwrap_or(u16::MAX)
+        };
         let flag = |flag: u8, differs: bool| if differs { flag } else { 0 };
         let (from, to) = (old.pose.place, pose.place);
         let (faced, faces) = (old.pose.rotation, pose.rotation);
@@ -138,6 +141,7 @@ pub(super) fn pack(
     let form = if has_data { WIDE } else { drift.form(handle) };
     let flags = form | drift.fields | if has_data { DATA } else { 0 };
     if form == WIDE {
+        let place = written_place(object);
         packer.fixed(flags, 1);
         packer.varint(handle);
         packer.varint(object.version.0);
@@ -204,11 +208,12 @@ pub(super) fn unpack<'a>(
 #[inline]
 fn unpack_wide(reader: &mut Reader, flags: u8, object: &mut Object) -> Result<(), Problem> {
     object.version = Version(reader.varint()?);
-    let place = &mut object.pose.place;
+    let mut place = written_place(object);
     (place.x, place.y) = (reader.varint32()?, reader.varint32()?);
     if flags & Z != 0 {
         place.z = reader.varint32()?;
     }
+    object.pose.place = read_place(place, object.data.parent().is_some());
     Ok(())
 }
 

@@ -7,6 +7,7 @@ use super::{
     Drift, Handle, Record,
     bytes::{Pack, Packer},
     extras::Outgoing,
+    members::RESTATEMENT,
     update,
 };
 use crate::Features;
@@ -65,15 +66,28 @@ impl<'a> Writer<'a> {
     }
 
     /// Objects that stay from the earlier view.
-    pub fn rebinds<'o>(mut self, rebinds: impl ExactSizeIterator<Item = Rebind<'o>>) -> Self {
-        self.varint(rebinds.len() as u64);
+    pub fn rebinds<'o>(self, rebinds: impl ExactSizeIterator<Item = Rebind<'o>>) -> Self {
+        self.rebinds_and_restatements(rebinds, std::iter::empty())
+    }
+
+    /// The same section, with the objects in the set that have another parent than before.
+    pub fn rebinds_and_restatements<'o>(
+        mut self,
+        rebinds: impl ExactSizeIterator<Item = Rebind<'o>>,
+        restated: impl ExactSizeIterator<Item = (Handle, &'o Object)>,
+    ) -> Self {
+        self.varint((rebinds.len() + restated.len()) as u64);
+        for (handle, object) in restated {
+            self.varint(RESTATEMENT.into());
+            self.whole(handle, object);
+        }
         for Rebind { position, handle, object, carry } in rebinds {
             let data = (carry == Carry::StateAndData).then(|| self.data(object));
             Packer::append(self.out, data, |packer| {
                 packer.varint(u64::from(position) << 2 | carry as u64);
                 packer.varint(handle);
                 if carry != Carry::Nothing {
-                    packer.state(object.version, &object.pose);
+                    packer.state(object);
                 }
             });
         }
@@ -87,14 +101,19 @@ impl<'a> Writer<'a> {
     ) -> Self {
         self.varint(enters.len() as u64);
         for (handle, object) in enters {
-            let data = self.data(object);
-            Packer::append(self.out, Some(data), |packer| {
-                packer.varint(handle);
-                packer.varint(object.id.0);
-                packer.state(object.version, &object.pose);
-            });
+            self.whole(handle, object);
         }
         self
+    }
+
+    #[inline(always)]
+    fn whole(&mut self, handle: Handle, object: &Object) {
+        let data = self.data(object);
+        Packer::append(self.out, Some(data), |packer| {
+            packer.varint(handle);
+            packer.varint(object.id.0);
+            packer.state(object);
+        });
     }
 
     /// Starts the last section. Exactly `count` updates must follow, by `shared` and `update`.

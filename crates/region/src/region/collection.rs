@@ -17,12 +17,14 @@ impl Region {
         records.retain(|_, record| {
             let is_spent = record.forget_before(horizon.stamp(), *stamp);
             if is_spent {
-                horizon.cover(record.version);
+                horizon.cover(record.progress());
             }
             !is_spent
         });
         records.shrink_to(2 * records.len());
         self.whereabouts.shrink();
+        let strays = std::mem::take(&mut self.strays).into_iter();
+        self.strays = strays.filter(|&(_, id)| self.former_of(id).is_some()).collect();
     }
 
     /// How many records it has, and pointers to records that are elsewhere.

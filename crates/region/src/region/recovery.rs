@@ -1,7 +1,5 @@
 //! A region's steps in a [census](crate::census).
 
-use std::collections::BTreeMap;
-
 use meridian_world::{ObjectId, RegionId};
 
 use super::{Region, Unsettled};
@@ -9,6 +7,7 @@ use crate::{
     Affected, Contents, Effects, Shipment,
     census::{Doubtful, News},
     handoff::{Handoff, Inbox, Outbox},
+    record::Record,
     whereabouts::Hint,
 };
 
@@ -41,12 +40,11 @@ impl Region {
         self.horizon.cover(self.census.version_floor());
         self.inbox = Inbox::starting_at(epoch);
         self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.id);
-        let mut doubtful = std::mem::replace(&mut self.outbox, Outbox::starting_at(epoch)).unpack();
+        let mut doubtful =
+            std::mem::replace(&mut self.outbox, Outbox::starting_at(epoch)).unpack(&self.land);
         if has_lost_its_past {
             doubtful.iter_mut().for_each(|(_, it)| it.is_from_old_copy = true);
-            // Replicas' tables differ in order, and their outboxes must not.
-            let records = BTreeMap::from_iter(self.records.drain()).into_iter();
-            doubtful.extend(records.map(|(id, record)| {
+            doubtful.extend(self.take_all_records().into_iter().map(|(id, record)| {
                 (id, Doubtful { record: Box::new(record), is_from_old_copy: true })
             }));
         }
@@ -62,11 +60,24 @@ impl Region {
         }
     }
 
+    /// Empties the table, and takes its groups apart.
+    fn take_all_records(&mut self) -> Vec<(ObjectId, Record)> {
+        let roots = self.records.iter().filter(|(_, it)| it.is_root()).map(|(id, _)| *id);
+        let mut records = Vec::with_capacity(self.records.len());
+        for root in Vec::from_iter(roots) {
+            records.extend(self.take_group(root).dissolve(&self.land));
+        }
+        records.extend(self.records.drain());
+        // Replicas' tables differ in order, and their outboxes must not.
+        records.sort_unstable_by_key(|(id, _)| *id);
+        records
+    }
+
     /// Tells every home which of its records are here, and that this is all.
     fn claim_records(&mut self) {
         let mut claims = vec![Vec::new(); self.land.region_count()];
         for (&id, record) in &self.records {
-            let hint = Hint { region: self.id, version: record.version };
+            let hint = Hint { region: self.id, version: record.progress() };
             claims[self.land.home_of(id).index()].push((id, hint));
         }
         for (home, mut claims) in self.land.regions().zip(claims).filter(|it| it.0 != self.id) {
@@ -89,6 +100,7 @@ impl Region {
         for (id, record) in self.census.end(unclaimed, is_held) {
             self.records.insert(id, record);
             self.settle(Unsettled { id, before: None, sets_data: true }, effects);
+            self.reunite(id, effects);
         }
         effects.census_ended(self.census.affected());
     }

@@ -62,6 +62,7 @@ impl Region {
             &(&self.outbox, &self.inbox, &self.whereabouts, &self.horizon, &self.census),
             &mut snapshot,
         );
+        append(&self.strays, &mut snapshot);
         snapshot
     }
 

@@ -76,6 +76,7 @@ pub fn change(sequence: u64, edit: Edit) -> Operation {
         as_avatar,
         pace: None,
         is_over_limit: false,
+        group: None,
     }
 }
 

@@ -223,7 +223,12 @@ fn claiming_to_hold_an_unseen_object_is_like_claiming_one_that_never_was() {
             let mut liar = cluster.connect();
             liar.greet(wire::Hello { ticket: ada.ticket.clone(), ..player(ADA) });
             let (floor, held_versions) = (floor.clone(), vec![1; held_ids.len()]);
-            liar.say(Kind::Watch(wire::Watch { floor, held_ids, held_versions }));
+            liar.say(Kind::Watch(wire::Watch {
+                floor,
+                held_ids,
+                held_versions,
+                held_parents: Vec::new(),
+            }));
             closes.push(liar.expect(|notice| notice.close));
             assert!(liar.frames.is_empty());
         }

@@ -156,7 +156,7 @@ impl Client {
     /// What a Watch on the next connection should say.
     pub fn watch(&mut self) -> wire::Watch {
         let (held_ids, held_versions) = self.set.renumber();
-        wire::Watch { floor: self.floor.clone(), held_ids, held_versions }
+        wire::Watch { floor: self.floor.clone(), held_ids, held_versions, held_parents: Vec::new() }
     }
 
     /// Reads until the set holds exactly these objects.

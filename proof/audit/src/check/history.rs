@@ -159,7 +159,7 @@ impl History {
         let (change, before) = (&submission.question, self.latest());
         let previous = &self.versions[before as usize].content;
         let content = match (change.verb(), previous) {
-            (Verb::Delete, _) => Content::Absent,
+            (Verb::Delete | Verb::DeleteWithChildren, _) => Content::Absent,
             (Verb::Create | Verb::Login, _) => {
                 Content::Live(State::default().after(change, before + 1))
             }

@@ -27,7 +27,7 @@ impl Lie {
 
     /// Falsifies a Watch that holds something, and leaves it well formed.
     pub fn tell(self, watch: &mut Watch) {
-        let Watch { floor, held_ids, held_versions } = watch;
+        let Watch { floor, held_ids, held_versions, .. } = watch;
         let stranger = (1..MAX_ID).find(|id| !held_ids.contains(id)).unwrap_or(MAX_ID);
         if matches!(self, Self::OneFewer | Self::OneReplaced) {
             held_ids.remove(0);

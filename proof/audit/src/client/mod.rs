@@ -217,7 +217,12 @@ impl Session {
         if self.is_viewer() {
             let held_ids = self.sight.ids();
             let held_versions = held_ids.iter().map(|id| self.sight.set[id].version).collect();
-            let mut watch = Watch { floor: self.floor.clone(), held_ids, held_versions };
+            let mut watch = Watch {
+                floor: self.floor.clone(),
+                held_ids,
+                held_versions,
+                held_parents: Vec::new(),
+            };
             if let Some(lie) = self.lie {
                 lie.tell(&mut watch);
             }

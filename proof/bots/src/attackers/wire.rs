@@ -100,7 +100,7 @@ impl Connection {
     pub fn true_watch(&self) -> Option<wire::Watch> {
         let (floor, mut set) = self.seen.clone().filter(|(floor, _)| !floor.is_empty())?;
         let (held_ids, held_versions) = set.renumber();
-        Some(wire::Watch { floor, held_ids, held_versions })
+        Some(wire::Watch { floor, held_ids, held_versions, held_parents: Vec::new() })
     }
 
     /// Whether it may submit, and has fewer than `most` changes unanswered.
@@ -202,7 +202,7 @@ impl Connection {
             Claim::Watch(watch) => watch,
             Claim::MadeUp { count, floor } => {
                 let (held_ids, held_versions) = ((1..=count as u64).collect(), vec![1; count]);
-                wire::Watch { floor, held_ids, held_versions }
+                wire::Watch { floor, held_ids, held_versions, held_parents: Vec::new() }
             }
         };
         self.say(Kind::Watch(watch));

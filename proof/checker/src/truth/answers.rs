@@ -144,6 +144,10 @@ impl Judge<'_> {
             Refusal::BadId | Refusal::OffLand | Refusal::BadSize | Refusal::DataTooLong => {
                 flaws(self.track.id, change, &self.terms.run.world.land).any(|flaw| flaw == refusal)
             }
+            Refusal::UnknownParent
+            | Refusal::WrongParent
+            | Refusal::Cycle
+            | Refusal::GroupTooLarge => false,
             Refusal::Forgotten if change.answered - change.scheduled < RETRY_LIMIT => false,
             Refusal::Unavailable | Refusal::Forbidden | Refusal::OverLimit | Refusal::Forgotten => {
                 let trouble = change.answered..change.answered;

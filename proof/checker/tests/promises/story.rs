@@ -116,7 +116,7 @@ impl Story {
                 patch.apply_to_data(&mut old.data).unwrap();
                 Object { version, pose: patch.applied_to(old.pose), ..old }
             }),
-            Edit::Delete => None,
+            Edit::Delete | Edit::DeleteWithChildren => None,
         };
         versions.push((at_ms, object));
         version

@@ -76,7 +76,8 @@ impl Simulation<'_> {
             let home = self.scenario.world.land.home_of(id);
             let next = |at: &RegionId| Some(regions.get(at)?.trail(id)?.0);
             let end = std::iter::successors(Some(home), next).take(regions.len() + 1).last();
-            let holder = regions.values().find_map(|it| Some((it.id(), it.find_owned(id)?)));
+            let holder =
+                regions.values().find_map(|it| Some((it.id(), it.owned().find(|it| it.id == id)?)));
             if end != Some(holder.map_or(home, |(region, _)| region))
                 || (holder.is_none() && next(&home).is_some())
             {
