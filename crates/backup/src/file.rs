@@ -137,9 +137,10 @@ impl Line {
         let rotation = Rotation { yaw, pitch, roll };
         let pose = Pose { place: Place::new(x, y, z), size_mm, rotation };
         let data = BASE64_STANDARD.decode(self.data).map_err(|_| "the data isn't base64")?;
-        let object = Object { id, version, pose, data: data[..].into() };
+        let mut object = Object { id, version, pose, data: data[..].into() };
         let create = Change { id, edit: Edit::Create(pose, object.data.clone()), expected: None };
         create.validate(land).map_err(|refusal| refusal.to_string())?;
+        object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
         Ok(Item { object, is_avatar: self.avatar })
     }
 }
