@@ -107,6 +107,17 @@ fn the_last_of_two_changes_in_one_entry_counts() {
 }
 
 #[test]
+fn a_stamp_that_is_awaited_everywhere_is_asked_of_the_regions_that_lag_and_have_objects() {
+    let mut stage = Stage::new();
+    stage.tell(0, page(0, 5, Changes, &[present(7, 1)]));
+    stage.tell(1, page(1, 20, Changes, &[present(8, 1)]));
+    assert!(!stage.mirror.has_awaited_stamps());
+    stage.mirror.await_stamp_everywhere(Stamp(10));
+    assert!(stage.mirror.has_awaited_stamps());
+    assert_eq!(stage.questions_at(1), [(0, 10)]);
+}
+
+#[test]
 fn a_deposed_owner_is_not_listened_to() {
     let mut stage = Stage::new();
     stage.mirror.drain_new_owners().for_each(drop);
