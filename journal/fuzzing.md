@@ -13,7 +13,7 @@ server with a bug could have ended a region for good.
 ## Options
 
 **The fuzzer.** libFuzzer would bring coverage guidance, but it needs a public entry to each decoder
-and a separate instrumented build, and it does best on targets with no state. It was not tried.
+and a separate instrumented build, and it does best on targets with no state. It was not tried at first.
 Instead `proof/fuzz` mutates valid inputs by their grammar, and each target is an ordinary test beside
 its decoder. Three targets take their inputs from two real servers and two real sessions, which run
 on after each mutant. To show that mutants get past the first checks, each run prints the share that
@@ -49,6 +49,12 @@ The fuzzer also found:
   missed it, and a second found it, so ten million is no proof.
 
 No mutant of a client's bytes broke anything. Stamps and versions now saturate too, as a precaution.
+
+## Coverage guidance
+
+It was added later, for the fifteen targets that keep no state. cargo-fuzz would need a program and a public entry for each. Instead `scripts/fuzz --guided`
+builds the same tests with the flags of `cargo fuzz --sanitizer none`, and each test calls libFuzzer itself. It found that a client accepted a Welcome whose land
+was empty or too large, on which other methods panic (31cdd5c). With `FUZZ_SECONDS=30` at 76ccffc, each target ran 0.8 to 4.9 million inputs, 30 million in all, and none failed.
 
 ## Wrong guesses
 
