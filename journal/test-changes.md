@@ -54,19 +54,19 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | 9522631 | The body of the main test in `feed/tests/order.rs` became `play`, with a hook before each exchange | To play the same seeds with a mirror that gives up on stalled servers | Stands, and covers more. The old test's hook does nothing, and its seeds, ticks, rounds, order of steps and assertions are the same. Three tests are new |
 | a1ac1f0 | A stored state is dated by the earliest unanswered change that could have made it | A false `wrong_state` (seed 13322418) | **Too wide**, by a little. The alarm was false, and only the test of "shown before it was written" changes. But if the stored version needs *both* of two like changes, scheduled at 5.0 and 5.5 s, a viewer may now be sent it at 5.0 s. The old checker caught that story in one order of the two sessions, and the new one in neither. Both miss it before the last version, as in ad4c84a. Dating each story by the latest of its changes catches all four, and passes the fixed seeds |
 | 03eb800 | That narrowing: a viewer may be sent a version only once every change behind it was scheduled | The verdict above | Stricter on the whole, but **not in every case**. On 6,000 random stories of three writers, judged by brute force, false alarms went from 81 before a1ac1f0 to none, and missed violations from 199 to 17. Two of the 17 are new. They need several unanswered changes with the same result, and an earlier sighting that rules out the first: sightings never narrow the checker's guesses. That is still open |
-| "Both checkers let a creation skip versions" | An id's first creation may start at any version, and a later one may skip versions ten minutes or more after the id's last change | Records of deleted ids are now [collected](retries.md), and the home then starts any id that it doesn't know above all that it has forgotten | Awaits a second reader. In runs of under ten minutes, the one new thing allowed is an acknowledged first creation above version 1 |
-| "Both checkers take FORGOTTEN within the retry limit for a violation" | A fault no longer excuses `FORGOTTEN`, nor may it follow another answer, within ten minutes | It had reached objects with one writer, and no test minded | Awaits a second reader. It only forbids more |
-| "The checker holds every leave to have a cause, whatever fails" | `flicker` is a new promise that nothing excuses. An update to the version held breaks `order`. A leave that only a scheduled deletion explains raises the floor in a fault too | The promises now say so ([distance](distance.md)) | Awaits a second reader. It only adds violations. Four stories now expect one more broken promise |
-| "The audit again fails the drop of an object that has just come into sight" | cbf2eb6 is undone | It had weakened a check that was failing for a real bug | Awaits a second reader |
-| "The audit fails any leave without a cause, whatever fails" | The audit's `Flicker` is never excused, nor spared for a session whose avatar was taken over (fab3091). `Dropped` is gone. An update to the version held breaks `Order` | Every drop that `Dropped` failed is a `Flicker`, and so are those that it spared | Awaits a second reader. All of `Dropped`'s stories in a fault are kept, and each must now fail |
-| "The audit speaks version 2, and checks connections, transfers and false Watches" | The client follows version 2, and a quarter of the viewers ignore transfers. `Protocol`, `FalseWatch` and `Disconnected` are new results. One more viewer sends false Watches, and `BAD_TICKET` is deserved by it alone. Silence is counted straight through a transfer | Version 1 is gone | Awaits a second reader. No limit, fault or seed changed. Every story is kept, with `renumber` in place of a Watch |
-| "The audit lets a rebind repeat the version held" | A rebind whose state has the version held no longer breaks `Order`. Its state must still be exact and visible. An update to the version held, and a rebind to an older one, still fail | [frames.md](../docs/frames.md#layout) says that such a rebind is no event, and the promise `stream` lets a restated set repeat held versions. Version 2 sends them when a view's server has died (seed 2834894191) | Awaits a second reader. It allows something that the audit failed before |
-| "The audit can have its viewers keep their connections" | With `--keep-connections`, viewers don't reconnect every 20 s or so. It is off by default | With `--links internet`, 1,413 of 1,482 missed deadlines came within 600 ms of the witness's own reconnection or login (seed 1706040658). A reconnection costs a round trip whatever the server does, and those misses hide the others | Awaits a second reader. It adds a lighter run, and replaces none |
-| "The TypeScript SDK's tests follow version 2" | The stories with played servers follow the new handshake. That of a redirect to a server that has just failed is now about any dialling of it, and the two of a busy server are one. In the failover on a real cluster, the lines that run the checker became a function, and the yaw wraps at a whole turn | A server now greets first, and never answers a Hello with a Redirect. A longer test shares the walkers and the checker | Awaits a second reader. The failover's walkers, steps, timing and assertions are the same, and its 130 steps never reach a whole turn |
-| "Port the logic crates' tests to sessions and views" | See [the list below](#the-tests-that-changed-with-protocol-version-2) | The mechanisms that they tested were replaced | Awaits a second reader |
-| "The client's stories follow version 2, and tokens are renewed only in place" | Three stories are replaced. A client no longer refuses a Redirect to a server that has just failed, nor counts detours. After `BUSY` it still dials nobody until the pause is over, and then three servers instead of the same one. A slow attempt gets a rival after 1 s, and not 0.5 s | A Hello is never redirected now, any server can hold the session, and three are dialled from the start | Awaits a second reader |
-| "The tests of real servers speak version 2" | A Watch with made-up ids used to be served, and the tests checked that the answer gave nothing away. Now it must be closed with no frame, in the same words whether the ids exist or not. The Watch of 100,000 objects lists a true set. A player's Watch of 60,000 made-up ids must get as far as the check of its floor. The tests that kill or pause a viewer's server first put its connection and its view on the same one, and two new ones fail each alone | A floor is now signed for one set, and the connection and the view may be on different servers | Awaits a second reader. No timing or limit changed |
-| "The attackers speak version 2, and have five attacks on what is new in it" | The ten attacks keep their rates. `false_hellos` has no detours to claim. `long_watches` brings a true floor, and is closed once its list has been checked against it | The Hello lost its `detours`, and a false set is no longer served | Awaits a second reader |
+| "Both checkers let a creation skip versions" | An id's first creation may start at any version, and a later one may skip versions ten minutes or more after the id's last change | Records of deleted ids are now [collected](retries.md), and the home then starts any id that it doesn't know above all that it has forgotten | **Too wide.** A first login that was made twice is acknowledged at version 2, and that passed in every run, though nothing is collected in a world's first ten minutes. [Now narrowed](#the-second-reading). The rule for later creations stands |
+| "Both checkers take FORGOTTEN within the retry limit for a violation" | A fault no longer excuses `FORGOTTEN`, nor may it follow another answer, within ten minutes | It had reached objects with one writer, and no test minded | Stands, and is stricter. It didn't reach runs with a forced recovery, and now does |
+| "The checker holds every leave to have a cause, whatever fails" | `flicker` is a new promise that nothing excuses. An update to the version held breaks `order`. A leave that only a scheduled deletion explains raises the floor in a fault too | The promises now say so ([distance](distance.md)) | Stands, and is stricter. A cause must be no older than the version held, already written, and judged from the frame's own avatar version. It didn't reach runs with a forced recovery, and now does |
+| "The audit again fails the drop of an object that has just come into sight" | cbf2eb6 is undone | It had weakened a check that was failing for a real bug | Stands. The story that cbf2eb6 made pass must now fail, in a fault too |
+| "The audit fails any leave without a cause, whatever fails" | The audit's `Flicker` is never excused, nor spared for a session whose avatar was taken over (fab3091). `Dropped` is gone. An update to the version held breaks `Order` | Every drop that `Dropped` failed is a `Flicker`, and so are those that it spared | Stands, and is stricter. All of `Dropped`'s stories in a fault are kept, and each must now fail |
+| "The audit speaks version 2, and checks connections, transfers and false Watches" | The client follows version 2, and a quarter of the viewers ignore transfers. `Protocol`, `FalseWatch` and `Disconnected` are new results. One more viewer sends false Watches, and `BAD_TICKET` is deserved by it alone. Silence is counted straight through a transfer | Version 1 is gone | Stands. No limit, fault or seed changed, and every story is kept. A drain no longer excuses lateness, which is stricter |
+| "The audit lets a rebind repeat the version held" | A rebind whose state has the version held no longer breaks `Order`. Its state must still be exact and visible. An update to the version held, and a rebind to an older one, still fail | [frames.md](../docs/frames.md#layout) says that such a rebind is no event, and the promise `stream` lets a restated set repeat held versions. Version 2 sends them when a view's server has died (seed 2834894191) | Stands. A rebind comes only after `renumber`, which is the mark that `stream` asks for. An altered or older state still fails |
+| "The audit can have its viewers keep their connections" | With `--keep-connections`, viewers don't reconnect every 20 s or so. It is off by default | With `--links internet`, 1,413 of 1,482 missed deadlines came within 600 ms of the witness's own reconnection or login (seed 1706040658). A reconnection costs a round trip whatever the server does, and those misses hide the others | Stands, since it is off by default. A run that uses it says nothing about reconnections, and must say that it was used |
+| "The TypeScript SDK's tests follow version 2" | The stories with played servers follow the new handshake. That of a redirect to a server that has just failed is now about any dialling of it, and the two of a busy server are one. In the failover on a real cluster, the lines that run the checker became a function, and the yaw wraps at a whole turn | A server now greets first, and never answers a Hello with a Redirect. A longer test shares the walkers and the checker | Stands. The failover's walkers, steps, timing and assertions are the same |
+| "Port the logic crates' tests to sessions and views" | See [the list below](#the-tests-that-changed-with-protocol-version-2) | The mechanisms that they tested were replaced | Stands. See [below](#the-tests-that-changed-with-protocol-version-2) |
+| "The client's stories follow version 2, and tokens are renewed only in place" | Three stories are replaced. A client no longer refuses a Redirect to a server that has just failed, nor counts detours. After `BUSY` it still dials nobody until the pause is over, and then three servers instead of the same one. A slow attempt gets a rival after 1 s, and not 0.5 s | A Hello is never redirected now, any server can hold the session, and three are dialled from the start | Stands. Every other story has a successor, and these three tested rules that the protocol no longer has |
+| "The tests of real servers speak version 2" | A Watch with made-up ids used to be served, and the tests checked that the answer gave nothing away. Now it must be closed with no frame, in the same words whether the ids exist or not. The Watch of 100,000 objects lists a true set. A player's Watch of 60,000 made-up ids must get as far as the check of its floor. The tests that kill or pause a viewer's server first put its connection and its view on the same one, and two new ones fail each alone | A floor is now signed for one set, and the connection and the view may be on different servers | Stands. The two old failures are played as before, and a false Watch must now get no frame at all |
+| "The attackers speak version 2, and have five attacks on what is new in it" | The ten attacks keep their rates. `false_hellos` has no detours to claim. `long_watches` brings a true floor, and is closed once its list has been checked against it | The Hello lost its `detours`, and a false set is no longer served | Stands. But the figures in [hostile-players.md](hostile-players.md) were taken with the ten attacks of version 1 |
 
 No other seed was taken from a list, and no other limit, timing or workload was changed. Two replication
 stories were corrected before their first commit, so there was nothing to compare.
@@ -97,14 +97,18 @@ later versions. In that one, a viewer would be sent an older version after a new
 
 The test now asks that the version's lower 32 bits be the old version, that the upper ones have leapt, and that the pose be that of the old version. So it still fails
 if a single change is lost. Its faults, timing and workload are the same. The commit is 1707ba5.
-**A second reader has yet to check it.**
+
+**Second reader: it stands.** `order` is promised through a forced recovery, and the test now checks the pose too. But bd1eaf0 also let the simulator's checker
+accept a leapt version whatever its place, and that was [too wide](#the-second-reading).
 
 ## A distant login that takes an avatar over
 
 The promise says that a distant login counts as scheduled three round trips late. The checker moved the login's own deadline, but it still started the 500 ms
 of a grazing miss from the script's time. So while a client 200 ms away was connecting, and the old session's last moves were rightly shown, it reported `late` or `leaked`
 (simulator seeds 1000170, 1000462 and 1008149 with `--links internet`). Now those 500 ms start at the login's own deadline. Nothing changes for a client with no round trip, and a miss past
-that deadline is still reported at once. The commit is "The checker starts a grazing miss no sooner than a distant login's deadline". **A second reader has yet to check it.**
+that deadline is still reported at once. The commit is "The checker starts a grazing miss no sooner than a distant login's deadline".
+
+**Second reader: it stands.** Until a login counts as scheduled it is not the truth, so no miss of it can have begun. Its story fails a millisecond after the deadline.
 
 ## A slow answer to a distant client is not always a pause
 
@@ -114,7 +118,11 @@ only a fault makes one that slow. A client 120 ms away gets its answers in 205 m
 The same answers come in runs with no fault.
 
 Now an answer is slow one round trip later. Nothing changes for a client with no round trip, which includes every service, nor for sets and versions, nor for any violation.
-The commit is "The checker counts a distant client's answer as a pause one round trip later". **A second reader has yet to check it.**
+The commit is "The checker counts a distant client's answer as a pause one round trip later".
+
+**Second reader: it stands, but it changes a published figure,** and it was made after a run had missed its goal. The promises define a pause as the time until writes are
+acknowledged again, and give an answer no 250 ms. A real stall is measured as before, since its changes are answered far later than that: an answer that takes 3.2 s is still
+a pause of 3,200 ms, and a story now says so. What is no longer counted is an answer of 250 to 370 ms to a client 120 ms away.
 
 ## The tests that changed with protocol version 2
 
@@ -136,6 +144,16 @@ Every test of `view`, `feed`, `balancer`, `node` and the simulator that is not l
 | `node`: the fuzzers | Their story has 60 turns, not 35 | The player's connection follows its view after half a second |
 | simulator: `a_known_failure_breaks_no_other_promise` | Deleted. Seed 13701079 is among those that must pass | It is fixed |
 
+**Second reader: these stand.** The two deleted tests of `feed` and `node` tested mechanisms that are gone. The names of all tests at 50ae1f8 were compared with those now,
+which showed five more changes that nobody had listed. They stand too.
+
+| test | what became of it |
+| --- | --- |
+| `viewers_move_only_after_their_next_server_…` and `a_server_that_wakes_from_a_long_pause_rests_…` | `balancer` has both. The first now waits for the mirror itself, and not for a time |
+| `a_clock_that_jumps_makes_old_retries_fail_rather_than_repeat` | A jump now brings no collection forward, and a retry past the limit is `FORGOTTEN`. `region/tests/stories.rs` has both |
+| `a_rush_of_writers_costs_bounded_memory` | Only players' receipts are bounded by number now. Services' are bounded by the retry limit, since each is owed a true answer |
+| `a_token_with_seconds_to_live_is_not_renewed_over_and_over` (19df97c) | Servers no longer ask for a renewal |
+
 ## A draining server sends a transfer
 
 A viewer that must leave a draining server is now sent a transfer that is marked `leaving`, so that its frames have no gap ([aimed-faults.md](aimed-faults.md)).
@@ -143,7 +161,26 @@ A viewer that must leave a draining server is now sent a transfer that is marked
 - The test against HAProxy asserted that no player is ever sent a transfer. It now allows one that has `leaving`, and no other.
 - The audit's `Disconnected` counted a Redirect without a transfer. It now also counts one with `leaving`, so that the new kind has no more excuses than the one that it replaces.
 
-**A second reader has yet to check it.**
+**Second reader: both stand.** Behind one address, only a server that is leaving may send a client away, as before.
+
+## The second reading
+
+This reader wrote none of the code or tests since 50ae1f8, and went through every change to a checker or an existing test up to 7f5b59c. The verdicts are above.
+The longer deadlines for distant clients (bd1a079, 09605d7) follow the promises, and each has a story that passes on the deadline and fails a millisecond later.
+With no round trip, nothing changed. Four things were looser than the promises allow, and are now narrowed. The first three have stories that the checker before got wrong.
+
+| what was too wide | now |
+| --- | --- |
+| Any first creation could start above version 1 | Not in the first ten minutes of a world that the bench, the simulator or the audit has just created (76ccffc) |
+| A run with a forced recovery, which is 28% of the seeds from 100,000,000 on, was not checked for `flicker`, `stream` or `replayed`, for an update to the version held, for objects out of sight, or for `FORGOTTEN`. A restored object could be anywhere. The promises exempt only earlier changes from `lost` | All are checked (f3339e3). With no chain of versions, a frame fails if it is wrong for every place and size that the writers can have given |
+| A crowded viewer more than 120 ms away got both halves of its excess for an object that came among its nearest, even if it had not moved itself. That is 40 ms at 200 | It gets the pair's usual deadline (62c2c2d) |
+| After a forced recovery, the simulator stopped checking that a read is no older than what was acknowledged | It checks that always, since restored versions leap (f3339e3) |
+
+The system passes with all four: the fixed seeds, `simulate 100500000 --count 1500`, and with `--links internet`, `100600000 --count 1000` and `100700000 --count 3000`.
+Seed 100501420 failed the new check at first, wrongly. A change was shown, lost in the recovery, and refused when it was resent, and the checker took it for one that was never made.
+
+These gaps stay, in runs with a forced recovery. No deadline is judged. A state's rotation and data are compared only between witnesses and with the stored world.
+An avatar may always be taken to have expired. And such a run ends 10 s later than others, for which time a viewer whose avatar was lost may keep its set.
 
 ## Wrong guesses
 
