@@ -93,6 +93,14 @@ pub struct ToFront {
     pub news: News,
 }
 
+impl ToFront {
+    /// If this is a delivery of a feed: its publisher, and the size of its events.
+    pub fn feed_bytes(&self) -> Option<(ServerId, usize)> {
+        let News::Message(from, _, ForFront::Feed(delivery)) = &self.news else { return None };
+        Some((*from, delivery.bytes()))
+    }
+}
+
 #[derive(Debug)]
 pub enum News {
     /// With its sender, and the sender's clock when it left.

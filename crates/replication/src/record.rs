@@ -51,6 +51,12 @@ impl Write {
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
+
+    /// How much of that is the regions' own commands and snapshots.
+    pub fn data_bytes(&self) -> usize {
+        let overhead = |record: &Record| size_of::<Record>() + size_of_val(&record.entries[..]);
+        self.size_bytes - self.records.iter().map(overhead).sum::<usize>()
+    }
 }
 
 /// What a server knows of a region besides its log. There is no vote here: it dies with the id.

@@ -48,6 +48,8 @@ pub struct ViewCounters {
     pub holdbacks: u64,
     /// Objects read by id, since no feed could account for them.
     pub lookups: u64,
+    /// Times that a view had its turn to write a frame, whether or not it had news.
+    pub turns: u64,
     /// Bytes of frames written.
     pub frame_bytes: u64,
     /// Those of them that were for sessions on other servers.
@@ -241,6 +243,7 @@ impl ViewServer {
                 }
             }
         }
+        self.counters.turns += due.len() as u64;
         let written = self.writer.write(state, &mut due, effort, workers);
         drop(due);
         for (session, header, frame) in written.relayed {

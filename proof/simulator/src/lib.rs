@@ -63,6 +63,8 @@ impl Scenario {
         if let (Some(_), Some(report)) = (&verdict.recovered, &verdict.report) {
             verdict.coverage.insert("recovered: changes accepted afterwards", report.timed_changes);
         }
+        let long_pause = verdict.report.as_ref().and_then(|report| report.overload.complaint());
+        verdict.complaints.extend(long_pause);
         let untraced = verdict.report.as_ref().map_or(0, |report| report.untraced_objects);
         verdict.coverage.insert("objects that the checker could not trace", untraced);
         verdict

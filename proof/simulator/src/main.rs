@@ -13,6 +13,7 @@ use std::{
 
 use clap::Parser;
 use indicatif::ProgressBar;
+use meridian_checker::Scope;
 use meridian_simulator::{Bug, Links, Scenario, Verdict};
 use tracing_subscriber::EnvFilter;
 
@@ -34,6 +35,9 @@ struct Args {
     /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     links: Links,
+    /// Charge virtual time for work, and draw overload and slow machines as the faults.
+    #[arg(long)]
+    overload: bool,
     /// Make the servers make this mistake. Needs `--features planted-bugs`.
     #[arg(long)]
     bug: Option<Bug>,
@@ -56,7 +60,8 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn scenario(seed: u64, args: &Args) -> Scenario {
-    let mut scenario = Scenario::new(seed);
+    let mut scenario =
+        if args.overload { Scenario::with_overload(seed) } else { Scenario::new(seed) };
     (scenario.bug, scenario.links) = (args.bug, args.links);
     scenario
 }
@@ -100,7 +105,8 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
     });
     bar.finish_and_clear();
 
-    let Totals { failed, changes, paths, broken, mut pauses } = totals.into_inner()?;
+    let Totals { failed, changes, paths, broken, pauses, recoveries, near_pauses } =
+        totals.into_inner()?;
     println!("\n{:45} {:>12} {:>10}", "path", "times", "in runs");
     paths.iter().for_each(|(path, (times, runs))| println!("{path:45} {times:12} {runs:10}"));
     if !broken.is_empty() {
@@ -108,17 +114,22 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
         broken.iter().for_each(|(key, (times, runs))| println!("{key:45} {times:12} {runs:10}"));
     }
     println!("\n{count} seeds and {changes} changes in {:.0?}.", began.elapsed());
-    pauses.sort_unstable();
-    if let Some((longest_ms, _)) = pauses.last() {
-        let worst: Vec<u64> = pauses.iter().rev().take(10).map(|(_, seed)| *seed).collect();
-        let [median_ms, p99_ms] = [50, 99].map(|percent| pauses[pauses.len() * percent / 100].0);
-        println!(
-            "Pauses after one machine's failure: median {median_ms} ms, p99 {p99_ms} ms, longest {longest_ms} ms."
-        );
-        println!("The longest were in seeds {worst:?}.");
-    }
+    print_spread("Pauses after one machine's failure", pauses);
+    print_spread("Recoveries from overload", recoveries);
+    print_spread("Pauses of near objects during overload", near_pauses);
     anyhow::ensure!(failed == 0, "{failed} seeds failed; run one by itself to see why");
     Ok(())
+}
+
+/// Sums up lengths of time in milliseconds, each with its seed.
+fn print_spread(what: &str, mut times: Vec<(u64, u64)>) {
+    times.sort_unstable();
+    if let Some((longest_ms, _)) = times.last() {
+        let worst: Vec<u64> = times.iter().rev().take(10).map(|(_, seed)| *seed).collect();
+        let [median_ms, p99_ms] = [50, 99].map(|percent| times[times.len() * percent / 100].0);
+        println!("{what}: median {median_ms} ms, p99 {p99_ms} ms, longest {longest_ms} ms.");
+        println!("The longest were in seeds {worst:?}.");
+    }
 }
 
 #[derive(Default)]
@@ -127,6 +138,9 @@ struct Totals {
     changes: u64,
     /// Each run's longest pause in milliseconds, and its seed, where machines failed one at a time.
     pauses: Vec<(u64, u64)>,
+    /// The same for each run with an overload: its recovery, and its near objects' longest pause.
+    recoveries: Vec<(u64, u64)>,
+    near_pauses: Vec<(u64, u64)>,
     /// How often each path was taken, and in how many runs.
     paths: BTreeMap<&'static str, (u64, u64)>,
     /// How often each promise was broken, and in how many runs.
@@ -141,6 +155,10 @@ impl Totals {
             for promise in report.broken() {
                 let (total, runs) = self.broken.entry(promise.into()).or_default();
                 (*total, *runs) = (*total + report.violations[&promise], *runs + 1);
+            }
+            if history.run.excuses.iter().any(|excuse| excuse.scope == Scope::Overload) {
+                self.recoveries.push((report.overload.recovery_ms as u64, seed));
+                self.near_pauses.push((report.overload.nearest_pause_ms as u64, seed));
             }
             if history.run.excuses.is_empty() && !history.run.faults.is_empty() {
                 self.pauses.push((report.longest_pause_ms as u64, seed));

@@ -92,3 +92,25 @@ fn publishing_before_commit_is_caught() {
 fn dropping_the_order_floor_is_caught() {
     check_caught(Bug::DropFloor, &[Promise::Order]);
 }
+
+/// The first seeds with overload whose scenarios, as they are printed, pass `is_wanted`.
+fn overloaded(is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = Scenario> {
+    (0..).map(Scenario::with_overload).filter(move |scenario| is_wanted(&scenario.to_string()))
+}
+
+#[test]
+fn the_cost_of_work_makes_nobody_late_by_itself() {
+    for scenario in overloaded(|story| !story.contains(" s to ")).take(3) {
+        let verdict = scenario.run();
+        assert!(verdict.is_clean(), "{scenario}{verdict}");
+    }
+}
+
+#[test]
+fn a_squeeze_is_felt_and_replays_exactly() {
+    let is_deep = |story: &str| story.contains("servers: [0, 1, 2, 3], percent: 2");
+    let scenario = overloaded(is_deep).next().unwrap();
+    let [first, second] = [(); 2].map(|()| scenario.run());
+    assert_eq!((first.digest, &first.report), (second.digest, &second.report));
+    assert!(first.report.unwrap().overload.nearest_age_ms > 500.0, "{scenario}");
+}

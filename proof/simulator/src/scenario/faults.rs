@@ -53,6 +53,11 @@ pub(crate) enum Fault {
         servers: Vec<usize>,
         most_fsync_ms: u32,
     },
+    /// These machines are left this share of the CPU that their servers were using.
+    Throttle {
+        servers: Vec<usize>,
+        percent: u32,
+    },
     /// A full disk, or a failed fsync. The process stops at each write, and is started again.
     FailingDisk {
         server: usize,
@@ -103,6 +108,7 @@ impl Fault {
             Self::CutFromClients { .. } => "faults: servers cut from clients",
             Self::Noise { .. } => "faults: noisy networks",
             Self::SlowDisk { .. } => "faults: slow disks",
+            Self::Throttle { .. } => "faults: machines short of CPU",
             Self::FailingDisk { .. } => "faults: failing disks",
             Self::ClockJump { .. } => "faults: clock jumps",
             Self::Resets { .. } => "faults: connection resets",

@@ -4,6 +4,7 @@
 //! later version.
 
 pub(crate) mod faults;
+pub(crate) mod overload;
 pub(crate) mod workload;
 
 use std::{fmt, ops::Range, time::Duration};
@@ -11,7 +12,7 @@ use std::{fmt, ops::Range, time::Duration};
 use meridian_workloads::{Latency, Links};
 use meridian_world::{Land, Moment, World};
 
-use self::{faults::Fault, workload::Role};
+use self::{faults::Fault, overload::Overload, workload::Role};
 use crate::dice::Dice;
 
 /// By then a new cluster is ready, and clients begin.
@@ -47,6 +48,8 @@ pub struct Scenario {
     pub(crate) quiet: Moment,
     /// Seeds the chance events of the run itself.
     pub(crate) luck: u64,
+    /// Without this, work takes no time.
+    pub(crate) overload: Option<Overload>,
 }
 
 /// How bad things get, which decides what is promised.
@@ -122,6 +125,7 @@ impl Scenario {
             healed,
             quiet,
             luck: dice.any(),
+            overload: None,
         };
         if seed >= FIRST_SEED_WITH_CROWDS && dice.chance(15) {
             scenario.roles.extend(workload::draw_crowd(&mut dice, &scenario.world, OPENING..quiet));
@@ -172,6 +176,13 @@ impl fmt::Display for Scenario {
         }
         if let Some(bytes) = self.comfortable_load_bytes {
             writeln!(f, "A crowd, and servers that want help above a load of {bytes} bytes")?;
+        }
+        if let Some(Overload { weight, load_percent, .. }) = &self.overload {
+            writeln!(
+                f,
+                "Each client and object costs as much as {weight}, and the busiest server needs \
+                 {load_percent}% of its CPU"
+            )?;
         }
         let seconds = |moment: Moment| moment.0 as f64 / 1e6;
         for (span, fault) in &self.faults {

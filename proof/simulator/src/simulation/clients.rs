@@ -286,6 +286,10 @@ impl Simulation<'_> {
             Error::Closed { reason: CloseReason::AvatarGone | CloseReason::Superseded, .. } => {
                 if !is_replaced && !client.has_rival && !client.has_logged_out {
                     log.turned_away(index as u64, now, &why.to_string());
+                    // Overload excuses lateness, but not this.
+                    let is_lost = self.scenario.overload.is_some();
+                    self.complaints
+                        .extend(is_lost.then(|| format!("client {index} lost its avatar")));
                 }
             }
             _ => self.complaints.push(format!("client {index} was ended: {why}")),

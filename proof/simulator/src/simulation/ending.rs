@@ -112,6 +112,7 @@ impl Simulation<'_> {
                 scope: Scope::Everything,
             });
         }
+        run.excuses.extend(self.scenario.overload.iter().flat_map(|it| it.excuses.clone()));
         run.excuses.extend(self.mischief.isolations.iter().cloned());
         run
     }

@@ -71,6 +71,7 @@ impl Simulation<'_> {
             Fault::ForcedRecovery { wiped } => self.call_operator(wiped),
             Fault::Resets { percent } => self.reset_pipes(*percent),
             Fault::Replan { .. } => self.replan(),
+            Fault::Throttle { .. } => self.allot_cpu(),
             _ => {}
         }
     }
@@ -84,6 +85,7 @@ impl Simulation<'_> {
                 lie.iter().for_each(|&lie| self.tell_lie(index, servers[0], lie));
                 servers.iter().for_each(|&server| self.supervise(server));
             }
+            Fault::Throttle { .. } => self.allot_cpu(),
             Fault::FailingDisk { server } => self.supervise(*server),
             Fault::ClockJump { server, by_us } => self.servers[*server].clock_offset_us -= by_us,
             Fault::Replan { .. } => self.replan(),

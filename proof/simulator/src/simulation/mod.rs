@@ -1,7 +1,10 @@
 //! The shell around the real logic: a network, disks and clocks that exist only in one loop.
 
 mod agenda;
+mod allowances;
 mod clients;
+mod costs;
+mod cpu;
 mod ending;
 mod mischief;
 mod network;
@@ -10,6 +13,7 @@ mod pipes;
 mod servers;
 #[cfg(test)]
 mod stories;
+mod threads;
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
@@ -22,6 +26,7 @@ use meridian_world::{Moment, ServerId};
 
 use self::{
     agenda::{Agenda, Event},
+    allowances::Usage,
     clients::Clients,
     mischief::Mischief,
     network::Network,
@@ -29,7 +34,7 @@ use self::{
     pipes::Pipes,
     servers::Server,
 };
-use crate::{Coverage, Scenario, Verdict, dice::Dice};
+use crate::{Coverage, Scenario, Verdict, dice::Dice, scenario::overload::Overload};
 
 pub(crate) struct Simulation<'a> {
     scenario: &'a Scenario,
@@ -43,6 +48,7 @@ pub(crate) struct Simulation<'a> {
     clients: Clients<'a>,
     mischief: Mischief,
     operator: Operator,
+    usage: Usage,
     recorder: Recorder,
     complaints: Vec<String>,
     coverage: Coverage,
@@ -76,6 +82,7 @@ impl<'a> Simulation<'a> {
             clients: Clients::new(&scenario.roles, &recorder),
             mischief: Mischief::default(),
             operator: Operator::default(),
+            usage: Usage::default(),
             recorder,
             complaints: Vec::new(),
             coverage: Coverage::new(),
@@ -100,6 +107,12 @@ impl<'a> Simulation<'a> {
     }
 
     fn finish(mut self) -> Verdict {
+        if let Some(Overload { measured, .. }) = &self.scenario.overload {
+            self.play_until(measured.start);
+            self.begin_measuring();
+            self.play_until(measured.end);
+            self.end_measuring(measured.end - measured.start);
+        }
         self.play_until(self.scenario.quiet);
         self.settle();
         self.read_back();

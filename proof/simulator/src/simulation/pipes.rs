@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    iter,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -13,7 +14,7 @@ use meridian_node::Outlet;
 use meridian_workloads::Latency;
 use meridian_world::Moment;
 
-use super::{Simulation, agenda::Event, network::Lane};
+use super::{Simulation, agenda::Event, network::Lane, servers::Output};
 use crate::scenario::faults::Fault;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,9 +46,14 @@ impl Default for Pipes {
     }
 }
 
-#[cfg(test)]
 impl Pipes {
+    /// What the front calls a pipe, while it has it open.
+    pub fn at_server(&self, pipe: usize) -> Option<meridian_node::ConnectionId> {
+        self.all[pipe].at_server
+    }
+
     /// Whether a message is on its way from `client` to `server`.
+    #[cfg(test)]
     pub fn is_sending(&self, client: usize, server: usize) -> bool {
         let pipes = self.all.iter().filter(|pipe| (pipe.client, pipe.server) == (client, server));
         let mut segments = pipes.flat_map(|pipe| &pipe.segments[Way::ToServer as usize]);
@@ -178,11 +184,28 @@ impl Simulation<'_> {
     }
 
     fn reach_server(&mut self, index: usize, segment: Segment) {
-        let pipe = &mut self.pipes.all[index];
-        let (server, is_backed_up) = (pipe.server, pipe.is_backed_up.clone());
+        let server = self.pipes.all[index].server;
         let Some(process) = &mut self.servers[server].process else {
             return self.transmit(index, Way::ToClient, Segment::Close);
         };
+        if let Some(threads) = &mut process.threads {
+            threads.receive_segment(index, segment);
+        } else {
+            self.hand_to_front(index, segment);
+            self.flush_front(server);
+        }
+        self.flush_host(server);
+    }
+
+    /// Whether the client at the far end of a pipe has an avatar.
+    pub(super) fn is_avatars(&self, pipe: usize) -> bool {
+        self.scenario.roles.get(self.pipes.all[pipe].client).is_some_and(|it| it.avatar.is_some())
+    }
+
+    pub(super) fn hand_to_front(&mut self, index: usize, segment: Segment) {
+        let pipe = &mut self.pipes.all[index];
+        let is_backed_up = pipe.is_backed_up.clone();
+        let Some(process) = &mut self.servers[pipe.server].process else { return };
         let now = process.clock(self.agenda.now);
         match (segment, pipe.at_server) {
             (Segment::Handshake, _) => self.transmit(index, Way::ToClient, Segment::Handshake),
@@ -200,28 +223,29 @@ impl Simulation<'_> {
             }
             (_, None) => {}
         }
-        self.flush_front(server);
-        self.flush_host(server);
     }
 
     pub(super) fn flush_front(&mut self, server: usize) {
-        let Some(process) = &mut self.servers[server].process else { return };
-        let now = process.clock(self.agenda.now);
-        while let Some(message) = process.front.poll_host(now) {
-            process.host.handle_front(now, message);
+        self.drain_front(server).into_iter().for_each(|output| self.deliver(server, output));
+    }
+
+    /// All that a front has to give out.
+    pub(super) fn drain_front(&mut self, server: usize) -> Vec<Output> {
+        let Some(process) = &mut self.servers[server].process else { return Vec::new() };
+        let (now, front) = (process.clock(self.agenda.now), &mut process.front);
+        let mut outputs =
+            Vec::from_iter(iter::from_fn(|| front.poll_host(now)).map(Output::ToHost));
+        while let Some((to, packet)) = front.poll_packet() {
+            outputs.push(Output::Packet(to.0 as usize, Lane::Fronts, packet));
         }
-        for (to, packet) in Vec::from_iter(std::iter::from_fn(|| process.front.poll_packet())) {
-            self.send_packet(server, (to.0 as usize, Lane::Fronts), packet);
+        for (pipe, message) in self.pipes.written.1.try_iter() {
+            outputs.push(Output::ToClient(pipe, Segment::Message(message)));
         }
-        while let Ok((pipe, message)) = self.pipes.written.1.try_recv() {
-            self.transmit(pipe, Way::ToClient, Segment::Message(message));
-        }
-        while let Some(spout) =
-            self.servers[server].process.as_mut().and_then(|it| it.front.poll_closed())
-        {
+        while let Some(spout) = front.poll_closed() {
             self.pipes.all[spout.pipe].at_server = None;
-            self.transmit(spout.pipe, Way::ToClient, Segment::Close);
+            outputs.push(Output::ToClient(spout.pipe, Segment::Close));
         }
+        outputs
     }
 
     /// The process has gone. After a power loss the news waits until the machine is back.

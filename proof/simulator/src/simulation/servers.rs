@@ -3,11 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_node::{Front, Host, Inline, Settings, ToFront};
+use meridian_node::{Front, Host, Inline, Settings, ToFront, ToHost};
 use meridian_replication::{MemoryDisk, Write};
 use meridian_world::{Moment, ServerId, Stamp};
 
-use super::{Simulation, agenda::Event, network::Lane, pipes::Spout};
+use super::{
+    Simulation,
+    agenda::Event,
+    cpu::Cpu,
+    network::Lane,
+    pipes::{Segment, Spout, Way},
+    threads::{HostInput, Threads},
+};
 use crate::{dice::Dice, scenario::faults::Fault};
 
 /// Where wall clocks start: some time in 2027.
@@ -18,13 +25,14 @@ const MAX_UNREAD_NEWS: usize = 64;
 pub(super) struct Server {
     pub process: Option<Process>,
     pub disk: MemoryDisk,
+    pub cpu: Cpu,
     pub clock_offset_us: i64,
 }
 
 impl Server {
     pub fn new(dice: &mut Dice) -> Self {
         let clock_offset_us = EPOCH_US + i64::from(dice.scale(1..=2_000_000));
-        Self { process: None, disk: MemoryDisk::default(), clock_offset_us }
+        Self { process: None, disk: MemoryDisk::default(), cpu: Cpu::new(), clock_offset_us }
     }
 }
 
@@ -34,10 +42,12 @@ pub(super) struct Process {
     pub host: Host,
     pub front: Front<Spout>,
     /// The one write that is on its way to the disk.
-    saving: Option<Write>,
+    pub saving: Option<Write>,
     unread_news: Vec<ToFront>,
     /// The one timeout on the agenda that counts.
-    wakes_at: Option<Moment>,
+    pub wakes_at: Option<Moment>,
+    /// Only if its work takes time. Otherwise each input is handled the moment that it comes.
+    pub threads: Option<Threads>,
 }
 
 impl Process {
@@ -46,7 +56,7 @@ impl Process {
         Moment(now.0 - self.started_at.0)
     }
 
-    fn on_agenda(&self, own: Moment) -> Moment {
+    pub fn on_agenda(&self, own: Moment) -> Moment {
         Moment(own.0 + self.started_at.0)
     }
 }
@@ -58,6 +68,17 @@ pub(super) enum Input {
     Timeout(Moment),
     Saved,
     Step,
+}
+
+/// What a front or a host gives out.
+pub(super) enum Output {
+    Packet(usize, Lane, Bytes),
+    /// By its pipe.
+    ToClient(usize, Segment),
+    ToHost(ToHost),
+    ToFront(ToFront),
+    /// The process's next write can go to the disk.
+    Write,
 }
 
 impl Simulation<'_> {
@@ -79,6 +100,7 @@ impl Simulation<'_> {
             saving: None,
             unread_news: Vec::new(),
             wakes_at: None,
+            threads: self.scenario.overload.as_ref().map(|it| Threads::new(it.weight)),
         });
         let first_step =
             Event::Server { server, incarnation: Some(incarnation), input: Input::Step };
@@ -91,6 +113,7 @@ impl Simulation<'_> {
         tracing::debug!(server, "stops");
         self.tally(server);
         let Some(process) = self.servers[server].process.take() else { return };
+        self.servers[server].cpu.drop_work();
         match process.saving {
             Some(write) if self.dice.chance(30) => _ = self.servers[server].disk.write(&[write]),
             Some(_) => self.count("disks: unsynced writes dropped", 1),
@@ -120,10 +143,24 @@ impl Simulation<'_> {
             return self.agenda.after(self.dice.millis(200..1500), Event::Supervise(server));
         }
 
-        let Server { process: Some(process), disk, clock_offset_us } = &mut self.servers[server]
+        let Server { process: Some(process), disk, clock_offset_us, .. } =
+            &mut self.servers[server]
         else {
             return;
         };
+        if let Some(threads) = &mut process.threads {
+            match input {
+                Input::Packet(from, lane, packet) => threads.receive_packet(from, lane, packet),
+                Input::Map => threads.receive_map(),
+                Input::Timeout(at) => _ = process.wakes_at.take_if(|planned| *planned == at),
+                Input::Saved => {
+                    let write = process.saving.take().expect("a write was under way");
+                    threads.tell_host(HostInput::Saved(disk.write(&[write])));
+                }
+                Input::Step => {}
+            }
+            return self.run_threads(server);
+        }
         let now = process.clock(self.agenda.now);
         match input {
             Input::Packet(from, Lane::Fronts, packet) => {
@@ -163,7 +200,31 @@ impl Simulation<'_> {
         self.flush_front(server);
     }
 
+    /// Sends one of a process's outputs on its way.
+    pub(super) fn deliver(&mut self, server: usize, output: Output) {
+        let Some(process) = &mut self.servers[server].process else { return };
+        let (now, incarnation) = (process.clock(self.agenda.now), Some(process.incarnation));
+        match (output, &mut process.threads) {
+            (Output::Packet(to, lane, packet), _) => self.send_packet(server, (to, lane), packet),
+            (Output::ToClient(pipe, segment), _) => self.transmit(pipe, Way::ToClient, segment),
+            (Output::ToHost(message), Some(threads)) => {
+                threads.tell_host(HostInput::Front(message))
+            }
+            (Output::ToHost(message), None) => process.host.handle_front(now, message),
+            (Output::ToFront(news), Some(threads)) => threads.tell_front(news),
+            (Output::ToFront(news), None) => process.unread_news.push(news),
+            (Output::Write, _) => {
+                let fsync = self.fsync_time(server);
+                self.agenda
+                    .after(fsync, Event::Server { server, incarnation, input: Input::Saved });
+            }
+        }
+    }
+
     pub(super) fn flush_host(&mut self, server: usize) {
+        if self.servers[server].process.as_ref().is_some_and(|it| it.threads.is_some()) {
+            return self.run_threads(server);
+        }
         let (fsync, is_front_stalled) =
             (self.fsync_time(server), self.front_wakes_at(server).is_some());
         let Some(process) = &mut self.servers[server].process else { return };

@@ -63,6 +63,7 @@ impl Scenario {
             healed: OPENING,
             quiet: OPENING,
             luck,
+            overload: None,
         }
     }
 

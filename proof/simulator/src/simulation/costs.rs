@@ -1,0 +1,102 @@
+//! What work costs a real server. journal/simulated-overload.md says how each price was measured.
+
+use std::time::Duration;
+
+/// A thing that takes a thread's time.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Work {
+    /// The front wakes and takes a step, with nothing to do in it.
+    Step,
+    /// The host wakes and takes a turn.
+    HostTurn,
+    /// A packet to or from another server, whatever it holds.
+    Packet,
+    /// A write to the disk with its fsync, whatever it holds.
+    Fsync,
+    /// The front reads an avatar's socket.
+    Read,
+    /// The front checks a change, sends it to its region, and passes on the answer.
+    Change,
+    /// A view works out its next frame.
+    Frame,
+    /// The front writes a message to an avatar's socket.
+    Send,
+    /// A region's owner puts a byte in a feed.
+    PublishedByte,
+    /// The front applies a byte of a feed to its mirror.
+    MirroredByte,
+    /// A region's owner judges a change or a read.
+    Request,
+    /// A replica takes in, saves and applies a byte of its log or of a snapshot.
+    LoggedByte,
+    /// An avatar's connection is accepted, greeted and later closed.
+    Connection,
+    /// A view is opened, and sends or checks a whole set.
+    View,
+    /// An object is added to a mirror.
+    MirroredObject,
+}
+
+impl Work {
+    /// The price in nanoseconds, and whether a real cluster would do this once for every client
+    /// and object that a simulated one stands for.
+    fn price(self) -> (u64, bool) {
+        match self {
+            Self::Step => (150_000, false),
+            Self::HostTurn => (25_000, false),
+            Self::Packet => (10_000, false),
+            Self::Fsync => (150_000, false),
+            Self::Read => (4_000, true),
+            Self::Change => (1_700, true),
+            Self::Frame => (7_000, true),
+            Self::Send => (7_000, true),
+            Self::PublishedByte => (10, true),
+            Self::MirroredByte => (45, true),
+            Self::Request => (1_000, true),
+            Self::LoggedByte => (12, true),
+            Self::Connection => (150_000, true),
+            Self::View => (200_000, true),
+            Self::MirroredObject => (4_000, true),
+        }
+    }
+
+    /// Whether it is rare, and would be spread out in a real cluster. One simulated teleport
+    /// stands for a hundred real ones, which would not all fall in one step.
+    fn is_spread(self) -> bool {
+        matches!(self, Self::Connection | Self::View | Self::MirroredObject)
+    }
+}
+
+/// The work that one thread has done, and has yet to be charged for.
+pub(super) struct Bill {
+    /// How many real clients and objects each simulated one stands for.
+    weight: u64,
+    due_ns: u64,
+    spread_ns: u64,
+}
+
+impl Bill {
+    /// Each step pays this part of what is spread, so most is paid within half a second.
+    const INSTALMENTS: u64 = 10;
+
+    pub fn new(weight: u32) -> Self {
+        Self { weight: weight.into(), due_ns: 0, spread_ns: 0 }
+    }
+
+    pub fn add(&mut self, work: Work, count: u64) {
+        let (price_ns, is_weighted) = work.price();
+        let cost_ns = price_ns * count * if is_weighted { self.weight } else { 1 };
+        *if work.is_spread() { &mut self.spread_ns } else { &mut self.due_ns } += cost_ns;
+    }
+
+    /// Makes the next part of the spread work due.
+    pub fn add_instalment(&mut self) {
+        let part_ns = self.spread_ns / Self::INSTALMENTS;
+        (self.spread_ns, self.due_ns) = (self.spread_ns - part_ns, self.due_ns + part_ns);
+    }
+
+    /// Takes all that is due.
+    pub fn take(&mut self) -> Duration {
+        Duration::from_nanos(std::mem::take(&mut self.due_ns))
+    }
+}

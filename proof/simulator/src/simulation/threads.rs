@@ -1,0 +1,370 @@
+//! A server whose work takes time, driven as crates/server/src/threads.rs drives a real one.
+//!
+//! A thread takes all its waiting input in one turn. The logic runs as the turn begins, and what it
+//! gives out is held back until the CPU has paid for the work.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use meridian_node::{Host, Inline, ToFront, ToHost};
+use meridian_replication::Saved;
+use meridian_world::{Moment, ServerId, Stamp};
+
+use super::{
+    Simulation,
+    agenda::Event,
+    costs::{Bill, Work},
+    cpu::Thread,
+    network::Lane,
+    pipes::Segment,
+    servers::{Input, Output, Process, Server},
+};
+
+/// Whatever waits for a process's two threads, and what they are in the middle of.
+pub(super) struct Threads {
+    host: HostThread,
+    front: FrontThread,
+}
+
+pub(super) enum HostInput {
+    Packet(usize, Bytes),
+    Map,
+    Saved(Saved),
+    Front(ToHost),
+}
+
+struct HostThread {
+    inbox: Vec<HostInput>,
+    /// Packets and timeouts don't wake it before this.
+    naps_until: Moment,
+    bill: Bill,
+    /// What the turn under way will give out.
+    held: Option<Vec<Output>>,
+}
+
+struct FrontThread {
+    packets: Vec<(usize, Bytes)>,
+    news: Vec<ToFront>,
+    has_new_map: bool,
+    /// What each client has sent that is still unread, by its pipe.
+    sockets: BTreeMap<usize, VecDeque<Segment>>,
+    bill: Bill,
+    held: Vec<Output>,
+    stage: Stage,
+    /// What had been counted when it was last charged.
+    charged: Counts,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Idle,
+    /// It serves other fronts and new clients, between steps.
+    AtTheDoor,
+    /// The first half of a step: it reads clients, and forwards their changes.
+    Reading(StepTime),
+    /// The second half: it takes in the feeds, and writes frames.
+    Writing(StepTime),
+}
+
+#[derive(Clone, Copy)]
+struct StepTime {
+    began: Moment,
+    worked: Duration,
+}
+
+type Counts = [u64; 4];
+const COUNTED: [Work; 4] = [Work::Change, Work::Frame, Work::View, Work::MirroredObject];
+
+impl Threads {
+    pub fn new(weight: u32) -> Self {
+        let host = HostThread {
+            inbox: Vec::new(),
+            naps_until: Moment(0),
+            bill: Bill::new(weight),
+            held: None,
+        };
+        let front = FrontThread {
+            packets: Vec::new(),
+            news: Vec::new(),
+            has_new_map: false,
+            sockets: BTreeMap::new(),
+            bill: Bill::new(weight),
+            held: Vec::new(),
+            stage: Stage::Idle,
+            charged: Counts::default(),
+        };
+        Self { host, front }
+    }
+
+    pub fn tell_host(&mut self, input: HostInput) {
+        if matches!(input, HostInput::Saved(_) | HostInput::Front(_)) {
+            self.host.naps_until = Moment(0);
+        }
+        self.host.inbox.push(input);
+    }
+
+    pub fn tell_front(&mut self, news: ToFront) {
+        self.front.news.push(news);
+    }
+
+    pub fn receive_packet(&mut self, from: usize, lane: Lane, packet: Bytes) {
+        match lane {
+            Lane::Hosts => self.tell_host(HostInput::Packet(from, packet)),
+            Lane::Fronts => self.front.packets.push((from, packet)),
+        }
+    }
+
+    pub fn receive_map(&mut self) {
+        self.tell_host(HostInput::Map);
+        self.front.has_new_map = true;
+    }
+
+    pub fn receive_segment(&mut self, pipe: usize, segment: Segment) {
+        self.front.sockets.entry(pipe).or_default().push_back(segment);
+    }
+}
+
+impl Simulation<'_> {
+    /// The process on `server`, which must be running, with its threads.
+    fn timed(&mut self, server: usize) -> (&mut Process, Moment) {
+        let process = self.servers[server].process.as_mut().expect("only a process has threads");
+        let now = process.clock(self.agenda.now);
+        (process, now)
+    }
+
+    fn threads(&mut self, server: usize) -> &mut Threads {
+        self.timed(server).0.threads.as_mut().expect("its work takes time")
+    }
+
+    /// Ends the turns that have been paid for, begins those that are due, and plans the next look.
+    pub(super) fn run_threads(&mut self, server: usize) {
+        self.servers[server].cpu.advance(self.agenda.now);
+        while self.run_front(server) | self.run_host(server) {}
+
+        let Server { process: Some(process), cpu, .. } = &mut self.servers[server] else { return };
+        let Some(threads) = &process.threads else { return };
+        let host_due = (!cpu.is_busy(Thread::Host)).then(|| threads.host.due(&process.host));
+        let step_due = (!cpu.is_busy(Thread::Front)).then(|| process.front.next_step());
+        let own = host_due.into_iter().chain(step_due).map(|due| process.on_agenda(due));
+        let next = own.chain(cpu.next_change()).min().expect("a thread is either busy or due");
+        if process.wakes_at.is_none_or(|planned| next < planned) {
+            process.wakes_at = Some(next);
+            let (incarnation, input) = (Some(process.incarnation), Input::Timeout(next));
+            self.agenda.at(next, Event::Server { server, incarnation, input });
+        }
+    }
+
+    /// Returns whether it did anything.
+    fn run_host(&mut self, server: usize) -> bool {
+        if self.servers[server].cpu.is_busy(Thread::Host) {
+            return false;
+        }
+        let (process, now) = self.timed(server);
+        let thread = &mut process.threads.as_mut().expect("its work takes time").host;
+        if let Some(outputs) = thread.held.take() {
+            outputs.into_iter().for_each(|output| self.deliver(server, output));
+        } else if thread.due(&process.host) <= now {
+            self.begin_host_turn(server);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn begin_host_turn(&mut self, server: usize) {
+        let (map, offset_us) = (self.map.clone(), self.servers[server].clock_offset_us);
+        let wall_clock = Stamp(self.agenda.now.0.saturating_add_signed(offset_us));
+        let (process, now) = self.timed(server);
+        let Process { host, saving, threads: Some(Threads { host: thread, .. }), .. } = process
+        else {
+            return;
+        };
+        let requests_before = host.counters().requests;
+        for input in thread.inbox.drain(..) {
+            match input {
+                HostInput::Packet(from, packet) => {
+                    thread.bill.add(Work::Packet, 1);
+                    host.handle_packet(now, ServerId(from as u32), packet);
+                }
+                HostInput::Map => host.handle_map(now, map.clone()),
+                HostInput::Saved(saved) => host.handle_saved(now, saved),
+                HostInput::Front(message) => host.handle_front(now, message),
+            }
+        }
+        if now >= host.next_timeout() {
+            host.handle_timeout(now, wall_clock);
+        }
+        let mut outputs = Vec::new();
+        if saving.is_none()
+            && let Some(write) = host.poll_write()
+        {
+            thread.bill.add(Work::Fsync, 1);
+            thread.bill.add(Work::LoggedByte, write.data_bytes() as u64);
+            *saving = Some(write);
+            outputs.push(Output::Write);
+        }
+        while let Some((to, packet)) = host.poll_packet() {
+            thread.bill.add(Work::Packet, 1);
+            outputs.push(Output::Packet(to.0 as usize, Lane::Hosts, packet));
+        }
+        outputs.extend(std::iter::from_fn(|| host.poll_front()).map(Output::ToFront));
+        thread.bill.add(Work::Request, host.counters().requests - requests_before);
+        thread.bill.add(Work::HostTurn, 1);
+        let has_work = host.next_timeout() <= now || host.is_hurried();
+        thread.naps_until = if has_work { now } else { now.next_beat(Host::HOP, Duration::ZERO) };
+        thread.held = Some(outputs);
+        let cost = thread.bill.take();
+        self.charge(server, Thread::Host, cost);
+    }
+
+    /// Returns whether it did anything.
+    fn run_front(&mut self, server: usize) -> bool {
+        if self.servers[server].cpu.is_busy(Thread::Front) {
+            return false;
+        }
+        let outputs = mem::take(&mut self.threads(server).front.held);
+        outputs.into_iter().for_each(|output| self.deliver(server, output));
+        let (process, now) = self.timed(server);
+        let is_step_due = now >= process.front.next_step();
+        let last = self.threads(server).front.stage;
+        let stage = match last {
+            Stage::Reading(time) => {
+                self.hear_host(server);
+                self.take_step(server);
+                Stage::Writing(time)
+            }
+            Stage::Writing(time) => {
+                self.timed(server).0.front.handle_step_time(now - time.began);
+                Stage::Idle
+            }
+            Stage::Idle if self.serve_door(server) => Stage::AtTheDoor,
+            Stage::Idle | Stage::AtTheDoor if is_step_due => {
+                self.hear_host(server);
+                self.read_sockets(server, false);
+                self.timed(server).0.front.forward(now);
+                Stage::Reading(StepTime { began: now, worked: Duration::ZERO })
+            }
+            Stage::AtTheDoor => Stage::Idle,
+            Stage::Idle => return false,
+        };
+        self.threads(server).front.stage = stage;
+        if !matches!(stage, Stage::Idle) {
+            self.charge_front(server);
+        }
+        true
+    }
+
+    /// Takes in other fronts' packets and new clients' messages. Returns whether there were any.
+    fn serve_door(&mut self, server: usize) -> bool {
+        let packets = mem::take(&mut self.threads(server).front.packets);
+        self.threads(server).front.bill.add(Work::Packet, packets.len() as u64);
+        let (has_packets, (process, now)) = (!packets.is_empty(), self.timed(server));
+        for (from, packet) in packets {
+            process.front.handle_packet(now, ServerId(from as u32), packet);
+        }
+        self.read_sockets(server, true) || has_packets
+    }
+
+    fn hear_host(&mut self, server: usize) {
+        let map = self.map.clone();
+        let thread = &mut self.threads(server).front;
+        let (news, has_new_map) = (mem::take(&mut thread.news), mem::take(&mut thread.has_new_map));
+        for news in news {
+            // Only here can it be told how much of a publisher's packets was feed.
+            if let Some((publisher, bytes)) = news.feed_bytes()
+                && let Some(process) = &mut self.servers[publisher.0 as usize].process
+                && let Some(threads) = &mut process.threads
+            {
+                threads.host.bill.add(Work::PublishedByte, bytes as u64);
+                self.threads(server).front.bill.add(Work::MirroredByte, bytes as u64);
+            }
+            let (process, now) = self.timed(server);
+            process.front.handle_host(now, news);
+        }
+        if has_new_map {
+            let (process, now) = self.timed(server);
+            process.front.handle_map(now, map);
+        }
+    }
+
+    /// Reads each socket that the front wants input from. Returns whether there was any.
+    fn read_sockets(&mut self, server: usize, only_new_clients: bool) -> bool {
+        let mut has_read = false;
+        for (pipe, mut segments) in mem::take(&mut self.threads(server).front.sockets) {
+            let (id, is_avatar) = (self.pipes.at_server(pipe), self.is_avatars(pipe));
+            let front = &self.timed(server).0.front;
+            let is_new = id.is_none_or(|id| front.sessions().is_stranger(id));
+            if (only_new_clients && !is_new) || id.is_some_and(|id| !front.wants_input(id)) {
+                self.threads(server).front.sockets.insert(pipe, segments);
+                continue;
+            }
+            has_read = true;
+            // A real cluster has no more services than a simulated one, so their sockets are free.
+            let connects = segments.iter().filter(|it| matches!(it, Segment::Open)).count();
+            let bill = &mut self.threads(server).front.bill;
+            bill.add(Work::Read, is_avatar.into());
+            bill.add(Work::Connection, if is_avatar { connects as u64 } else { 0 });
+            segments.drain(..).for_each(|segment| self.hand_to_front(pipe, segment));
+        }
+        has_read
+    }
+
+    fn take_step(&mut self, server: usize) {
+        let (process, now) = self.timed(server);
+        process.front.step(now, &Inline);
+        let counters = process.front.counters();
+        let counts = [
+            counters.sessions.changes,
+            counters.views.turns,
+            counters.views.opened,
+            counters.mirrored_objects as u64,
+        ];
+        let thread = &mut self.threads(server).front;
+        let before = mem::replace(&mut thread.charged, counts);
+        for (index, work) in COUNTED.into_iter().enumerate() {
+            thread.bill.add(work, counts[index].saturating_sub(before[index]));
+        }
+        thread.bill.add(Work::Step, 1);
+        thread.bill.add_instalment();
+    }
+
+    /// Holds back what the front has given out, and sets the CPU to work on all that it has done.
+    fn charge_front(&mut self, server: usize) {
+        let outputs = self.drain_front(server);
+        let (mut packets, mut sends) = (0, 0);
+        for output in &outputs {
+            match output {
+                Output::Packet(..) => packets += 1,
+                Output::ToClient(pipe, _) => sends += u64::from(self.is_avatars(*pipe)),
+                _ => {}
+            }
+        }
+        let thread = &mut self.threads(server).front;
+        thread.held = outputs;
+        thread.bill.add(Work::Packet, packets);
+        thread.bill.add(Work::Send, sends);
+        let cost = thread.bill.take();
+        if let Stage::Reading(time) | Stage::Writing(time) = &mut thread.stage {
+            time.worked += cost;
+        }
+        self.charge(server, Thread::Front, cost);
+    }
+
+    fn charge(&mut self, server: usize, thread: Thread, cost: Duration) {
+        if self.scenario.overload.as_ref().is_some_and(|it| self.agenda.now >= it.charged_from) {
+            self.servers[server].cpu.give(thread, cost);
+        }
+    }
+}
+
+impl HostThread {
+    /// When it next takes a turn, if nothing more comes.
+    fn due(&self, host: &Host) -> Moment {
+        let wanted = if self.inbox.is_empty() { host.next_timeout() } else { Moment(0) };
+        wanted.max(self.naps_until)
+    }
+}
