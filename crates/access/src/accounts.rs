@@ -5,7 +5,7 @@ mod tests;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use meridian_world::{Change, HashMap, Moment, ObjectId, Refusal, ServerId};
+use meridian_world::{Change, ControlChange, Edit, HashMap, Moment, ObjectId, Refusal, ServerId};
 
 use crate::{
     Caps, Denial, Identity, Usage,
@@ -27,6 +27,9 @@ const WATCH_COST: usize = 5;
 const GIANT_COST: usize = 20;
 /// An attachment may send a whole group to another region.
 const ATTACHMENT_COST: usize = 20;
+/// A new threshold may bring the viewer a whole set. A new layer or holder has all of an object's data
+/// sent to every viewer again.
+const RESTATEMENT_COST: usize = 20;
 /// Data is sent on to every viewer of its object.
 const DATA_BYTES_A_MESSAGE: usize = 64;
 /// A long message takes time to decode, whatever is in it.
@@ -115,7 +118,8 @@ impl Accounts {
             let is_giant = edit.size_mm().is_some_and(|size_mm| self.caps.is_giant(size_mm));
             let data_bytes = edit.data().map_or(0, |data| data.len());
             let attachment = if edit.attachment().parent.is_some() { ATTACHMENT_COST } else { 1 };
-            (if is_giant { GIANT_COST } else { 1 }).max(attachment)
+            let restatement = if is_restatement(edit) { RESTATEMENT_COST } else { 1 };
+            (if is_giant { GIANT_COST } else { 1 }).max(attachment).max(restatement)
                 + data_bytes / DATA_BYTES_A_MESSAGE
         };
         self.charge(now, who, changes.into_iter().map(cost).sum::<usize>().saturating_sub(1))
@@ -197,4 +201,11 @@ impl Accounts {
     fn open(&mut self, who: &Identity) -> Option<&mut Account> {
         Some(self.accounts.entry(who.account()?).or_default())
     }
+}
+
+fn is_restatement(edit: &Edit) -> bool {
+    edit.extras_patch().is_some_and(|patch| {
+        let sets_control = patch.control.is_some_and(|it| !matches!(it, ControlChange::Use(_)));
+        sets_control || patch.layer.is_some() || patch.threshold.is_some()
+    })
 }

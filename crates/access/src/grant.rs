@@ -1,6 +1,6 @@
 //! What each role may do.
 
-use meridian_world::{Change, Edit, ObjectId, Refusal};
+use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::Caps;
@@ -31,12 +31,36 @@ pub struct Grant {
     /// The first and last id of a player's objects. No two players' ranges may overlap.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub objects: Option<(ObjectId, ObjectId)>,
+    /// The private layers that a player sees from its login on, less those that are revoked.
+    #[serde(default, skip_serializing_if = "Layers::is_empty")]
+    pub layers: Layers,
+    /// Whether a player may log in as a camera, which nobody sees.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub camera: bool,
+}
+
+/// What a player must be able to see, for one of its changes to be allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Needed {
+    /// An object that it must see.
+    pub object: ObjectId,
+    /// A layer that it must be allowed to see.
+    pub layer: Layer,
+    /// The answer otherwise. It is the same for an object that is hidden as for one that isn't there.
+    pub refusal: Refusal,
 }
 
 impl Grant {
     /// A grant with no avatar and no objects of its own.
     pub fn new(subject: impl Into<String>, role: Role) -> Self {
-        Self { subject: subject.into(), role, avatar: None, objects: None }
+        Self {
+            subject: subject.into(),
+            role,
+            avatar: None,
+            objects: None,
+            layers: Layers::NONE,
+            camera: false,
+        }
     }
 
     /// Whether it may be shown what `avatar` sees.
@@ -73,12 +97,27 @@ impl Grant {
         }
         let is_creation = matches!(change.edit, Edit::Create(..));
         let size_mm = change.edit.size_mm();
-        let is_within_caps = if self.avatar == Some(change.id) {
+        let (layer, control) = (change.edit.layer(), change.edit.control());
+        let is_camera = layer == Some(Layer::CAMERA);
+        if change.edit.extras_patch().is_some_and(|patch| patch.access.is_some())
+            || (is_camera && !self.camera)
+            || (layer.is_some_and(Layer::is_private) && avatar.is_none())
+        {
+            return Err(Refusal::Forbidden);
+        }
+        let is_within_caps = if let Some(control) = control {
+            // The region knows whether it has control. A holder moves an object, but can't hide it.
+            let is_own = control.tenure().is_some_and(|it| Some(it.avatar) == avatar);
+            if !is_own || size_mm.is_some() || layer.is_some() {
+                return Err(Refusal::Forbidden);
+            }
+            true
+        } else if self.avatar == Some(change.id) {
             // As anything but this session's avatar, it would escape the caps on speed.
             if is_creation || avatar != self.avatar {
                 return Err(Refusal::Forbidden);
             }
-            size_mm.is_none_or(|size_mm| caps.allows_avatar(size_mm))
+            size_mm.is_none_or(|size_mm| caps.allows_avatar(size_mm) || (is_camera && size_mm == 1))
         } else {
             let rank = self.rank_of(change.id).ok_or(Refusal::Forbidden)?;
             if matches!(change.edit, Edit::Login(..)) {
@@ -88,6 +127,27 @@ impl Grant {
                 && size_mm.is_none_or(|size_mm| caps.allows_object(rank, size_mm))
         };
         if is_within_caps { Ok(()) } else { Err(Refusal::OverLimit) }
+    }
+
+    /// What a player's view must confirm before a change that [`Self::permit`] allows is made.
+    pub fn needed_sight(&self, change: &Change) -> Option<Needed> {
+        let avatar = self.avatar.filter(|&it| self.role == Role::Player && it != change.id)?;
+        if let Some(ControlChange::Claim(_)) = change.edit.control() {
+            return Some(Needed {
+                object: change.id,
+                layer: Layer::PUBLIC,
+                refusal: Refusal::NotInControl,
+            });
+        }
+        let layer = change.edit.layer().filter(|layer| layer.is_private())?;
+        Some(Needed { object: avatar, layer, refusal: Refusal::Forbidden })
+    }
+
+    /// Gives a player's login the layers of its token, in place of any that it names itself.
+    pub fn add_layers(&self, change: &mut Change) {
+        if let (Role::Player, Edit::Login(_, data)) = (self.role, &mut change.edit) {
+            data.edit_extras(|extras| extras.settings.layers.clone_from(&self.layers));
+        }
     }
 
     /// How many of the player's ids come before `id`, if it is one of them.

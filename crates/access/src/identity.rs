@@ -57,8 +57,9 @@ impl Identity {
 
     /// Ties a ticket to the grant under which it was issued.
     pub fn fingerprint(&self) -> [u8; 16] {
-        let Grant { subject, role, avatar, objects } = &self.grant;
-        let grant = postcard::to_stdvec(&(subject, role, avatar, objects)).expect("plain data");
+        let Grant { subject, role, avatar, objects, layers, camera } = &self.grant;
+        let grant = postcard::to_stdvec(&(subject, role, avatar, objects, layers, camera))
+            .expect("plain data");
         let digest = digest::digest(&digest::SHA256, &grant);
         *digest.as_ref().first_chunk().expect("SHA-256 is longer")
     }

@@ -22,7 +22,7 @@ pub use accounts::Accounts;
 pub use authenticator::Authenticator;
 pub use caps::Caps;
 pub use denial::Denial;
-pub use grant::{Grant, Role};
+pub use grant::{Grant, Needed, Role};
 pub use identity::Identity;
 pub use token::{Claims, KeyError, Rejection, TokenKey};
 pub use totals::Usage;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_protocol::wire;
-use meridian_world::{Object, ObjectId, Outcome, Refusal, RegionId};
+use meridian_world::{Layers, Object, ObjectId, Outcome, Refusal, RegionId};
 
 use crate::{CloseReason, Error};
 
@@ -90,6 +90,8 @@ pub struct Scan {
     pub away: Vec<ObjectId>,
     /// Which of the owned and departed objects are avatars.
     pub avatars: Vec<ObjectId>,
+    /// The layers that are revoked for each avatar that is here, or is logged out and has its home here.
+    pub revoked: Vec<(ObjectId, Layers)>,
 }
 
 impl From<wire::Reading> for Event {
@@ -111,6 +113,7 @@ impl From<wire::Scanned> for Event {
                 departed: scanned.departed.into_iter().map(Into::into).collect(),
                 away: scanned.away.into_iter().map(ObjectId).collect(),
                 avatars: scanned.avatars.into_iter().map(ObjectId).collect(),
+                revoked: scanned.revoked.into_iter().map(Into::into).collect(),
             })),
         };
         Self::Scanned { request: scanned.request, result }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
-use meridian_world::{Bounds, Data, Land, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{Bounds, Data, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation};
@@ -125,7 +125,11 @@ impl<'a> Event<'a> {
         match after.filter(|_| reaches) {
             None => Self::Gone(
                 id,
-                Observation { version, pose: transition.placed() },
+                Observation {
+                    version,
+                    pose: transition.placed(),
+                    layer: after.map_or(Layer::PUBLIC, |(_, data)| data.extras().layer),
+                },
                 transition.bounds_after(),
             ),
             Some((pose, data)) => {

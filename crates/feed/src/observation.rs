@@ -1,7 +1,7 @@
 //! The evidence on which an object may leave a set.
 
 use meridian_region::Found;
-use meridian_world::{Object, Place, Pose, Threshold, Version};
+use meridian_world::{Layer, Object, Pose, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
 /// One accepted version of an object, without its data.
@@ -11,6 +11,8 @@ pub struct Observation {
     pub version: Version,
     /// Where it was in the world and how large, or `None` if that version deleted it.
     pub pose: Option<Pose>,
+    /// Its layer, unless it was deleted.
+    pub layer: Layer,
 }
 
 impl Observation {
@@ -22,11 +24,12 @@ impl Observation {
     /// That of an object with no parent, or of none.
     pub fn of(found: Option<&Object>) -> Self {
         let version = found.map_or(Version(0), |object| object.version);
-        Self { version, pose: found.map(|object| object.pose) }
+        let layer = found.map_or(Layer::PUBLIC, |object| object.data.extras().layer);
+        Self { version, pose: found.map(|object| object.pose), layer }
     }
 
     /// Whether a viewer at `from` sees this version.
-    pub fn is_visible(&self, threshold: Threshold, from: Place) -> bool {
-        self.pose.is_some_and(|pose| threshold.is_visible(&pose, from))
+    pub fn is_visible(&self, from: &Viewpoint) -> bool {
+        self.pose.is_some_and(|pose| from.sees(&pose, self.layer))
     }
 }

@@ -178,7 +178,7 @@ impl Run {
             age_ms: 0,
             as_avatar: false,
             pace: None,
-            is_over_limit: false,
+            veto: None,
             group: None,
         };
         let requests = vec![Request { writer: WriterId(1), operation }];

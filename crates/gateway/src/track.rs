@@ -205,7 +205,7 @@ mod tests {
             age_ms: 0,
             as_avatar: false,
             pace: None,
-            is_over_limit: false,
+            veto: None,
             group: None,
         };
         Pending::new(operation, sequence, false)

@@ -49,9 +49,9 @@ pub struct Config {
     pub slot: Duration,
     /// How Raft is timed.
     pub replication: meridian_replication::Config,
-    /// A bug for the simulator to catch: a handoff that is resent is admitted again.
+    /// A bug for the simulator to catch.
     #[cfg(feature = "planted-bugs")]
-    pub admits_twice: bool,
+    pub bug: Option<meridian_region::Bug>,
 }
 
 /// One server's replicas of regions, and its dealings with other servers.

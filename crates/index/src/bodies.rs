@@ -1,6 +1,6 @@
 //! What the index knows of each object.
 
-use meridian_world::{Place, Threshold};
+use meridian_world::{Layer, Place, Threshold};
 
 use crate::{Key, Round, columns::NO_SIGHT, grid::Reach, groups::Link, prefetch};
 
@@ -35,17 +35,43 @@ pub(crate) struct Bodies {
     changed: Vec<u32>,
     /// By key, as far as the last that has been in a group.
     links: Vec<Link>,
+    /// By key, as far as the last that has been on a private layer.
+    layers: Vec<Layer>,
+    /// The last round for which any object changed its layer.
+    relayered: Round,
     /// The last round to begin. Changes now belong to the next.
     pub round: Round,
 }
 
 impl Bodies {
     pub fn new(threshold: Threshold) -> Self {
-        Self { threshold, bodies: Vec::new(), changed: Vec::new(), links: Vec::new(), round: 0 }
+        let (bodies, changed, links, layers) = Default::default();
+        Self { threshold, bodies, changed, links, layers, relayered: 0, round: 0 }
+    }
+
+    pub fn threshold(&self) -> Threshold {
+        self.threshold
+    }
+
+    #[inline]
+    pub fn layer(&self, key: Key) -> Layer {
+        self.layers.get(key as usize).copied().unwrap_or(Layer::PUBLIC)
+    }
+
+    #[inline]
+    pub fn set_layer(&mut self, key: Key, layer: Layer) {
+        if layer != self.layer(key) {
+            self.layers.resize(self.layers.len().max(key as usize + 1), Layer::PUBLIC);
+            (self.layers[key as usize], self.relayered) = (layer, self.round + 1);
+        }
+    }
+
+    pub fn has_any_layer_changed_after(&self, round: Round) -> bool {
+        self.relayered > round
     }
 
     pub fn clear(&mut self) {
-        (self.bodies, self.changed, self.links) = Default::default();
+        (self.bodies, self.changed, self.links, self.layers) = Default::default();
     }
 
     pub fn len(&self) -> usize {
@@ -153,7 +179,13 @@ impl Bodies {
     /// The rule itself, for the pairs that are too close to call in floating point.
     #[cold]
     pub fn is_visible(&self, key: Key, from: Place) -> bool {
+        self.is_visible_by(self.threshold, key, from)
+    }
+
+    /// The same for a viewer's own threshold.
+    #[cold]
+    pub fn is_visible_by(&self, threshold: Threshold, key: Key, from: Place) -> bool {
         let body = self.get(key);
-        self.threshold.sight(body.size_mm).reaches(body.place.distance_squared(from))
+        threshold.sight(body.size_mm).reaches(body.place.distance_squared(from))
     }
 }

@@ -11,6 +11,7 @@ use crate::{
     Key, Mask, Round, Slot, Square,
     bodies::Bodies,
     columns::{Columns, NO_SIGHT, offset},
+    filter::SlotLayers,
     groups::CellGroups,
     lanes::{prefetch, with_lanes},
     mask::{WORD, slots},
@@ -27,6 +28,7 @@ pub(crate) struct Cell {
     pub keys: Arc<Vec<Key>>,
     pub columns: Columns,
     pub groups: CellGroups,
+    pub layers: SlotLayers,
     /// The low byte of each key.
     pub tags: Vec<[u8; WORD]>,
     /// The slots in use.
@@ -56,6 +58,7 @@ impl Cell {
             keys: Arc::default(),
             columns: Columns::default(),
             groups: CellGroups::default(),
+            layers: SlotLayers::default(),
             tags: Vec::new(),
             taken: Mask::default(),
             away: Mask::default(),
@@ -101,6 +104,9 @@ impl Cell {
         }
         if bodies.has_links() {
             self.groups.refresh(&self.keys, &mut changed, self.refreshed, bodies);
+        }
+        if bodies.has_any_layer_changed_after(self.refreshed) {
+            self.taken.iter().for_each(|slot| self.layers.set(slot, bodies.layer(self.keys[slot])));
         }
         self.news.push_back((bodies.round, changed));
         self.refreshed = bodies.round;
@@ -186,6 +192,7 @@ impl Cell {
             let body = bodies.get(key);
             self.columns.set(slot, offset(body.place, self.origin), body.sight);
             self.groups.set(slot, key, bodies.link(key));
+            self.layers.set(slot, bodies.layer(key));
             self.taken.insert(slot);
             (keys[slot], self.tags[at][slot % WORD]) = (key, key as u8);
         }

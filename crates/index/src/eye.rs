@@ -2,13 +2,14 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use meridian_world::Place;
+use meridian_world::{Place, ViewSettings};
 
 use crate::{
     Key, Mask, Round, Slot, Square,
     bodies::Bodies,
     cell::Cell,
     columns::{Strip, offset},
+    filter::Filter,
     lanes::with_lanes,
     mask::{WORD, slots},
     party::{Lineage, Plan},
@@ -21,6 +22,7 @@ use crate::{
 pub struct Eye {
     /// Where it is aimed from.
     pub(crate) place: Place,
+    filter: Filter,
     /// Its party in the last preparation, and where it came in that preparation's order.
     pub(crate) party: Option<Arc<Plan>>,
     pub(crate) order: usize,
@@ -42,6 +44,8 @@ pub struct Look {
     left: Vec<Key>,
     /// The round of the look before.
     since: Round,
+    /// Whether the eye's filter hid anything, which `passed` and `close` then still have.
+    is_filtered: bool,
     /// If the eye has a new list: the old and the new slot of each object that stayed.
     moves: Option<Vec<(Slot, Slot)>>,
     seen: Mask,
@@ -62,6 +66,15 @@ impl Eye {
     /// Says where it will next look from. It must then be prepared again.
     pub fn aim(&mut self, place: Place) {
         self.place = place;
+    }
+
+    /// Gives it a threshold and layers of its own. It sees the object `own` on whatever layer.
+    #[inline]
+    pub fn set_filter(&mut self, settings: &ViewSettings, own: Option<Key>) {
+        (self.filter.threshold, self.filter.own) = (settings.threshold, own);
+        if self.filter.layers != settings.layers {
+            self.filter.layers = settings.layers.clone();
+        }
     }
 
     /// Its turn in the last preparation. Eyes that look in this order find their data in cache.
@@ -142,6 +155,7 @@ impl Eye {
         } else {
             with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, close));
         }
+        look.is_filtered = self.filter.apply((cell, bodies), self.place, &mut look.seen);
         cell.groups.add_ancestors(&mut look.seen, &mut look.supporting);
         look.entered.clear();
         look.left.clear();
@@ -203,16 +217,21 @@ impl Eye {
         best: &mut Mask,
     ) {
         let (from, cutoff) = (offset(self.place, cell.origin), &mut self.cutoffs[order as usize]);
-        let Look { lineage, scores, passed, close, picked, .. } = look;
+        let Look { lineage, scores, passed, close, picked, is_filtered, .. } = look;
         let party = self.party.as_ref().map(|plan| lineage.party(cell, plan));
         self.wants_nearest |= order == Order::Nearest;
-        if order == Order::Nearest && wanted.contains(&close.len()) {
+        if order == Order::Nearest && (*is_filtered || wanted.contains(&close.len())) {
             match party {
                 Some(party) => party.spread(close, best),
                 None => best.copy(close),
             }
-            return best.intersect(&self.seen);
+            best.intersect(&self.seen);
+            // What is hidden must not take the place of anything that is seen.
+            if !*is_filtered || wanted.contains(&best.len()) {
+                return;
+            }
         }
+        let party = party.filter(|_| !*is_filtered);
         let mut pick = |columns, among, cutoff: &mut f32, picked: &mut Mask| {
             with_lanes!(lanes => {
                 rank::score(lanes, order, columns, from, scores);

@@ -5,7 +5,7 @@ use std::{
     sync::{RwLock, RwLockReadGuard},
 };
 
-use meridian_world::{Area, HashMap, Place, World};
+use meridian_world::{Area, HashMap, Layer, Place, World};
 
 use crate::{
     Edge, Eye, Key, Look, Mask, Order, Square, Tuning,
@@ -111,6 +111,19 @@ impl Index {
             self.edges.register(&self.grid, key, old, new);
             self.announce(key, old, new);
         }
+    }
+
+    /// Puts an object on a layer, where it stays until the next call, even if it is removed. That
+    /// alone doesn't count as a change.
+    #[inline]
+    pub fn set_layer(&mut self, key: Key, layer: Layer) {
+        self.bodies.set_layer(key, layer);
+    }
+
+    /// The layer that an object was last put on.
+    #[inline]
+    pub fn layer(&self, key: Key) -> Layer {
+        self.bodies.layer(key)
     }
 
     /// A hint that `key` is about to be set.

@@ -11,6 +11,7 @@
 //! - Viewers that stand close together sift that list once, and each tests only what is left.
 //! - A viewer's set is a bit mask over that list, so its enters and leaves are an exclusive or.
 //! - An object may hang from another, which is then in every set that it is in.
+//! - A viewer with a coarser threshold, or near objects on private layers, narrows its mask first.
 //!
 //! ```
 //! use meridian_index::{Eye, Index, Look};
@@ -43,6 +44,7 @@ mod cell;
 mod columns;
 mod edges;
 mod eye;
+mod filter;
 mod grid;
 mod groups;
 mod index;

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_index::{Eye, Index, Key, Look, Mask, Order, Tuning};
-use meridian_world::{Land, MAX_HEIGHT_MM, MAX_SIZE_MM, Place, Pose, World};
+use meridian_world::{
+    Land, Layer, MAX_HEIGHT_MM, MAX_SIZE_MM, Place, Pose, Threshold, ViewSettings, World,
+};
 use proptest::{collection::vec, prelude::*, sample::select};
 
 fn world(threshold: &str, side_mm: u32) -> World {
@@ -16,6 +18,7 @@ struct Scene {
     world: World,
     index: Index,
     objects: BTreeMap<Key, Pose>,
+    layers: BTreeMap<Key, Layer>,
     viewers: Vec<Viewer>,
 }
 
@@ -23,6 +26,8 @@ struct Scene {
 struct Viewer {
     eye: Eye,
     place: Place,
+    settings: ViewSettings,
+    own: Option<Key>,
     held: BTreeSet<Key>,
     changed: BTreeSet<Key>,
 }
@@ -31,7 +36,7 @@ impl Scene {
     fn new(world: World, tuning: Option<Tuning>, viewers: usize) -> Self {
         let index = Index::with_tuning(&world, tuning.unwrap_or(Tuning::for_world(&world)));
         let viewers = (0..viewers).map(|_| Viewer::default()).collect();
-        Self { world, index, objects: BTreeMap::new(), viewers }
+        Self { world, index, objects: BTreeMap::new(), layers: BTreeMap::new(), viewers }
     }
 
     fn set(&mut self, key: Key, place: Place, size_mm: u32) {
@@ -49,17 +54,24 @@ impl Scene {
     fn check(&mut self, is_due: impl Fn(usize) -> bool) {
         let due = self.viewers.iter_mut().enumerate().filter(|(number, _)| is_due(*number));
         let mut due: Vec<_> = due.map(|(_, viewer)| viewer).collect();
-        due.iter_mut().for_each(|viewer| viewer.eye.aim(viewer.place));
+        for viewer in &mut due {
+            viewer.eye.aim(viewer.place);
+            viewer.eye.set_filter(&viewer.settings, viewer.own);
+        }
         self.index.advance();
         self.index.prepare(&mut Vec::from_iter(due.iter_mut().map(|viewer| &mut viewer.eye)));
         let (mut look, mut mask) = (Look::default(), Mask::default());
-        for Viewer { eye, place, held, changed } in due {
+        for Viewer { eye, place, settings, own, held, changed } in due {
             let mut carried = eye.seen().clone();
             self.index.look(eye, &mut look);
             look.carry(eye, &mut carried);
 
-            let objects = self.objects.iter();
-            let visible = objects.filter(|(_, pose)| self.world.threshold.is_visible(pose, *place));
+            let threshold = in_force(&self.world, settings);
+            let visible = self.objects.iter().filter(|&(key, pose)| {
+                let layer = self.layers.get(key).copied().unwrap_or_default();
+                threshold.is_visible(pose, *place)
+                    && (settings.layers.allow(layer) || *own == Some(*key))
+            });
             let visible: BTreeSet<Key> = visible.map(|(&key, _)| key).collect();
             let kept = &visible & held;
             assert_same(eye.seen().iter().map(|slot| eye.key(slot)), &visible);
@@ -87,6 +99,10 @@ impl Scene {
             along(from.z, by[2], MAX_HEIGHT_MM),
         )
     }
+}
+
+fn in_force(world: &World, settings: &ViewSettings) -> Threshold {
+    settings.threshold.into_iter().fold(world.threshold, Ord::max)
 }
 
 #[track_caller]
@@ -188,6 +204,16 @@ enum Act {
     Remove {
         key: Key,
     },
+    Hide {
+        key: Key,
+        layer: Layer,
+    },
+    /// Gives a viewer other settings, and with it every fourth member of the crowd.
+    Configure {
+        viewer: usize,
+        settings: ViewSettings,
+        own: Option<Key>,
+    },
     Walk {
         viewer: usize,
         by: [i64; 3],
@@ -214,6 +240,16 @@ fn stride() -> impl Strategy<Value = [i64; 3]> {
     })
 }
 
+fn settings() -> impl Strategy<Value = ViewSettings> {
+    let threshold = select(vec!["0.00004", "0.02", "0.020000000001", "0.08", "1", "999999.5"]);
+    (proptest::option::of(threshold), vec((1..4u32).prop_map(Layer), 0..3)).prop_map(
+        |(threshold, layers)| ViewSettings {
+            threshold: threshold.map(|it| it.parse().unwrap()),
+            layers: layers.into(),
+        },
+    )
+}
+
 fn act() -> impl Strategy<Value = Act> {
     let (key, viewer) = (0..90 as Key, 0..VIEWERS);
     let size = (1..=MAX_SIZE_MM, 0..19u32).prop_map(|(size_mm, shift)| (size_mm >> shift).max(1));
@@ -223,6 +259,10 @@ fn act() -> impl Strategy<Value = Act> {
         ),
         4 => (key.clone(), stride()).prop_map(|(key, by)| Act::Move { key, by }),
         1 => (key.clone(), size).prop_map(|(key, size_mm)| Act::Resize { key, size_mm }),
+        1 => (key.clone(), 0..4u32).prop_map(|(key, layer)| Act::Hide { key, layer: Layer(layer) }),
+        1 => (viewer.clone(), settings(), proptest::option::of(key.clone())).prop_map(
+            |(viewer, settings, own)| Act::Configure { viewer, settings, own }
+        ),
         1 => key.prop_map(|key| Act::Remove { key }),
         1 => (viewer.clone(), stride()).prop_map(|(viewer, within)| Act::Gather { viewer, within }),
         2 => (viewer, stride()).prop_map(|(viewer, by)| Act::Walk { viewer, by }),
@@ -233,7 +273,8 @@ fn act() -> impl Strategy<Value = Act> {
 fn play(scene: &mut Scene, act: Act) {
     match act {
         Act::Graze { key, viewer, direction, nudge, size_mm } => {
-            let radius = f64::from(scene.world.threshold.sight(size_mm).radius_mm()) + nudge as f64;
+            let threshold = in_force(&scene.world, &scene.viewers[viewer].settings);
+            let radius = f64::from(threshold.sight(size_mm).radius_mm()) + nudge as f64;
             let length = direction.iter().map(|&n| (n as f64).powi(2)).sum::<f64>().sqrt().max(1.0);
             let by = direction.map(|n| (n as f64 * radius / length).round() as i64);
             scene.set(key, scene.moved(scene.viewers[viewer].place, by), size_mm);
@@ -247,6 +288,15 @@ fn play(scene: &mut Scene, act: Act) {
             scene.set(key, scene.objects.get(&key).copied().unwrap_or_default().place, size_mm);
         }
         Act::Remove { key } => scene.remove(key),
+        Act::Hide { key, layer } => {
+            scene.index.set_layer(key, layer);
+            scene.layers.insert(key, layer);
+        }
+        Act::Configure { viewer, settings, own } => {
+            for viewer in scene.viewers.iter_mut().skip(viewer).step_by(VIEWERS) {
+                (viewer.settings, viewer.own) = (settings.clone(), own);
+            }
+        }
         Act::Walk { viewer, by } => {
             scene.viewers[viewer].place = scene.moved(scene.viewers[viewer].place, by)
         }
@@ -269,12 +319,14 @@ proptest! {
         side_mm in select(vec![1_000, 256_000, 1_234_567, 40_000_000, 1_000_000_000]),
         tuning in proptest::option::of((8..24u32, 0..20u32, 2..12u16)),
         crowd in select(vec![0, 0, 0, CROWD]),
+        is_filtered: bool,
         acts in vec(act(), 400),
     ) {
         let tuning = tuning.map(|(cell, padding, max_span)| {
             Tuning { cell_mm: 1 << cell, padding_mm: (1 << padding) - 1, max_span }
         });
         let mut scene = Scene::new(world(threshold, side_mm), tuning, VIEWERS + crowd);
-        acts.into_iter().for_each(|act| play(&mut scene, act));
+        let is_played = |act: &Act| is_filtered || !matches!(act, Act::Hide { .. } | Act::Configure { .. });
+        acts.into_iter().filter(is_played).for_each(|act| play(&mut scene, act));
     }
 }

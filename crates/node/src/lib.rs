@@ -25,6 +25,6 @@ pub use meridian_gateway::ConnectionId;
 pub use meridian_host::{Host, HostCounters, ToFront, ToHost};
 pub use meridian_session::Outlet;
 pub use meridian_world::{Inline, Workers};
-#[cfg(feature = "planted-bugs")]
-pub use settings::Bug;
 pub use settings::Settings;
+#[cfg(feature = "planted-bugs")]
+pub use {meridian_region::Bug as RegionBug, meridian_view::Bug as ViewBug, settings::Bug};

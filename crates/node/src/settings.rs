@@ -37,8 +37,8 @@ pub struct Settings {
 #[cfg(feature = "planted-bugs")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// A handoff that is resent is admitted again.
-    AdmitTwice,
+    /// One of a region's.
+    InRegion(meridian_region::Bug),
     /// The floor that a client brings is ignored.
     DropFloor,
 }
@@ -69,7 +69,7 @@ impl Settings {
             slot: self.slot,
             replication: self.replication.clone(),
             #[cfg(feature = "planted-bugs")]
-            admits_twice: self.bug == Some(Bug::AdmitTwice),
+            bug: if let Some(Bug::InRegion(bug)) = self.bug { Some(bug) } else { None },
         }
     }
 

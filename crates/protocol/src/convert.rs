@@ -1,5 +1,7 @@
 //! Between the world's types and the schema's.
 
+mod rights;
+
 use meridian_world::{
     Attachment, Change, Data, Edit, Extras, ExtrasPatch, Land, Object, ObjectId, Offset, Outcome,
     Patch, Place, Pose, Refusal, Rotation, Version, World,
@@ -59,7 +61,9 @@ impl From<&Object> for wire::Object {
             rotation: Some(object.pose.rotation.into()),
             data: object.data.to_vec(),
             is_avatar: extras.is_avatar,
+            ..Self::default()
         }
+        .with_rights(extras)
     }
 }
 
@@ -74,7 +78,8 @@ impl From<wire::Object> for Object {
             size_mm: object.size_mm,
             rotation: object.rotation.unwrap_or_default().into(),
         };
-        let extras = Extras { is_avatar: object.is_avatar, parent };
+        let mut extras = Extras { is_avatar: object.is_avatar, parent, ..Extras::NONE };
+        object.set_rights(&mut extras);
         let data = Data::from(&object.data[..]).with_extras(extras);
         Self { id: ObjectId(object.id), version: Version(object.version), pose, data }
     }
@@ -130,7 +135,9 @@ impl wire::Change {
             parent: parent.map(|parent| parent.map_or(0, |it| it.0)),
             offset: offset.map(Into::into),
             expected_version: change.expected.map(|version| version.0),
+            ..Self::default()
         }
+        .with_rights(&change.edit)
     }
 }
 
@@ -145,7 +152,7 @@ impl TryFrom<wire::Change> for Change {
             size_mm: change.size_mm,
             rotation: change.rotation.map(Into::into),
             data: change.data.as_deref().map(Into::into),
-            extras: ExtrasPatch { attachment }.boxed(),
+            extras: ExtrasPatch { attachment, ..change.patch_of_rights()? }.boxed(),
         };
         let whole = |patch: Patch, edit: fn(_, _) -> Edit| {
             let place = match (patch.place, parent.flatten(), attachment.offset) {
@@ -154,14 +161,15 @@ impl TryFrom<wire::Change> for Change {
                 _ => None,
             };
             let Some(place) = place.filter(|_| patch.size_mm.is_some()) else {
-                return Err(
-                    "a creation or a login needs a size, and a place or else a parent and an offset",
-                );
+                return Err(Malformed(
+                    "a creation or a login needs a size, and a place or else a parent and an offset".into(),
+                ));
             };
             let pose = Pose { place, ..patch.applied_to(Pose::default()) };
             let mut data = Data::from(patch.data.unwrap_or_default()).with_parent(parent.flatten());
             // Whatever is wrong with them is refused later, when the whole change is validated.
             patch.extras.inspect(|it| data.edit_extras(|extras| _ = it.apply_to(extras)));
+            data.edit_extras(|extras| change.set_first_rights(extras))?;
             Ok(edit(pose, data))
         };
         let edit = match Verb::try_from(change.verb).map_err(|_| "a change's verb is unknown")? {
@@ -201,7 +209,7 @@ macro_rules! refusal_codes {
 refusal_codes! {
     BadId, OffLand, BadSize, DataTooLong, UnknownId, DuplicateId, WrongVersion, Superseded,
     Unavailable, Forbidden, OverLimit, Forgotten,
-    UnknownParent, WrongParent, Cycle, GroupTooLarge
+    UnknownParent, WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind, NotInControl
 }
 
 impl wire::Notice {

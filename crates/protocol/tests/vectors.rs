@@ -9,7 +9,8 @@ use meridian_protocol::{
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{
-    Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Version, World,
+    Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Version, ViewSettings,
+    World,
 };
 use prost::Message;
 
@@ -38,6 +39,13 @@ fn describe(event: Event) -> String {
         Event::Enter(object) => ("enter", object),
         Event::Update(object) => ("update", object),
         Event::Leave(id) => return format!("leave {id}"),
+        Event::Settings(ViewSettings { threshold, layers }) => {
+            let threshold = threshold.map_or("-".to_owned(), String::from);
+            return format!(
+                "settings {threshold} {:?}",
+                Vec::from_iter(layers.iter().map(|it| it.0))
+            );
+        }
     };
     let Pose { place: Place { x, y, z }, size_mm, rotation: Rotation { yaw, pitch, roll } } = pose;
     format!("{word} {id} v{version} ({x} {y} {z}) {size_mm} ({yaw} {pitch} {roll}) [{}]", hex(data))
@@ -154,6 +162,7 @@ fn notices_are_encoded_as_the_vectors_say() {
             departed: vec![object],
             away: vec![8, 9],
             avatars: vec![7],
+            revoked: Vec::new(),
         }],
         throttled: Some(false),
         stopped_regions: vec![0, 5],

@@ -1,13 +1,13 @@
 //! What a region's log holds, and what a region answers.
 
 use meridian_world::{
-    Bounds, Change, Land, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId, ServerId,
-    Stamp,
+    Bounds, Change, Land, Layers, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId,
+    ServerId, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Pace, Shipment,
+    HolderCheck, Pace, Shipment,
     format::{MARK, Stored},
     handoff::MAX_HANDOFFS,
 };
@@ -79,6 +79,7 @@ pub enum Command {
     /// Tell homes where their objects went. After a forced recovery, this also paces the census.
     Report,
     /// Count one more round of silence against each avatar, and remove those past their grace.
+    /// Check on each holder of control.
     Sweep,
     /// Serve a batch that is about one object, or send it on after the object.
     ///
@@ -101,6 +102,8 @@ pub enum Command {
         /// lineages add up to the same epoch.
         lineage: u64,
     },
+    /// Find out whether a holder of control is still logged in, and end its control if not.
+    CheckHolder(HolderCheck),
 }
 
 impl Command {
@@ -131,6 +134,7 @@ impl Command {
             Self::Admit(shipment) => shipment.fits(land),
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
+            Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Sweep | Self::Collect => true,
         }
     }
@@ -195,9 +199,9 @@ pub enum Operation {
         as_avatar: bool,
         /// Caps on how far it may move, if the writer has any.
         pace: Option<Box<Pace>>,
-        /// It breaks the gateway's caps, and is to be refused unless it was made before. Another
-        /// gateway may have other caps, so only the region can give an answer that stands.
-        is_over_limit: bool,
+        /// It is to be refused so, unless it was made before. Another gateway may have other caps,
+        /// or other news of what the player sees, so only the region can give an answer that stands.
+        veto: Option<Refusal>,
         /// Present if it names a parent, or deletes an object with its children.
         group: Option<Box<GroupTerms>>,
     },
@@ -338,4 +342,6 @@ pub struct Contents {
     pub away: Vec<ObjectId>,
     /// Which of the owned and departed objects are avatars.
     pub avatars: Vec<ObjectId>,
+    /// The layers that are revoked for each id whose record is here.
+    pub revoked: Vec<(ObjectId, Layers)>,
 }

@@ -19,12 +19,14 @@ mod format1;
 mod gait;
 mod group;
 mod handoff;
+mod holder_check;
 mod horizon;
 mod packing;
 mod placement;
 mod receipts;
 mod record;
 mod region;
+mod revocations;
 mod whereabouts;
 
 pub use census::Affected;
@@ -36,6 +38,9 @@ pub use effects::{Departure, Effects, InGroup, Transition, Unheard};
 pub use encoding::append;
 pub use gait::Pace;
 pub use handoff::{Admission, Shipment};
+pub use holder_check::HolderCheck;
 pub use horizon::{COLLECTION_INTERVAL, RETRY_LIMIT};
 pub use receipts::MAX_PLAYER_RECEIPTS;
+#[cfg(feature = "planted-bugs")]
+pub use region::Bug;
 pub use region::{Region, SWEEPS_PER_GRACE, SnapshotPart};

@@ -47,7 +47,7 @@ impl Move {
             age_ms,
             as_avatar,
             pace: None,
-            is_over_limit: false,
+            veto: None,
             group: None,
         } = *operation
         else {
@@ -76,7 +76,7 @@ impl Move {
             age_ms,
             as_avatar,
             pace: None,
-            is_over_limit: false,
+            veto: None,
             group: None,
         }
     }
@@ -129,7 +129,7 @@ impl<'de> Visitor<'de> for Unpacker {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{ServerId, Stamp, Version};
+    use meridian_world::{Refusal, ServerId, Stamp, Version};
 
     use super::*;
     use crate::{Batch, Command, Pace};
@@ -146,13 +146,13 @@ mod tests {
             age_ms: 11,
             as_avatar: true,
             pace,
-            is_over_limit: false,
+            veto: None,
             group: None,
         };
         let rotation = Some(Rotation { yaw: 12, pitch: 13, roll: 14 });
         let mut over_limit = change(&moved, None, None);
-        if let Operation::Change { is_over_limit, .. } = &mut over_limit {
-            *is_over_limit = true;
+        if let Operation::Change { veto, .. } = &mut over_limit {
+            *veto = Some(Refusal::OverLimit);
         }
         let operations = [
             over_limit,

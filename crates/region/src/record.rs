@@ -1,14 +1,15 @@
 //! All that is known of one id, and how a change alters it.
 
 use meridian_world::{
-    Attachment, Bounds, Data, Edit, Land, MAX_GROUP_RADIUS_MM, Object, ObjectId, Offset, Outcome,
-    Place, Pose, Refusal, RegionId, Rotation, Stamp, Version,
+    Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Layers,
+    MAX_GROUP_RADIUS_MM, Object, ObjectId, Offset, Outcome, Place, Pose, Refusal, RegionId,
+    Rotation, Stamp, Tenure, Version,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, Operation, Pace, Request, Transition, WriterId, format1, gait::Gait, group::Links,
-    handoff::MAX_HANDOFFS, placement::Placement, receipts::Receipts,
+    handoff::MAX_HANDOFFS, placement::Placement, receipts::Receipts, revocations::Revocations,
 };
 
 /// An id's object, or what remains of it after a deletion.
@@ -21,6 +22,7 @@ pub(crate) struct Record {
     gait: Option<Box<Gait>>,
     /// Present if it has ever had children, or been handed off in a group.
     pub links: Option<Box<Links>>,
+    revocations: Revocations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -147,13 +149,12 @@ impl Record {
     /// Checks all that a change needs of its writer and of this record, wherever it leaves the object.
     #[inline]
     pub fn admits(&self, &Request { writer, ref operation }: &Request) -> Result<(), Refusal> {
-        let Operation::Change { ref change, as_avatar, is_over_limit, .. } = *operation else {
+        let Operation::Change { ref change, as_avatar, veto, .. } = *operation else {
             return Ok(());
         };
-        if is_over_limit {
-            return Err(Refusal::OverLimit);
-        }
-        if !matches!(change.edit, Edit::Create(..) | Edit::Login(..)) {
+        veto.map_or(Ok(()), Err)?;
+        let is_logged_out = self.body.is_none() && change.edit.lone_access().is_some();
+        if !matches!(change.edit, Edit::Create(..) | Edit::Login(..)) && !is_logged_out {
             let body = self.body.as_ref().ok_or(Refusal::UnknownId)?;
             if as_avatar && body.login.is_none_or(|login| login.writer != writer) {
                 return Err(Refusal::Superseded);
@@ -161,6 +162,9 @@ impl Record {
         }
         if change.expected.is_some_and(|expected| expected != self.version) {
             return Err(Refusal::WrongVersion);
+        }
+        if writer.is_player() {
+            self.check_player(&change.edit)?;
         }
         match (&change.edit, &self.body) {
             (Edit::Create(..), Some(_)) | (Edit::Login(..), Some(Body { login: None, .. })) => {
@@ -190,6 +194,8 @@ impl Record {
             _ = self.touch(writer);
         }
         self.admits(request)?;
+        let access = change.edit.extras_patch().and_then(|patch| patch.access);
+        let revocations = access.map(|access| self.revocations.after(access)).transpose()?;
         // What a player's object carries along would otherwise escape the caps.
         if let Some(pace) = pace.as_deref().filter(|_| as_avatar || !self.children().is_empty()) {
             let (from, to) = match in_group {
@@ -202,12 +208,18 @@ impl Record {
             (Edit::Create(pose, data), _) => self.body = Some(Body::new(*pose, data.clone(), None)),
             (Edit::Login(pose, data), _) => {
                 let login = Some(Login { writer, silent_sweeps: 0 });
-                self.body = Some(Body::new(*pose, data.clone(), login));
+                let mut data = data.clone();
+                if self.revocations.layers().is_some() {
+                    let spared = self.revocations.spare(&data.extras().settings.layers);
+                    data.edit_extras(|extras| extras.settings.layers = spared);
+                }
+                self.body = Some(Body::new(*pose, data, login));
             }
             (Edit::Update(patch), Some(body)) => {
                 patch.apply_to_data(&mut body.data)?;
                 body.pose = patch.applied_to(body.pose);
             }
+            (Edit::Update(_), None) => {}
             _ => return Ok(self.delete()),
         }
         if let Some((_, Placement { parent, place, rotation, .. })) = in_group {
@@ -216,7 +228,12 @@ impl Record {
         if self.version == Version(0) {
             self.version = collected;
         }
-        Ok(self.take_version())
+        if let Some(revocations) = revocations {
+            self.revocations = revocations;
+        }
+        let version = self.take_version();
+        change.edit.control().into_iter().for_each(|control| self.change_control(control));
+        Ok(version)
     }
 
     /// Holds a move to the caps. A service or a vehicle may have taken the object anywhere since its
@@ -249,6 +266,60 @@ impl Record {
         }
     }
 
+    /// What only the record can tell of whether a player may make `edit`.
+    fn check_player(&self, edit: &Edit) -> Result<(), Refusal> {
+        if self.tenure().is_some() && edit.control().is_none() {
+            return Err(Refusal::NotInControl);
+        }
+        // A player's session has judged the layer of any object but an avatar.
+        let Some(layer) = edit.layer().filter(|&layer| layer != Layer::CAMERA) else {
+            return Ok(());
+        };
+        let may_see = match (edit, &self.body) {
+            (Edit::Login(_, data), _) => {
+                self.revocations.spare(&data.extras().settings.layers).allow(layer)
+            }
+            (_, Some(Body { login: Some(_), data, .. })) => {
+                data.extras().settings.layers.allow(layer)
+            }
+            _ => true,
+        };
+        if may_see { Ok(()) } else { Err(Refusal::Forbidden) }
+    }
+
+    pub fn control(&self) -> Control {
+        self.body.as_ref().map_or(Control::NONE, |body| body.data.extras().control)
+    }
+
+    /// The holder and its term, if the object has a holder.
+    pub fn tenure(&self) -> Option<Tenure> {
+        let Control { holder, term, .. } = self.control();
+        Some(Tenure { avatar: holder?, term })
+    }
+
+    /// Applies `change` as a part of the version that has just been made.
+    fn change_control(&mut self, change: ControlChange) {
+        let control = change.applied_to(self.control(), self.version);
+        if let Some(body) = self.body.as_mut().filter(|it| it.data.extras().control != control) {
+            body.data.edit_extras(|extras| extras.control = control);
+        }
+    }
+
+    /// Takes control from a holder that has gone. That takes a version.
+    pub fn end_tenure(&mut self, tenure: Tenure) {
+        self.take_version();
+        self.change_control(ControlChange::Release(tenure));
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    pub fn forget_revocations(&mut self) {
+        self.revocations = Revocations::default();
+    }
+
+    pub fn revoked(&self) -> Option<&Layers> {
+        self.revocations.layers()
+    }
+
     /// Notes that `writer` is still there, if this is still its avatar.
     pub fn touch(&mut self, writer: WriterId) -> Result<(), Refusal> {
         let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
@@ -264,7 +335,7 @@ impl Record {
             self.receipts.renew(login.writer, now);
         }
         self.receipts.forget_before(horizon);
-        self.body.is_none() && self.receipts.are_covered_by(horizon)
+        self.body.is_none() && self.revoked().is_none() && self.receipts.are_covered_by(horizon)
     }
 
     /// Counts one more silent sweep against an avatar, and returns the count.
@@ -282,6 +353,6 @@ impl From<format1::Record> for Record {
             Body::new(pose, data.into(), login)
         });
         let gait = old.gait.map(|gait| Box::new(gait.into()));
-        Self { version: old.version, body, receipts: old.receipts.into(), gait, links: None }
+        Self { version: old.version, body, receipts: old.receipts.into(), gait, ..Self::default() }
     }
 }

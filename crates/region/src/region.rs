@@ -6,18 +6,22 @@ mod recovery;
 mod snapshot;
 mod strays;
 
-use std::{collections::BTreeSet, hint::black_box};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hint::black_box,
+};
 
 use meridian_world::{
-    Bounds, HashMap, Land, Object, ObjectId, Pose, Refusal, RegionId, Stamp, Version,
+    Bounds, Change, HashMap, Land, Object, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp,
+    Version,
 };
 use serde::Deserialize;
 
 use self::groups::Before;
 pub use self::snapshot::SnapshotPart;
 use crate::{
-    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, Operation, Request,
-    Shipment, Transition,
+    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, HolderCheck, Operation,
+    Request, Shipment, Transition, WriterId,
     census::{Census, News},
     format::Stored,
     format1,
@@ -53,7 +57,19 @@ pub struct Region {
     format1: Option<Box<format1::Region>>,
     #[cfg(feature = "planted-bugs")]
     #[serde(skip)]
-    admits_twice: bool,
+    bug: Option<Bug>,
+}
+
+/// A mistake that the simulator and the models must be able to catch.
+#[cfg(feature = "planted-bugs")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A handoff that comes twice is admitted twice.
+    AdmitTwice,
+    /// A login gets all its token's layers, even those that were revoked.
+    ForgetRevocations,
+    /// A change is made whichever term of control it names.
+    IgnoreTerms,
 }
 
 /// Changes to one object that have been made, and that nobody has been told of yet.
@@ -79,7 +95,7 @@ impl Region {
             strays: BTreeSet::new(),
             format1: None,
             #[cfg(feature = "planted-bugs")]
-            admits_twice: false,
+            bug: None,
         }
     }
 
@@ -107,6 +123,7 @@ impl Region {
                 Command::Collect => self.collect(),
                 Command::Pursue { batch, hops_left } => self.pursue(batch, hops_left, effects),
                 Command::Recover { lineage } => self.recover(lineage, effects),
+                Command::CheckHolder(check) => self.check_holder(check, effects),
             }
         }
     }
@@ -200,13 +217,28 @@ impl Region {
                 _ => Answer::Read(self.read(id).map(Box::new)),
             });
         };
+        let born = Batch::born(sent, age_ms);
+        let is_fenced = change.edit.extras_patch().is_some();
+        #[cfg(feature = "planted-bugs")]
+        let is_fenced = is_fenced && self.bug != Some(Bug::IgnoreTerms);
+        if is_fenced {
+            let asked = (writer, sequence, born);
+            if let Some(outcome) = Self::fence(record.as_deref(), change, asked, &self.horizon) {
+                let residence = record.and_then(|record| record.residence(id, &self.land));
+                return Some(Answer::Changed(outcome, residence.unwrap_or(self.id)));
+            }
+        }
         // Even a refusal needs a record, for its receipt: a late copy must be refused too.
         let record = match record {
             Some(record) => record,
             None => self.records.entry(id).or_default(),
         };
         record.receipts.refuse_before(self.horizon.stamp());
-        let outcome = match record.receipts.recall(writer, sequence, Batch::born(sent, age_ms)) {
+        #[cfg(feature = "planted-bugs")]
+        if self.bug == Some(Bug::ForgetRevocations) && !record.is_avatar() {
+            record.forget_revocations();
+        }
+        let outcome = match record.receipts.recall(writer, sequence, born) {
             Some(outcome) => outcome,
             None if record.concerns_group(&change.edit) => return None,
             None => {
@@ -234,6 +266,26 @@ impl Region {
     /// A record that is known to be here.
     fn record(&mut self, id: ObjectId) -> &mut Record {
         self.records.get_mut(&id).expect("a group is all in one region")
+    }
+
+    /// The answer to a change that names a term in which its player has no control.
+    ///
+    /// No copy of such a change can ever be made, so it needs no receipt. Any player may send one
+    /// to any id, and must neither fill the receipts of others nor learn whether the id is in use.
+    fn fence(
+        record: Option<&Record>,
+        change: &Change,
+        (writer, sequence, born): (WriterId, u64, Stamp),
+        horizon: &Horizon,
+    ) -> Option<Outcome> {
+        let nothing = Record::default();
+        let record = record.unwrap_or(&nothing);
+        change.edit.control().filter(|it| !it.is_allowed_by(&record.control()))?;
+        Some(match record.receipts.recall(writer, sequence, born) {
+            None if born < horizon.stamp() => Err(Refusal::Forgotten),
+            None | Some(Err(Refusal::Unavailable)) => Err(Refusal::NotInControl),
+            Some(outcome) => outcome,
+        })
     }
 
     /// Tells of changes just made, and hands the record off if it now belongs elsewhere.
@@ -278,7 +330,7 @@ impl Region {
             return;
         }
         #[cfg(feature = "planted-bugs")]
-        if self.admits_twice {
+        if self.bug == Some(Bug::AdmitTwice) {
             self.inbox.rewind_to(&shipment);
         }
         let source = shipment.source;
@@ -361,6 +413,37 @@ impl Region {
                 self.settle(Unsettled { id, before, sets_data: false }, effects);
             }
         }
+        let held = self.records.iter().filter_map(|(id, record)| Some((*id, record.tenure()?)));
+        for (id, tenure) in BTreeMap::from_iter(held) {
+            self.check_holder(HolderCheck::new(id, tenure, self.id), effects);
+        }
+    }
+
+    fn check_holder(&mut self, check: HolderCheck, effects: &mut impl Effects) {
+        let id = check.destination();
+        let next = if self.records.contains_key(&id) { self.id } else { self.next_stop(id) };
+        if next != self.id {
+            return check
+                .passed_on()
+                .into_iter()
+                .for_each(|it| effects.passed_on(next, Command::CheckHolder(it)));
+        }
+        match (check.verdict(), self.records.get_mut(&id)) {
+            (None, Some(avatar)) if avatar.is_avatar() => {}
+            (None, _) if check.origin() == self.id => {
+                self.check_holder(check.turned_back(), effects)
+            }
+            (None, _) => {
+                effects.passed_on(check.origin(), Command::CheckHolder(check.turned_back()))
+            }
+            (Some(tenure), Some(record)) if record.tenure() == Some(tenure) => {
+                let mut before = Before::default();
+                before.note(self.forest(), id, false);
+                self.record(id).end_tenure(tenure);
+                self.publish(before, None, effects);
+            }
+            (Some(_), _) => {}
+        }
     }
 
     fn scan(&self) -> Answer {
@@ -380,6 +463,8 @@ impl Region {
             list.push(Object { id, version, pose, data: data.clone() });
             contents.avatars.extend(data.extras().is_avatar.then_some(id));
         }
+        let revoked = self.records.iter().filter_map(|(id, it)| Some((*id, it.revoked()?.clone())));
+        contents.revoked.extend(revoked);
         contents.away.extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.id));
         contents
     }
@@ -457,12 +542,12 @@ impl Region {
 
     /// Whether a [`Command::Sweep`] would do anything.
     pub fn wants_sweep(&self) -> bool {
-        self.records.values().any(Record::is_avatar)
+        self.records.values().any(|record| record.is_avatar() || record.tenure().is_some())
     }
 
-    /// Plants a bug: a handoff that comes twice is admitted twice.
+    /// Plants a bug.
     #[cfg(feature = "planted-bugs")]
-    pub fn plant_double_admission(&mut self) {
-        self.admits_twice = true;
+    pub fn plant(&mut self, bug: Bug) {
+        self.bug = Some(bug);
     }
 }

@@ -92,7 +92,10 @@ impl Model for Handoff {
         let mut state = old.clone();
         #[cfg(feature = "planted-bugs")]
         if self.admits_twice {
-            state.regions.iter_mut().for_each(Region::plant_double_admission);
+            state
+                .regions
+                .iter_mut()
+                .for_each(|region| region.plant(meridian_region::Bug::AdmitTwice));
         }
         let (Step::Commit(at, _) | Step::Serve(at, ..)) = step;
         match step {

@@ -61,7 +61,7 @@ fn of_two_writers_that_expect_one_version_only_the_first_wins() {
         age_ms: 0,
         as_avatar: false,
         pace: None,
-        is_over_limit: false,
+        veto: None,
         group: None,
     };
     assert_eq!(outcome(world, 1, guarded.clone()), Ok(Version(2)));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use meridian_gateway::ConnectionId;
 use meridian_region::WriterId;
 use meridian_view::{Features, HeldSet, Known, Observation};
-use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version};
+use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
 /// Names one view among those of one server's sessions.
@@ -106,8 +106,8 @@ pub enum FromView {
         /// How many.
         frames: u64,
     },
-    /// Where the viewer stands if it sees this object, and otherwise `None`.
-    Seen(ObjectId, Option<Place>),
+    /// The viewer's place and settings if it sees this object, and otherwise `None`.
+    Seen(ObjectId, Option<Box<Viewpoint>>),
     /// The view has ended, and the session should open another.
     Ended(Box<Ending>),
     /// The session has adopted the view from another connection, after this many frames.
@@ -170,7 +170,9 @@ impl Message {
                 it.avatar.iter().all(fits) && it.held.iter().all(is_sound)
             }
             Body::FromView(FromView::Adopted { avatar, .. }) => avatar.iter().all(fits),
-            Body::FromView(FromView::Seen(_, place)) => place.is_none_or(|it| land.contains(it)),
+            Body::FromView(FromView::Seen(_, from)) => {
+                from.iter().all(|it| land.contains(it.place))
+            }
             _ => true,
         }
     }

@@ -114,6 +114,11 @@ impl Avatar {
         matches!(self.login, Login::Awaited { is_absent: true, .. } | Login::Lost { .. })
     }
 
+    /// Whether it is absent, and no login is on its way.
+    pub fn is_gone(&self) -> bool {
+        self.is_absent() && self.unanswered == 0
+    }
+
     /// The client has submitted a legal change to it.
     pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
         self.touched_at = Some(now);
@@ -172,7 +177,7 @@ impl Avatar {
     }
 
     /// A view has seen it. Returns whether that is news.
-    pub fn observe(&mut self, Observation { version, pose }: Observation) -> bool {
+    pub fn observe(&mut self, Observation { version, pose, .. }: Observation) -> bool {
         // A rider is carried along without any change of its own.
         let is_carried =
             version == self.version && pose.is_some_and(|it| Some(it.place) != self.place);
@@ -250,7 +255,11 @@ mod tests {
     const AWAY: Place = Place::new(9, 9, 0);
 
     fn seen(version: u64, place: Place) -> Observation {
-        Observation { version: Version(version), pose: Some(Pose { place, ..Pose::default() }) }
+        Observation {
+            version: Version(version),
+            pose: Some(Pose { place, ..Pose::default() }),
+            ..Observation::of(None)
+        }
     }
 
     fn move_to(place: Place) -> Change {

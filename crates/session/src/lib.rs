@@ -12,6 +12,7 @@ mod context;
 mod counters;
 mod farewell;
 mod greeter;
+mod held_changes;
 mod line;
 mod redirects;
 mod requests;

@@ -5,9 +5,15 @@ use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_mesh::Work;
 use meridian_protocol::wire::{self, Notice, close::Reason};
 use meridian_region::{Contents, GroupTerms, Lead, Operation, Pace, PlayerLimits};
-use meridian_world::{Change, Edit, Moment, Object, Outcome, Refusal};
+use meridian_world::{Change, Edit, Moment, Object, ObjectId, Outcome, Refusal};
 
-use crate::{Context, SessionCounters, avatar::Avatar, context::Shared, farewell::Farewell};
+use crate::{
+    Context, SessionCounters,
+    avatar::Avatar,
+    context::Shared,
+    farewell::Farewell,
+    held_changes::{Accepted, Envelope},
+};
 
 const MAX_READS_WAITING: usize = 256;
 /// Carrying one change keeps the front's own thread as busy as this many bytes of frames do.
@@ -49,7 +55,7 @@ impl Requests {
         submit: wire::Submit,
         cx: &mut Context,
         shared: &mut Shared,
-    ) -> Result<Vec<(u64, Change)>, Farewell> {
+    ) -> Result<(Envelope, Vec<(u64, Change)>), Farewell> {
         if submit.answers_read > self.answers_given {
             return Err(Farewell::malformed("a Submit counts more answers than were sent"));
         }
@@ -78,36 +84,48 @@ impl Requests {
         }
         shared.accounts.charge_changes(cx.now, who, changes.iter().map(|(_, change)| change))?;
         shared.spare_intake = shared.spare_intake.saturating_sub(changes.len());
-        cx.gateway.begin_submit(
-            self.connection,
-            (submit.answers_read, timestamp),
-            changes.iter().map(|(_, it)| it.id),
-        );
-        Ok(changes)
+        let envelope =
+            Envelope { answers_read: submit.answers_read, timestamp, is_resent: submit.resent };
+        Ok((envelope, changes))
     }
 
-    /// Sends a change on to its region, or says why it is refused here and now.
+    /// Tells the gateway what a Submit says, ahead of its changes to these `objects`.
+    pub fn begin(
+        &self,
+        submit: Envelope,
+        objects: impl Iterator<Item = ObjectId>,
+        cx: &mut Context,
+    ) {
+        cx.gateway.begin_submit(self.connection, (submit.answers_read, submit.timestamp), objects);
+    }
+
+    /// Sends a change on to its region, or says why it is refused here and now. With a `veto`
+    /// the region refuses it, unless an earlier copy was made.
     pub fn forward(
         &self,
         (who, avatar): (&Identity, Option<&mut Avatar>),
-        (sequence, change, is_resent): (u64, Change, bool),
+        (Accepted { sequence, mut change, submit }, veto): (Accepted, Option<Refusal>),
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Refusal> {
         let permit = shared.accounts.permit(who, avatar.as_deref().map(Avatar::id), &change);
         let avatar = avatar.filter(|avatar| avatar.id() == change.id);
         let as_avatar = avatar.is_some();
+        who.grant().add_layers(&mut change);
         change.validate(&cx.map.world.land)?;
         if change.edit.parent().is_some() {
             // Attachments stay switched off until the simulator has judged them.
             return Err(Refusal::Forbidden);
         }
+        if change.edit.threshold().flatten().is_some_and(|own| own < cx.map.world.threshold) {
+            return Err(Refusal::BadThreshold);
+        }
         // Every server refuses the same changes for any other reason, but caps may differ. So a
         // change over a cap goes to its region, which knows whether an earlier copy was made.
-        let is_over_limit = match (&change.edit, permit) {
+        let veto = match (&change.edit, permit) {
             (Edit::Login(..), _) if !as_avatar => return Err(Refusal::Forbidden),
-            (_, Err(Refusal::OverLimit)) => true,
-            (_, permit) => permit.map(|()| false)?,
+            (_, Err(Refusal::OverLimit)) => Some(Refusal::OverLimit),
+            (_, permit) => permit.map(|()| veto)?,
         };
         // A login starts at the id's home, wherever the avatar is to appear.
         let near = avatar
@@ -116,7 +134,7 @@ impl Requests {
             .filter(|_| !matches!(change.edit, Edit::Login(..)));
         avatar
             .into_iter()
-            .filter(|_| !is_over_limit)
+            .filter(|_| veto.is_none())
             .for_each(|avatar| avatar.note_change(cx.now, sequence, &change));
         let caps = &shared.caps;
         let pace = caps.speed_mm_per_s.filter(|_| who.is_player()).map(|speed_mm_per_s| {
@@ -137,10 +155,14 @@ impl Requests {
             age_ms: 0,
             as_avatar,
             pace,
-            is_over_limit,
+            veto,
             group,
         };
-        cx.submit((self.connection, subject), Pending::new(operation, sequence, is_resent), near);
+        cx.submit(
+            (self.connection, subject),
+            Pending::new(operation, sequence, submit.is_resent),
+            near,
+        );
         shared.counters.changes += 1;
         Ok(())
     }
@@ -189,7 +211,7 @@ impl Requests {
         counters: &mut SessionCounters,
     ) {
         let nothing = Contents::default();
-        let Contents { owned, departed, away, avatars, .. } = result.unwrap_or(&nothing);
+        let Contents { owned, departed, away, avatars, revoked } = result.unwrap_or(&nothing);
         notice.scans.push(wire::Scanned {
             request,
             refusal: self.end_read(result.err(), counters),
@@ -197,6 +219,7 @@ impl Requests {
             departed: departed.iter().map(Into::into).collect(),
             away: away.iter().map(|id| id.0).collect(),
             avatars: avatars.iter().map(|id| id.0).collect(),
+            revoked: revoked.iter().map(Into::into).collect(),
         });
     }
 

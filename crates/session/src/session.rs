@@ -10,13 +10,15 @@ use meridian_protocol::{
 };
 use meridian_region::{Answer, Found, Operation};
 use meridian_relay::{FrameHeader, FromView};
-use meridian_world::{Moment, Object, ObjectId, Place, Refusal, RegionId, ServerId, World};
+use meridian_view::Observation;
+use meridian_world::{Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World};
 use prost::Message;
 
 use crate::{
     Context, Outlet, SessionCounters, Signer,
     context::Shared,
     farewell::Farewell,
+    held_changes::{Accepted, HeldChanges},
     line::Line,
     redirects::Redirects,
     requests::Requests,
@@ -40,6 +42,7 @@ pub(crate) struct Session {
     requests: Requests,
     viewing: Option<Viewing>,
     sight_checks: SightChecks,
+    held: HeldChanges,
     redirects: Redirects,
     next_timestamp: Moment,
     /// What the client was last told.
@@ -63,6 +66,7 @@ impl Session {
             requests: Requests::new(now, id),
             viewing,
             sight_checks: SightChecks::default(),
+            held: HeldChanges::default(),
             redirects: Redirects::new(now),
             next_timestamp: now + TIMESTAMP_EVERY,
             is_throttled: false,
@@ -144,16 +148,43 @@ impl Session {
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
-        let is_resent = submit.resent;
-        for (sequence, change) in self.requests.accept(&self.who, submit, cx, shared)? {
-            let from = (&self.who, self.viewing.as_mut().map(|viewing| &mut viewing.avatar));
-            if let Err(refusal) =
-                self.requests.forward(from, (sequence, change, is_resent), cx, shared)
-            {
-                self.requests.answer(sequence, Err(refusal), notice, &mut shared.counters);
+        let (submit, changes) = self.requests.accept(&self.who, submit, cx, shared)?;
+        let submit = self.held.complete(submit);
+        self.requests.begin(submit, changes.iter().map(|(_, change)| change.id), cx);
+        for (sequence, change) in changes {
+            let needed = self.who.grant().needed_sight(&change).zip(self.viewing.as_ref());
+            let accepted = Accepted { sequence, change, submit };
+            if needed.is_none() && self.held.is_empty() {
+                self.forward((accepted, None), notice, cx, shared);
+            } else {
+                needed.inspect(|(needed, viewing)| viewing.ask_if_seen(needed.object, shared));
+                self.held.push(cx.now, accepted, needed.map(|(needed, _)| needed));
             }
         }
         Ok(())
+    }
+
+    fn forward(
+        &mut self,
+        change: (Accepted, Option<Refusal>),
+        notice: &mut Notice,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) {
+        let sequence = change.0.sequence;
+        let from = (&self.who, self.viewing.as_mut().map(|viewing| &mut viewing.avatar));
+        if let Err(refusal) = self.requests.forward(from, change, cx, shared) {
+            self.requests.answer(sequence, Err(refusal), notice, &mut shared.counters);
+        }
+    }
+
+    /// Sends on the changes that no longer wait for the view's word.
+    fn release_changes(&mut self, notice: &mut Notice, cx: &mut Context, shared: &mut Shared) {
+        let is_blind = self.viewing().is_some_and(|viewing| viewing.avatar.is_gone());
+        while let Some((accepted, veto)) = self.held.pop(cx.now, is_blind) {
+            self.requests.begin(accepted.submit, [].into_iter(), cx);
+            self.forward((accepted, veto), notice, cx, shared);
+        }
     }
 
     fn read(
@@ -249,8 +280,13 @@ impl Session {
             }
             (Operation::Touch(_), _) => {}
             (Operation::Read(id), Some(Answer::Read(found))) => {
-                let result = self.judge_reading(id, found.as_deref(), world);
-                self.requests.answer_read(request, result, notice, counters);
+                let result = self.judge_reading(id, found.map(|it| *it));
+                self.requests.answer_read(
+                    request,
+                    result.as_ref().map_err(|it| *it),
+                    notice,
+                    counters,
+                );
             }
             (Operation::Read(_), _) => {
                 self.requests.answer_read(request, Err(Refusal::Unavailable), notice, counters)
@@ -266,19 +302,21 @@ impl Session {
     }
 
     /// An object may have left a player's sight since its view was asked.
-    fn judge_reading<'a>(
-        &self,
-        id: ObjectId,
-        found: Option<&'a Found>,
-        world: &World,
-    ) -> Result<&'a Object, Refusal> {
-        if self.who.grant().may_read(id) {
-            return found.map(|it| &it.object).ok_or(Refusal::UnknownId);
-        }
-        let is_seen = |it: &&Found| {
-            self.sight_checks.eye().is_some_and(|from| world.threshold.is_visible(&it.world, from))
+    fn judge_reading(&self, id: ObjectId, found: Option<Found>) -> Result<Object, Refusal> {
+        let grant = self.who.grant();
+        let is_seen = |it: &Found| {
+            self.sight_checks
+                .eye()
+                .is_some_and(|from| Observation::of_read(Some(it)).is_visible(from))
         };
-        found.filter(is_seen).map(|it| &it.object).ok_or(Refusal::Forbidden)
+        let Found { mut object, .. } = match grant.may_read(id) {
+            true => found.ok_or(Refusal::UnknownId)?,
+            false => found.filter(is_seen).ok_or(Refusal::Forbidden)?,
+        };
+        if self.who.is_player() && grant.avatar != Some(id) {
+            object.data.edit_extras(|extras| extras.redact_for(grant.avatar.unwrap_or_default()));
+        }
+        Ok(object)
     }
 
     /// Tells the client, once, that a region has stopped.
@@ -335,15 +373,18 @@ impl Session {
     fn finish_sight_check(
         &mut self,
         id: ObjectId,
-        from: Option<Place>,
+        from: Option<Box<Viewpoint>>,
         notice: &mut Notice,
         cx: &mut Context,
         shared: &mut Shared,
     ) {
+        self.held.hear(id, from.as_deref());
+        self.release_changes(notice, cx, shared);
+        let near = from.as_ref().map(|from| from.place);
         for request in self.sight_checks.take(id, from) {
-            match from {
+            match near {
                 Some(_) => {
-                    cx.ask((self.id, Subject::Object(id)), (request, Operation::Read(id)), from)
+                    cx.ask((self.id, Subject::Object(id)), (request, Operation::Read(id)), near)
                 }
                 None => self.requests.answer_read(
                     request,
@@ -437,7 +478,9 @@ impl Session {
                     &mut shared.counters,
                 );
             }
-            self.sight_checks.objects().for_each(|id| viewing.ask_if_seen(id, shared));
+            let questions = self.sight_checks.objects().chain(self.held.questions());
+            questions.for_each(|id| viewing.ask_if_seen(id, shared));
+            self.release_changes(&mut line.notice, cx, shared);
         }
         let work = self.requests.weigh(cx.now);
         cx.balancer.count(None, work);

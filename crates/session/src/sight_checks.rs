@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_world::{Moment, ObjectId, Place};
+use meridian_world::{Moment, ObjectId, Viewpoint};
 
 /// A view that has not answered by then is waiting for a region that has stopped.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) struct SightChecks {
     /// Reads that wait for the view's word: each request's number, its object, and when it came.
     waiting: Vec<(u64, ObjectId, Moment)>,
-    eye: Option<Place>,
+    eye: Option<Box<Viewpoint>>,
 }
 
 impl SightChecks {
@@ -26,14 +26,14 @@ impl SightChecks {
         self.waiting.iter().map(|(_, id, _)| *id)
     }
 
-    /// Where the viewer stood when its view last allowed a read.
-    pub fn eye(&self) -> Option<Place> {
-        self.eye
+    /// The viewer's place and settings when its view last allowed a read.
+    pub fn eye(&self) -> Option<&Viewpoint> {
+        self.eye.as_deref()
     }
 
     /// The view has said that it sees `id` `from` there, or doesn't. Returns the requests for it.
-    pub fn take(&mut self, id: ObjectId, from: Option<Place>) -> Vec<u64> {
-        self.eye = from.or(self.eye);
+    pub fn take(&mut self, id: ObjectId, from: Option<Box<Viewpoint>>) -> Vec<u64> {
+        self.eye = from.or(self.eye.take());
         self.waiting.extract_if(.., |(_, it, _)| *it == id).map(|(request, ..)| request).collect()
     }
 

@@ -112,7 +112,10 @@ impl ViewServer {
                 is_idle.then_some(FromView::Status { frames: view.frames() })
             }
             (ToView::Sees(id), Some(view)) => {
-                Some(FromView::Seen(id, self.state.view.sees(view.viewer(), id)))
+                // A view that has lost its avatar says nothing, and the next one is asked.
+                let (mirror, viewer) = (&self.state.view, view.viewer());
+                let from = |is_seen| mirror.viewpoint_of(viewer).filter(|_| is_seen).map(Box::new);
+                mirror.sees(viewer, id).map(|is_seen| FromView::Seen(id, from(is_seen)))
             }
             (ToView::Stop, Some(view)) => return view.stop(),
         };

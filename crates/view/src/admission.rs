@@ -15,7 +15,7 @@ use std::num::NonZeroU32;
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look};
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashMap, HashSet, ObjectId, Place, RegionId, Stamp, Threshold};
+use meridian_world::{HashMap, HashSet, ObjectId, RegionId, Stamp, Viewpoint};
 
 use self::held_groups::HeldGroups;
 use crate::{
@@ -117,9 +117,7 @@ pub(crate) struct Gate<'a> {
     pub index: &'a Index,
     pub feeds: &'a Feeds,
     pub readings: &'a Readings,
-    pub threshold: Threshold,
-    /// Where the viewer stands.
-    pub from: Place,
+    pub from: Viewpoint,
     pub awaited: &'a mut Awaited,
 }
 
@@ -135,7 +133,7 @@ impl Gate<'_> {
     }
 
     fn sees(&self, observation: Observation) -> bool {
-        observation.is_visible(self.threshold, self.from)
+        observation.is_visible(&self.from)
     }
 }
 
@@ -289,7 +287,7 @@ impl Brought {
     /// must not enter again.
     fn gone_by(&self, floor: Stamp, began: Step, gate: &mut Gate) -> Option<Stamp> {
         let key = gate.objects.find(self.id, None);
-        let placed = key.and_then(|key| Some((key, gate.objects.placed(key, gate.index)?)));
+        let placed = key.filter(|&key| gate.objects.placed(key, gate.index).is_some());
         // One whose parent the mirror lacks may be anywhere.
         let mirrored =
             gate.objects.observe(self.id, gate.index).filter(|_| key.is_none() || placed.is_some());
@@ -299,10 +297,10 @@ impl Brought {
                 return Some(floor);
             }
         }
-        let placed = placed.map(|(key, pose)| (gate.objects.entry(key).source, pose));
-        if let Some((source, pose)) = placed.filter(|(source, _)| source.region.is_some()) {
+        let source = placed.map(|key| gate.objects.entry(key).source);
+        if let Some(source) = source.filter(|source| source.region.is_some()) {
             // Its feed will settle the matter once that has passed the floor.
-            let is_unseen = !gate.threshold.is_visible(&pose, gate.from);
+            let is_unseen = !mirrored.is_some_and(|it| gate.sees(it));
             return (gate.passes(source, floor) && is_unseen).then_some(floor);
         }
         let Some(reading) = gate.readings.after(self.id, began) else {

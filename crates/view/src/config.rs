@@ -13,6 +13,9 @@ pub struct Config {
     pub steps_per_tick: u32,
     /// The budget of a viewer that asks for no less.
     pub budget_bytes_per_s: u32,
+    /// A bug to switch on.
+    #[cfg(feature = "planted-bugs")]
+    pub bug: Option<Bug>,
 }
 
 impl Config {
@@ -41,6 +44,24 @@ impl Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { step_ms: 20, steps_per_tick: 5, budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S }
+        Self {
+            step_ms: 20,
+            steps_per_tick: 5,
+            budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S,
+            #[cfg(feature = "planted-bugs")]
+            bug: None,
+        }
     }
+}
+
+/// A mistake that the simulator must be able to catch.
+#[cfg(feature = "planted-bugs")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// An object stays on the layer that it had when it came into the mirror.
+    IgnoreNewLayers,
+    /// A camera is seen like any avatar.
+    ShowCameras,
+    /// What a viewer brings from its last view is judged by the world's threshold, and not its own.
+    KeepBroughtByWorldThreshold,
 }

@@ -4,7 +4,7 @@ use std::{iter, ops::Range};
 
 use meridian_index::{Key, Look, Mask, Order};
 use meridian_protocol::frame::{Rebind, Writer};
-use meridian_world::{ObjectId, Place, Pose, RegionId, Stamp};
+use meridian_world::{ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
 
 use crate::{
     Step, View, Viewer,
@@ -92,10 +92,13 @@ impl View {
             index: &self.index,
             feeds: &self.feeds,
             readings: &self.readings,
-            threshold: self.threshold,
-            from,
+            from: Viewpoint::of(&self.objects.entry(avatar).object, from, self.threshold),
             awaited: &mut scratch.awaited,
         };
+        #[cfg(feature = "planted-bugs")]
+        if self.config.bug == Some(crate::Bug::KeepBroughtByWorldThreshold) {
+            gate.from.threshold = self.threshold;
+        }
         let is_newcomer = self.objects.born(avatar) > viewer.looked;
         let is_riding = self.objects.entry(avatar).object.data.parent().is_some();
         viewer.admission.prepare(&viewer.eye, &mut gate);
@@ -225,6 +228,11 @@ impl View {
         out: &mut Vec<u8>,
     ) -> Written {
         let Scratch { moves, fresh, aged, keys, missed, frames, .. } = scratch;
+        let Entry { object: avatar, history, .. } = self.objects.entry(viewpoint.0);
+        let may_have_new_settings = match since[0] {
+            0 => avatar.data.extras().settings != ViewSettings::NONE,
+            looked => self.objects.born(viewpoint.0).max(history.data_changed) > looked,
+        };
         let (start, updates) = (out.len(), fresh.len() + aged.len());
         let written = Written {
             bytes: 0,
@@ -235,7 +243,6 @@ impl View {
         if written == Written::default() {
             return written;
         }
-        let avatar = &self.objects.entry(viewpoint.0).object;
         let filling = Filling { objects: &self.objects, index: &self.index };
         let mut count = moves.enters.len();
         if count > 1 && 2 * count > viewer.eye.seen().len() {
@@ -257,6 +264,7 @@ impl View {
         });
         let restated = moves.restated.iter().map(|&key| (key, &self.objects.entry(key).object));
         let mut writer = Writer::new(out, avatar.version, viewer.features)
+            .for_viewer(avatar.id)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
             .rebinds_and_restatements(rebinds, restated)
@@ -271,11 +279,15 @@ impl View {
                 writer.update(key, object, history.drift(age), history.data_changed > since);
             }
         }
+        if may_have_new_settings {
+            writer.settings(&avatar.data.extras().settings);
+        }
         frames.push((start..out.len(), self.digest_enters(viewer, first)));
         while !rest.is_empty() {
             count = filling.cut(rest, 2 * count);
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
             Writer::new(out, avatar.version, viewer.features)
+                .for_viewer(avatar.id)
                 .drops(&[])
                 .leaves(&[])
                 .rebinds(iter::empty())

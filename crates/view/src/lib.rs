@@ -24,6 +24,8 @@ mod stagger;
 mod view;
 mod viewer;
 
+#[cfg(feature = "planted-bugs")]
+pub use config::Bug;
 pub use config::Config;
 pub use frame::{Scratch, Written};
 pub use held::{DigestKey, HeldSet, Known};

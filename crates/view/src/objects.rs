@@ -152,7 +152,9 @@ impl Objects {
         let version = self.entry(key).object.version;
         match self.is_removed(key) {
             true => self.last_seen[&key],
-            false => Observation { version, pose: self.placed(key, index) },
+            false => {
+                Observation { version, pose: self.placed(key, index), layer: index.layer(key) }
+            }
         }
     }
 

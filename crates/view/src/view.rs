@@ -4,8 +4,8 @@ use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_protocol::frame::Carry;
 use meridian_world::{
-    Data, Land, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp, Threshold,
-    Version, World,
+    Data, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp, Threshold,
+    Version, Viewpoint, World,
 };
 
 use crate::{
@@ -34,7 +34,7 @@ const LOOKAHEAD: usize = 16;
 /// All that one server's viewers share.
 #[derive(Debug)]
 pub struct View {
-    config: Config,
+    pub(crate) config: Config,
     land: Land,
     pub(crate) threshold: Threshold,
     pub(crate) digest_key: DigestKey,
@@ -111,10 +111,17 @@ impl View {
         Some(self.objects.placed(key, &self.index)?.place)
     }
 
-    /// Where the viewer's avatar is, if the mirror has `id` in sight of it.
-    pub fn sees(&self, viewer: &Viewer, id: ObjectId) -> Option<Place> {
-        let pose = self.objects.placed(self.objects.find(id, None)?, &self.index)?;
-        self.place_of(viewer).filter(|&from| self.threshold.is_visible(&pose, from))
+    /// The viewer's place and settings, if its avatar is in the mirror.
+    pub fn viewpoint_of(&self, viewer: &Viewer) -> Option<Viewpoint> {
+        Some(Viewpoint::of(self.get(viewer.avatar)?, self.place_of(viewer)?, self.threshold))
+    }
+
+    /// Whether the mirror has `id` in sight of the viewer, unless it lacks the viewer's avatar.
+    pub fn sees(&self, viewer: &Viewer, id: ObjectId) -> Option<bool> {
+        let from = self.viewpoint_of(viewer)?;
+        let found =
+            self.objects.find(id, None).map(|key| self.objects.observe_key(key, &self.index));
+        Some(id == viewer.avatar || found.is_some_and(|it| it.is_visible(&from)))
     }
 
     /// A hint that [`View::place_of`] is about to be asked.
@@ -269,6 +276,12 @@ impl View {
         viewer.due = self.now + tick;
         let Some(place) = self.place_of(viewer) else { return };
         viewer.eye.aim(place);
+        if let Some(key) = viewer.avatar_key {
+            let settings = &self.objects.entry(key).object.data.extras().settings;
+            viewer
+                .eye
+                .set_filter(settings, (self.index.layer(key) != Layer::PUBLIC).then_some(key));
+        }
         viewer.aimed = self.now;
         let square = self.index.square_at(place);
         if let Some(old) = viewer.turn.take_if(|turn| (turn.square, turn.tick) != (square, tick)) {
@@ -279,6 +292,15 @@ impl View {
         if self.is_riding(viewer, place) && tick == self.config.tick() {
             viewer.due = self.now + tick - 1;
         }
+    }
+
+    fn index_layer(&mut self, key: Key) {
+        let layer = self.objects.entry(key).object.data.extras().layer;
+        #[cfg(feature = "planted-bugs")]
+        if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
+            return self.index.set_layer(key, Layer::PUBLIC);
+        }
+        self.index.set_layer(key, layer);
     }
 
     /// A rider and what rides with it change at the same moments, but those changes arrive a step
@@ -331,6 +353,7 @@ impl Scene for View {
             key
         };
         self.place(key);
+        self.index_layer(key);
         key
     }
 
@@ -355,6 +378,12 @@ impl Scene for View {
             let is_jump = entry.object.pose.place.distance_squared(pose.place) > JUMP_MM.pow(2);
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
+            #[cfg(feature = "planted-bugs")]
+            let change =
+                (change.0, change.1 && self.config.bug != Some(crate::Bug::IgnoreNewLayers));
+            if let (_, true) = change {
+                self.index_layer(key);
+            }
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
             if parent != old_parent {
                 self.reparent(key, old_parent);

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Data, ExtrasPatch, Land, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Place, Pose, Rotation,
-    Version,
+    Access, Blob, Control, ControlChange, Data, ExtrasPatch, Land, Layer, MAX_DATA_BYTES,
+    MAX_SIZE_MM, ObjectId, Place, Pose, Rotation, Threshold, Version,
 };
 
 /// One request to alter one object.
@@ -62,7 +62,7 @@ impl Patch {
     /// Sets this patch's bytes and extras in `data`, or refuses and changes nothing.
     #[inline]
     pub fn apply_to_data(&self, data: &mut Data) -> Result<(), Refusal> {
-        if let Some(patch) = &self.extras {
+        if let Some(patch) = self.extras.as_ref().filter(|it| it.sets_any()) {
             let mut extras = data.extras().clone();
             patch.apply_to(&mut extras)?;
             *data = data.clone().with_extras(extras);
@@ -71,6 +71,12 @@ impl Patch {
             data.set_bytes(bytes.clone());
         }
         Ok(())
+    }
+}
+
+impl From<ExtrasPatch> for Patch {
+    fn from(extras: ExtrasPatch) -> Self {
+        Self { extras: extras.boxed(), ..Self::default() }
     }
 }
 
@@ -113,12 +119,58 @@ impl Edit {
     /// Whether it sets the opaque bytes or any extras.
     #[inline]
     pub fn sets_data(&self) -> bool {
-        self.data().is_some() || matches!(self, Self::Update(Patch { extras: Some(_), .. }))
+        self.data().is_some() || self.extras_patch().is_some_and(ExtrasPatch::sets_any)
+    }
+
+    /// What it does to the extras, if it is an update.
+    #[inline]
+    pub fn extras_patch(&self) -> Option<&ExtrasPatch> {
+        if let Self::Update(patch) = self { patch.extras.as_deref() } else { None }
+    }
+
+    /// The layer that it names. A creation or a login on the public layer names none.
+    pub fn layer(&self) -> Option<Layer> {
+        match self {
+            Self::Create(_, data) | Self::Login(_, data) => {
+                Some(data.extras().layer).filter(|&layer| layer != Layer::PUBLIC)
+            }
+            _ => self.extras_patch()?.layer,
+        }
+    }
+
+    /// The viewer's own threshold that it sets, or `Some(None)` if an update takes that away.
+    pub fn threshold(&self) -> Option<Option<Threshold>> {
+        match self {
+            Self::Create(_, data) | Self::Login(_, data) => {
+                data.extras().settings.threshold.map(Some)
+            }
+            _ => self.extras_patch()?.threshold,
+        }
+    }
+
+    /// What it has to do with control.
+    #[inline]
+    pub fn control(&self) -> Option<ControlChange> {
+        match self {
+            Self::Create(_, data) | Self::Login(_, data) => {
+                let control @ Control { holder, is_claimable, .. } = data.extras().control;
+                (control != Control::NONE).then_some(ControlChange::Set { holder, is_claimable })
+            }
+            _ => self.extras_patch()?.control,
+        }
+    }
+
+    /// Its grant or revocation, if it does nothing else. Then its avatar need not be logged in.
+    pub fn lone_access(&self) -> Option<Access> {
+        let access = self.extras_patch()?.access;
+        let lone = Patch::from(ExtrasPatch { access, ..ExtrasPatch::default() });
+        access.filter(|_| *self == Self::Update(lone))
     }
 
     fn validate_extras(&self) -> Result<(), Refusal> {
         match self {
-            Self::Create(_, data) | Self::Login(_, data) => data.extras().validate(),
+            Self::Create(_, data) => data.extras().validate_kind(false),
+            Self::Login(_, data) => data.extras().validate_kind(true),
             Self::Update(Patch { extras: Some(patch), .. }) => patch.validate(),
             Self::Update(_) | Self::Delete | Self::DeleteWithChildren => Ok(()),
         }
@@ -128,7 +180,7 @@ impl Edit {
 impl Change {
     /// Checks everything that can be checked without knowing the object.
     pub fn validate(&self, land: &Land) -> Result<(), Refusal> {
-        if !(ObjectId(1)..=ObjectId::MAX).contains(&self.id) {
+        if !self.id.is_legal() {
             Err(Refusal::BadId)
         } else if self.edit.place().is_some_and(|place| !land.contains(place)) {
             Err(Refusal::OffLand)
@@ -182,4 +234,16 @@ pub enum Refusal {
     Cycle,
     #[error("a group has at most 256 objects, 8 levels and 500 m of offsets below its root")]
     GroupTooLarge,
+    #[error("layer 0 can't be granted or revoked, and layer 2^32 - 1 is only for a camera's login")]
+    BadLayer,
+    #[error("a viewer sees at most 64 layers and has at most 256 revoked; withdraw some")]
+    TooManyLayers,
+    #[error("a viewer's own threshold can't be finer than the world's")]
+    BadThreshold,
+    #[error(
+        "only an avatar has a threshold and granted layers, and only other objects have control"
+    )]
+    WrongKind,
+    #[error("this player has no control of the object in that term, or may not claim it")]
+    NotInControl,
 }

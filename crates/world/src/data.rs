@@ -102,7 +102,7 @@ impl Data {
     /// Its extras. For most objects this reads nothing that isn't in the cache.
     #[inline]
     pub fn extras(&self) -> &Extras {
-        self.extras.as_deref().unwrap_or(&Extras::NONE)
+        self.extras.as_deref().unwrap_or(const { &Extras::NONE })
     }
 
     /// The object that its object hangs from.

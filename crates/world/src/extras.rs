@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, ObjectId, Refusal};
+use crate::{
+    Access, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Refusal, Threshold,
+    ViewSettings,
+};
 
 /// All that an object has besides its pose and its opaque bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -11,15 +14,47 @@ pub struct Extras {
     pub is_avatar: bool,
     /// The object that it hangs from. Its place and rotation are then relative to that one's.
     pub parent: Option<ObjectId>,
+    /// Who may see it.
+    pub layer: Layer,
+    /// Which player may change it. An avatar has none.
+    pub control: Control,
+    /// What it sees by, if it is an avatar.
+    pub settings: ViewSettings,
 }
 
 impl Extras {
     /// Those of a plain object.
-    pub const NONE: Self = Self { is_avatar: false, parent: None };
+    pub const NONE: Self = Self {
+        is_avatar: false,
+        parent: None,
+        layer: Layer::PUBLIC,
+        control: Control::NONE,
+        settings: ViewSettings::NONE,
+    };
 
     /// Checks that an object may have them.
     pub fn validate(&self) -> Result<(), Refusal> {
-        Ok(())
+        self.settings.layers.validate(MAX_LAYERS)?;
+        if self.control.holder.is_none_or(ObjectId::is_legal) {
+            Ok(())
+        } else {
+            Err(Refusal::BadId)
+        }
+    }
+
+    /// Checks that they suit an avatar, or else an object that is none.
+    pub fn validate_kind(&self, is_avatar: bool) -> Result<(), Refusal> {
+        match is_avatar {
+            true if self.control != Control::NONE => Err(Refusal::WrongKind),
+            false if self.settings != ViewSettings::NONE => Err(Refusal::WrongKind),
+            false if self.layer == Layer::CAMERA => Err(Refusal::BadLayer),
+            _ => self.validate(),
+        }
+    }
+
+    /// What the player with this `avatar` may be told of somebody else's object.
+    pub fn redact_for(&mut self, avatar: ObjectId) {
+        (self.control, self.settings) = (self.control.shown_to(avatar), ViewSettings::NONE);
     }
 }
 
@@ -28,16 +63,46 @@ impl Extras {
 pub struct ExtrasPatch {
     /// A new parent or offset. A region sets those itself, since they depend on other objects.
     pub attachment: Attachment,
+    /// A new layer.
+    pub layer: Option<Layer>,
+    /// For an avatar: a threshold of its own, or with `Some(None)` the world's again.
+    pub threshold: Option<Option<Threshold>>,
+    /// For an avatar: a layer that it may see from now on, or may not.
+    pub access: Option<Access>,
+    /// A change of control, or the control under which this update is made. A region applies it.
+    pub control: Option<ControlChange>,
 }
 
 impl ExtrasPatch {
     /// Checks everything that can be checked without knowing the object.
     pub fn validate(&self) -> Result<(), Refusal> {
-        Ok(())
+        if self.layer == Some(Layer::CAMERA)
+            || self.access.is_some_and(|it| !it.layer().is_private())
+        {
+            return Err(Refusal::BadLayer);
+        }
+        self.control.map_or(Ok(()), ControlChange::validate)
+    }
+
+    /// Whether it sets anything. A holder's every move has a patch, which only names its term.
+    pub fn sets_any(&self) -> bool {
+        let control = self.control.filter(|it| matches!(it, ControlChange::Use(_)));
+        *self != Self { control, ..Self::default() }
     }
 
     /// Sets its fields in `extras`, which must be thrown away if the result is refused.
     pub fn apply_to(&self, extras: &mut Extras) -> Result<(), Refusal> {
+        let is_for_avatar = self.threshold.is_some() || self.access.is_some();
+        if (is_for_avatar && !extras.is_avatar) || (self.control.is_some() && extras.is_avatar) {
+            return Err(Refusal::WrongKind);
+        } else if self.layer.is_some() && extras.layer == Layer::CAMERA {
+            return Err(Refusal::BadLayer);
+        }
+        extras.layer = self.layer.unwrap_or(extras.layer);
+        extras.settings.threshold = self.threshold.unwrap_or(extras.settings.threshold);
+        if let Some(access) = self.access {
+            extras.settings.layers.set(access.layer(), matches!(access, Access::Grant(_)));
+        }
         extras.validate()
     }
 

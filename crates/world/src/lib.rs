@@ -6,34 +6,40 @@
 
 mod change;
 mod config;
+mod control;
 mod data;
 mod extras;
 #[cfg(test)]
 mod fuzz;
 mod group;
 mod land;
+mod layer;
 mod object;
 mod place;
 mod rule;
 mod time;
 mod timings;
 mod transform;
+mod viewpoint;
 mod workers;
 
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
+pub use control::{Control, ControlChange, Tenure};
 pub use data::{Blob, Data, MAX_DATA_BYTES};
 pub use extras::{Extras, ExtrasPatch};
 pub use group::{
     Attachment, Bounds, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, world_pose,
 };
 pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
+pub use layer::{Access, Layer, Layers, MAX_LAYERS, MAX_REVOCATIONS};
 pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
 pub use place::{Area, Place};
 pub use rule::{Sight, Threshold, ThresholdError};
 pub use time::{Moment, Stamp};
 pub use timings::Timings;
 pub use transform::{Offset, Transform};
+pub use viewpoint::{ViewSettings, Viewpoint};
 pub use workers::{Inline, Workers};
 
 /// A fast hash map that iterates in the same order in every run, so that a seed replays.

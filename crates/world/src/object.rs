@@ -15,6 +15,11 @@ number! {
 impl ObjectId {
     /// The highest legal id, which JavaScript can still hold exactly. The lowest is 1.
     pub const MAX: Self = Self((1 << 53) - 1);
+
+    /// Whether an object may have it.
+    pub fn is_legal(self) -> bool {
+        (Self(1)..=Self::MAX).contains(&self)
+    }
 }
 
 number! {

@@ -1,13 +1,13 @@
 //! The rule: an object is visible when `size / distance > threshold`.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Place, Pose};
 
 /// An exact decimal above zero, with at most twelve digits after the point.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Threshold {
     digits: u64,
@@ -54,6 +54,25 @@ impl Threshold {
     /// The rule itself, for one pair.
     pub fn is_visible(self, object: &Pose, from: Place) -> bool {
         self.sight(object.size_mm).reaches(object.place.distance_squared(from))
+    }
+
+    /// Its value, rounded.
+    pub fn to_f64(self) -> f64 {
+        self.digits as f64 / 10u64.pow(self.decimals) as f64
+    }
+}
+
+/// A greater threshold is a coarser one: it shows less.
+impl Ord for Threshold {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let scaled = |it: &Self| it.digits * 10u64.pow(Self::MAX_DECIMALS - it.decimals);
+        scaled(self).cmp(&scaled(other))
+    }
+}
+
+impl PartialOrd for Threshold {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

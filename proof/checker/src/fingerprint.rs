@@ -22,6 +22,21 @@ pub(crate) fn of_parts(pose: &Pose, data_crc: u32) -> u32 {
     crc(words.map(u32::to_le_bytes).as_flattened())
 }
 
+/// The same with a layer and control, unless the object is public and has none. Who the holder is
+/// counts for nothing, since other viewers aren't told.
+pub(crate) fn with_rights(plain: u32, layer: u32, [is_claimable, is_held]: [bool; 2]) -> u32 {
+    let control = u32::from(is_claimable) + 2 * u32::from(is_held);
+    if layer == 0 && control == 0 {
+        return plain;
+    }
+    crc([plain, layer, control].map(u32::to_le_bytes).as_flattened())
+}
+
 pub(crate) fn of(object: &Object) -> u32 {
-    of_parts(&object.pose, crc(&object.data))
+    let (plain, extras) = (of_parts(&object.pose, crc(&object.data)), object.data.extras());
+    with_rights(
+        plain,
+        extras.layer.0,
+        [extras.control.is_claimable, extras.control.holder.is_some()],
+    )
 }

@@ -1,5 +1,7 @@
 //! Reading a log, line by line and word by word.
 
+use meridian_world::Threshold;
+
 use crate::{
     HistoryError,
     history::Log,
@@ -72,6 +74,16 @@ impl<'a> Line<'a> {
             *number = self.number()?;
         }
         Ok(Some(numbers))
+    }
+
+    /// A decimal, or a dash.
+    pub fn threshold(&mut self) -> Result<Option<Threshold>, Problem> {
+        let text = String::from_utf8_lossy(self.word());
+        (text != "-").then(|| text.parse()).transpose().map_err(|_| "this is no threshold")
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rest.is_empty()
     }
 
     /// A time, moved to the run's clock.

@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 
-use meridian_world::{Change, Edit, Moment, Object, ObjectId, Outcome, RegionId, Version};
+use meridian_world::{
+    Access, Change, ControlChange, Edit, Moment, Object, ObjectId, Outcome, RegionId, Tenure,
+    Threshold, Version, ViewSettings,
+};
 
 use crate::{History, HistoryError, Run, fingerprint, history::Log};
 
@@ -129,6 +132,7 @@ impl ChangeLog {
             .optional(rotation.map(|turn| [turn.yaw, turn.pitch, turn.roll]))
             .optional(data.map(|data| [data.len() as u32, fingerprint::crc(data)]))
             .optional(change.expected.map(|version| [version.0]))
+            .rights(&change.edit)
             .end_line();
     }
 
@@ -181,6 +185,12 @@ impl SightLog {
         self.0.word("-").number(id.0).end_line();
     }
 
+    /// The frame named another threshold or other layers than the one before.
+    pub fn settings(&mut self, settings: &ViewSettings) {
+        let line = self.0.word("settings").threshold(settings.threshold);
+        settings.layers.iter().fold(line, |line, layer| line.number(layer.0.into())).end_line();
+    }
+
     /// Follows a frame's events: when it was read, and the version of the avatar that it names.
     pub fn frame(&mut self, at: Moment, avatar_version: Version) {
         self.0.word("frame").number(at.0).number(avatar_version.0).end_line();
@@ -230,6 +240,46 @@ impl Text {
 
     fn state(&mut self, object: &Object) -> &mut Self {
         self.number(object.id.0).number(object.version.0).number(fingerprint::of(object).into())
+    }
+
+    fn threshold(&mut self, threshold: Option<Threshold>) -> &mut Self {
+        self.word(" ").word(&threshold.map_or("-".to_owned(), String::from))
+    }
+
+    /// What `edit` says of layers, control and a viewer's settings.
+    fn rights(&mut self, edit: &Edit) -> &mut Self {
+        if let Some(layer) = edit.layer() {
+            self.word(" layer").number(layer.0.into());
+        }
+        if let Some(threshold) = edit.threshold() {
+            self.word(" threshold").threshold(threshold);
+        }
+        if let Edit::Create(_, data) | Edit::Login(_, data) = edit {
+            for layer in data.extras().settings.layers.iter() {
+                self.word(" sees").number(layer.0.into());
+            }
+        }
+        if let Some(access) = edit.extras_patch().and_then(|patch| patch.access) {
+            let word = match access {
+                Access::Grant(_) => " grant",
+                Access::Revoke(_) => " revoke",
+                Access::Withdraw(_) => " withdraw",
+            };
+            self.word(word).number(access.layer().0.into());
+        }
+        let (word, Tenure { avatar, term }) = match edit.control() {
+            None => return self,
+            Some(ControlChange::Set { holder, is_claimable }) => {
+                return self
+                    .word(" control")
+                    .optional(holder.map(|it| [it.0]))
+                    .number(is_claimable.into());
+            }
+            Some(ControlChange::Claim(tenure)) => (" claim", tenure),
+            Some(ControlChange::Use(tenure)) => (" use", tenure),
+            Some(ControlChange::Release(tenure)) => (" release", tenure),
+        };
+        self.word(word).number(avatar.0).number(term.0)
     }
 
     fn remark(&mut self, remark: &str) -> &mut Self {

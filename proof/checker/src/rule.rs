@@ -1,6 +1,6 @@
 //! The checker's own copy of the rule. It takes nothing from the servers' but the decimal's text.
 
-use meridian_world::{Place, World};
+use meridian_world::{Place, Threshold, World};
 
 /// `size / distance > threshold`, where the threshold is `numerator / denominator`.
 #[derive(Clone, Copy, Debug)]
@@ -12,11 +12,19 @@ pub(crate) struct Rule {
 
 impl Rule {
     pub fn new(world: &World) -> Self {
-        let text = world.threshold.to_string();
+        Self::of(world.threshold)
+    }
+
+    pub fn of(threshold: Threshold) -> Self {
+        let text = threshold.to_string();
         let digits = text.bytes().filter(u8::is_ascii_digit);
         let numerator = digits.fold(0, |sum, digit| sum * 10 + u128::from(digit - b'0'));
         let denominator = 10u128.pow(text.split_once('.').map_or(0, |(_, tail)| tail.len() as u32));
         Self { numerator, denominator, reach_per_mm: denominator as f64 / numerator as f64 }
+    }
+
+    pub fn is_finer_than(&self, other: &Self) -> bool {
+        self.numerator * other.denominator < other.numerator * self.denominator
     }
 
     #[inline]

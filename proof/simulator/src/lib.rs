@@ -21,7 +21,8 @@ pub use meridian_workloads::Links;
 use meridian_world::{Moment, Object, ObjectId};
 
 pub use crate::scenario::{
-    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FORCED_RECOVERY, Scenario, Weather,
+    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
+    Scenario, Weather,
 };
 use crate::simulation::Simulation;
 

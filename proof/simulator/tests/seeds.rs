@@ -2,7 +2,8 @@
 
 use meridian_checker::Promise;
 use meridian_simulator::{
-    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FORCED_RECOVERY, Links, Scenario, Weather,
+    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY, Links,
+    Scenario, Weather,
 };
 use rayon::prelude::*;
 
@@ -38,6 +39,11 @@ fn the_first_seeds_with_forced_recovery_lose_nothing_afterwards() {
 }
 
 #[test]
+fn the_first_seeds_with_features_keep_every_promise() {
+    check((FIRST_SEED_WITH_FEATURES..).take(100).collect());
+}
+
+#[test]
 fn every_seed_that_was_fixed_passes() {
     let lines = include_str!("failed-once.txt").lines().filter(|line| !line.starts_with('#'));
     let runs = lines.flat_map(|line| {
@@ -58,13 +64,20 @@ fn a_seed_replays_exactly() {
 
 /// Some seed that is clean without `bug` must break one of these promises with it.
 fn check_caught(bug: Bug, promises: &[Promise]) {
+    check_caught_from(0, bug, promises);
+}
+
+fn check_caught_from(first_seed: u64, bug: Bug, promises: &[Promise]) {
     let catches = |&seed: &u64| {
         let mut scenario = Scenario::new(seed);
         scenario.bug = Some(bug);
         let report = scenario.run().report;
         report.is_some_and(|report| report.broken().any(|broken| promises.contains(&broken)))
     };
-    let seed = (0..5000).into_par_iter().find_any(catches).expect("no seed catches the bug");
+    let seed = (first_seed..first_seed + 5000)
+        .into_par_iter()
+        .find_any(catches)
+        .expect("no seed catches the bug");
     check(vec![seed]);
 }
 
@@ -113,4 +126,30 @@ fn a_squeeze_is_felt_and_replays_exactly() {
     let [first, second] = [(); 2].map(|()| scenario.run());
     assert_eq!((first.digest, &first.report), (second.digest, &second.report));
     assert!(first.report.unwrap().overload.nearest_age_ms > 500.0, "{scenario}");
+}
+
+#[test]
+fn forgetting_a_revocation_at_a_logout_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::ForgetRevocations, &[Promise::WrongState]);
+}
+
+#[test]
+fn a_change_from_a_former_holder_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::IgnoreTerms, &[Promise::TwoOwners]);
+}
+
+#[test]
+fn ignoring_a_move_to_another_layer_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::IgnoreNewLayers, &[Promise::Leaked]);
+}
+
+#[test]
+fn showing_a_camera_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::ShowCameras, &[Promise::WrongState]);
+}
+
+#[test]
+fn keeping_a_brought_object_by_the_worlds_threshold_is_caught() {
+    let promises = [Promise::Leaked, Promise::Diverged];
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::KeepBroughtByWorldThreshold, &promises);
 }

@@ -11,6 +11,7 @@ mod links;
 mod schedule;
 mod script;
 mod statistics;
+mod terms;
 
 pub use builtin::{Recipe, RecipeError, Workload};
 pub use changes::{Changes, Timed};
@@ -19,3 +20,4 @@ pub use links::{Latency, Links};
 pub use schedule::Schedule;
 pub use script::{Key, Kind, Script, Step, Track};
 pub use statistics::Statistics;
+pub use terms::Terms;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use meridian_protocol::frame;
-use meridian_world::{Object, ObjectId};
+use meridian_world::{Object, ObjectId, ViewSettings};
 use tokio::sync::mpsc;
 
 use crate::{Error, Status};
@@ -20,6 +20,8 @@ pub enum News {
     Update(Object),
     /// An object left the view, or was deleted.
     Leave(ObjectId),
+    /// The viewer has another threshold, or other layers. The news just before this came of that.
+    Settings(ViewSettings),
     /// Something changed about the service.
     Status(Status),
 }
@@ -30,6 +32,7 @@ impl From<frame::Event<'_>> for News {
             frame::Event::Enter(object) => Self::Enter(object.clone()),
             frame::Event::Update(object) => Self::Update(object.clone()),
             frame::Event::Leave(id) => Self::Leave(id),
+            frame::Event::Settings(settings) => Self::Settings(settings.clone()),
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
 
 const POSE: Pose = Pose { place: Place::new(0, 0, 0), size_mm: 1, rotation: NO_TURN };
 const NO_TURN: Rotation = Rotation { yaw: 0, pitch: 0, roll: 0 };
-const NOTHING: Observation = Observation { version: Version(0), pose: None };
+const NOTHING: Observation = Observation { version: Version(0), pose: None, layer: Layer::PUBLIC };
 
 /// A mirror of three servers. Each has sent an empty snapshot of the region with its own number.
 struct Stage {
@@ -91,7 +91,7 @@ fn present(id: u64, version: u64) -> Event<'static> {
 }
 
 fn deleted(id: u64, version: u64) -> Event<'static> {
-    Event::Gone(ObjectId(id), Observation { version: Version(version), pose: None }, None)
+    Event::Gone(ObjectId(id), Observation { version: Version(version), ..NOTHING }, None)
 }
 
 fn departure_to(target: u32) -> Option<Departure> {
@@ -187,7 +187,11 @@ fn a_region_is_asked_to_pass_a_viewers_floor_until_it_has() {
 
 /// Object 7 at version 2, so far along the land.
 fn at_x(x: u32) -> Observation {
-    Observation { version: Version(2), pose: Some(Pose { place: Place::new(x, 0, 0), ..POSE }) }
+    Observation {
+        version: Version(2),
+        pose: Some(Pose { place: Place::new(x, 0, 0), ..POSE }),
+        layer: Layer::PUBLIC,
+    }
 }
 
 /// A mirror of the first region, which has told of object 7.
@@ -273,7 +277,7 @@ fn an_impossible_event_is_not_shown_and_starts_the_feed_again() {
         event(off_the_land, &[], None),
         Event::Gone(
             ObjectId(7),
-            Observation { version: Version(1), pose: Some(off_the_land) },
+            Observation { version: Version(1), pose: Some(off_the_land), ..NOTHING },
             None,
         ),
         event(POSE, &[0; MAX_DATA_BYTES + 1], None),

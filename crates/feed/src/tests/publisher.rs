@@ -30,7 +30,7 @@ fn create(region: &mut Region, count: usize, size_mm: u32) {
             age_ms: 0,
             as_avatar: false,
             pace: None,
-            is_over_limit: false,
+            veto: None,
             group: None,
         };
         Request { writer: WriterId(1), operation }

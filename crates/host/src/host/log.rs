@@ -79,8 +79,8 @@ impl Host {
                 self.regions.insert(region, Region::restore(&state));
                 self.snapshot_ids.insert(region, self.regions[&region].id_count());
                 #[cfg(feature = "planted-bugs")]
-                if self.settings.admits_twice {
-                    self.regions.entry(region).and_modify(Region::plant_double_admission);
+                if let Some(bug) = self.settings.bug {
+                    self.regions.entry(region).and_modify(|it| it.plant(bug));
                 }
             }
             Event::WantSnapshot { region } => {
@@ -182,7 +182,10 @@ impl Host {
         self.dispatch_handoffs(id);
         // After the handoffs, so that each arrives behind the object that it is after.
         for (region, command) in pursuits {
-            let Command::Pursue { batch, .. } = &command else { continue };
+            let Command::Pursue { batch, .. } = &command else {
+                self.command(region, &command);
+                continue;
+            };
             let quarry = batch.quarry().unwrap_or_default();
             let (_, version) = self.regions[&id].trail(quarry).unwrap_or_default();
             self.tell_owner(

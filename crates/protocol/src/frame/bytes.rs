@@ -85,10 +85,10 @@ impl<'a> Reader<'a> {
         self.0.split_off(..length).ok_or(CUT_SHORT)
     }
 
-    /// Passes over a section of a kind that a later release may define.
-    pub fn skip_extension(&mut self) -> Result<(), Problem> {
-        let (_kind, length) = (self.varint32()?, self.varint32()?);
-        self.take(length as usize).map(drop)
+    /// The next extension's kind and content.
+    pub fn extension(&mut self) -> Result<(u32, &'a [u8]), Problem> {
+        let (kind, length) = (self.varint32()?, self.varint32()?);
+        Ok((kind, self.take(length as usize)?))
     }
 }
 

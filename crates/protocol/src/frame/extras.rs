@@ -1,6 +1,7 @@
 //! An object's extras, which follow its opaque bytes. A mask beside their length says which do.
 
-use meridian_world::{Data, Extras, MAX_DATA_BYTES, ObjectId};
+use meridian_world::{Control, Data, Extras, Layer, MAX_DATA_BYTES, ObjectId, Version};
+use prost::encoding::encode_varint;
 
 use super::bytes::{Problem, Reader};
 
@@ -9,7 +10,13 @@ const LENGTH_BITS: u32 = 11;
 
 const AVATAR: u32 = 1;
 const PARENT: u32 = 2;
-const KNOWN: u32 = AVATAR | PARENT;
+const LAYER: u32 = 8;
+const CONTROL: u32 = 16;
+const KNOWN: u32 = AVATAR | PARENT | LAYER | CONTROL;
+
+// The flags that an item of control starts with.
+const IS_CLAIMABLE: u32 = 1;
+const HAS_HOLDER: u32 = 2;
 
 /// Data as it is to be written for one client.
 #[derive(Clone, Copy)]
@@ -17,17 +24,20 @@ pub(super) struct Outgoing<'a> {
     pub bytes: &'a [u8],
     extras: &'a Extras,
     mask: u32,
+    viewer: ObjectId,
 }
 
 impl<'a> Outgoing<'a> {
     #[inline]
-    pub fn new(data: &'a Data, with_extras: bool) -> Self {
+    pub fn new(data: &'a Data, with_extras: bool, viewer: ObjectId) -> Self {
         let extras = data.extras();
         let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
-        let optional = bit(AVATAR, extras.is_avatar);
+        let optional = bit(AVATAR, extras.is_avatar)
+            | bit(LAYER, extras.layer != Layer::PUBLIC)
+            | bit(CONTROL, extras.control != Control::NONE);
         // No client can place an object without knowing its parent.
         let mask = bit(PARENT, extras.parent.is_some()) | bit(optional, with_extras);
-        Self { bytes: data, extras, mask }
+        Self { bytes: data, extras, mask, viewer }
     }
 
     /// The number that comes before the bytes.
@@ -40,16 +50,31 @@ impl<'a> Outgoing<'a> {
     #[inline]
     pub fn append_extras(&self, frame: &mut Vec<u8>) {
         if self.mask > AVATAR {
-            append_items(self.extras, self.mask, frame);
+            append_items(self.extras, (self.mask, self.viewer), frame);
         }
     }
 }
 
 /// One item for each bit of the mask that has one, from the lowest bit up.
-fn append_items(extras: &Extras, mask: u32, frame: &mut Vec<u8>) {
+fn append_items(extras: &Extras, (mask, viewer): (u32, ObjectId), frame: &mut Vec<u8>) {
     if let Some(parent) = extras.parent.filter(|_| mask & PARENT != 0) {
-        prost::encoding::encode_varint(parent.0, frame);
+        encode_varint(parent.0, frame);
     }
+    if mask & LAYER != 0 {
+        encode_varint(extras.layer.0.into(), frame);
+    }
+    if mask & CONTROL != 0 {
+        let Control { holder, is_claimable, term } = extras.control.shown_to(viewer);
+        let flags = u32::from(is_claimable) * IS_CLAIMABLE + holder.map_or(0, |_| HAS_HOLDER);
+        let numbers = [flags.into(), term.0].into_iter().chain(holder.map(|it| it.0));
+        numbers.for_each(|number| encode_varint(number, frame));
+    }
+}
+
+fn read_control(reader: &mut Reader) -> Result<Control, Problem> {
+    let (flags, term) = (reader.varint32()?, Version(reader.varint()?));
+    let holder = (flags & HAS_HOLDER != 0).then(|| reader.varint()).transpose()?.map(ObjectId);
+    Ok(Control { holder, is_claimable: flags & IS_CLAIMABLE != 0, term })
 }
 
 /// Data as it was read. Nothing is allocated for a plain object or a plain avatar.
@@ -72,6 +97,12 @@ impl<'a> Incoming<'a> {
         let mut extras = Extras::NONE;
         extras.is_avatar = mask & AVATAR != 0;
         extras.parent = (mask & PARENT != 0).then(|| reader.varint().map(ObjectId)).transpose()?;
+        if mask & LAYER != 0 {
+            extras.layer = Layer(reader.varint32()?);
+        }
+        if mask & CONTROL != 0 {
+            extras.control = read_control(reader)?;
+        }
         Ok(Self { bytes, extras })
     }
 

@@ -7,6 +7,7 @@ mod bytes;
 mod extras;
 mod members;
 mod set;
+mod settings;
 mod skimmer;
 #[cfg(test)]
 mod tests;

@@ -2,13 +2,13 @@
 
 use std::collections::hash_map::Entry;
 
-use meridian_world::{Data, HashMap, Land, Object, ObjectId, Pose, Version};
+use meridian_world::{Data, HashMap, Land, Object, ObjectId, Pose, Version, ViewSettings};
 
 use super::{
     Handle,
     bytes::{Problem, Reader, read_place},
     members::{Brought, Move, NO_SUCH_HANDLE, list_parents, read_moves},
-    update,
+    settings, update,
 };
 use crate::Malformed;
 
@@ -21,6 +21,8 @@ pub enum Event<'a> {
     Update(&'a Object),
     /// An object went out of view, or was deleted.
     Leave(ObjectId),
+    /// The frame was made with another threshold or other layers than the one before.
+    Settings(&'a ViewSettings),
 }
 
 /// The objects that a viewer has been sent. It outlives connections.
@@ -29,6 +31,9 @@ pub struct Set {
     bound: HashMap<Handle, Member>,
     brought: Brought<Member>,
     names: HashMap<ObjectId, Name>,
+    settings: ViewSettings,
+    /// Whether the next frame is a view's first, which names the settings unless they are the default.
+    is_view_new: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -62,10 +67,23 @@ impl Set {
                 update::unpack(&mut reader, |handle| Some(&mut held.get_mut(&handle)?.object))?;
             on_event(Event::Update(object));
         }
+        let mut named = std::mem::take(&mut self.is_view_new).then_some(ViewSettings::NONE);
         while !reader.0.is_empty() {
-            reader.skip_extension()?;
+            // A later release may define other kinds.
+            if let (settings::KIND, content) = reader.extension()? {
+                named = Some(settings::decode(content)?);
+            }
+        }
+        if let Some(settings) = named.filter(|it| *it != self.settings) {
+            self.settings = settings;
+            on_event(Event::Settings(&self.settings));
         }
         Ok(avatar_version)
+    }
+
+    /// The threshold and the layers that the last frame was made with.
+    pub fn settings(&self) -> &ViewSettings {
+        &self.settings
     }
 
     fn apply_move(
@@ -117,6 +135,7 @@ impl Set {
     /// Ends the old view's handles, and gives each object its position. Returns their ids and
     /// versions in that order, as a `Watch` lists them.
     pub fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
+        self.is_view_new = true;
         let bound = self.bound.drain().map(|(_, member)| member);
         let (ids, versions) =
             self.brought.renumber(bound, |member| (member.object.id, member.named));

@@ -1,6 +1,6 @@
 //! Builds a frame, section by section.
 
-use meridian_world::{Object, Version};
+use meridian_world::{Object, ObjectId, Version, ViewSettings};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -8,7 +8,7 @@ use super::{
     bytes::{Pack, Packer},
     extras::Outgoing,
     members::RESTATEMENT,
-    update,
+    settings, update,
 };
 use crate::Features;
 
@@ -40,15 +40,22 @@ pub enum Carry {
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
     has_extras: bool,
+    viewer: ObjectId,
 }
 
 impl<'a> Writer<'a> {
     /// Starts a frame as seen from this version of the viewer's avatar, for a client that has
     /// these `features`.
     pub fn new(out: &'a mut Vec<u8>, avatar_version: Version, features: Features) -> Self {
-        let mut writer = Self { out, has_extras: features.has(Features::EXTRAS) };
+        let mut writer =
+            Self { out, has_extras: features.has(Features::EXTRAS), viewer: ObjectId(0) };
         writer.varint(avatar_version.0);
         writer
+    }
+
+    /// Names the viewer's avatar, which is the only holder of control that it is told of.
+    pub fn for_viewer(self, viewer: ObjectId) -> Self {
+        Self { viewer, ..self }
     }
 
     /// Objects that leave without having been rebound, by their position.
@@ -146,9 +153,22 @@ impl<'a> Writer<'a> {
         Packer::append(self.out, data, |it| update::pack(it, handle, object, drift, with_data));
     }
 
+    /// After the updates: the threshold and the layers that this frame and the next are made with.
+    pub fn settings(&mut self, settings: &ViewSettings) {
+        if self.has_extras {
+            self.extension(settings::KIND, &settings::encode(settings));
+        }
+    }
+
+    fn extension(&mut self, kind: u32, content: &[u8]) {
+        self.varint(kind.into());
+        self.varint(content.len() as u64);
+        self.out.extend_from_slice(content);
+    }
+
     #[inline]
     fn data<'o>(&self, object: &'o Object) -> Outgoing<'o> {
-        Outgoing::new(&object.data, self.has_extras)
+        Outgoing::new(&object.data, self.has_extras, self.viewer)
     }
 
     #[inline]

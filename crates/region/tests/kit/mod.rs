@@ -75,7 +75,7 @@ pub fn change(sequence: u64, edit: Edit) -> Operation {
         age_ms: 0,
         as_avatar,
         pace: None,
-        is_over_limit: false,
+        veto: None,
         group: None,
     }
 }

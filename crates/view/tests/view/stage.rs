@@ -117,7 +117,7 @@ impl Stage {
         let Some((key, _)) = self.live.remove(&id) else { return };
         let version = self.next_version(id);
         self.accepted.borrow_mut().insert((id, version), None);
-        self.view.remove(key, Observation { version, pose: None }, self.source.stamp);
+        self.view.remove(key, Observation { version, ..Observation::of(None) }, self.source.stamp);
     }
 
     /// Takes an object out of the mirror and puts it back as it was, as a change of interest may.
@@ -191,6 +191,7 @@ impl Stage {
         let Client { viewer, set, floor, reached, entered, left, .. } = client;
         let avatar = &self.live[&viewer.avatar().0].1;
         let applied = set.apply(frame, |event| match event {
+            Event::Settings(_) => {}
             Event::Leave(id) => {
                 let reached = reached.entry(id.0).or_default();
                 *reached = self.least_after_leave(id.0, *reached, avatar.pose.place);

@@ -52,6 +52,7 @@ impl Eyes for Set {
                 Event::Enter(object) => log.enter(object),
                 Event::Update(object) => log.update(object),
                 Event::Leave(id) => log.leave(id),
+                Event::Settings(settings) => log.settings(settings),
             }
         });
         match &applied {

@@ -7,6 +7,7 @@ use super::{
     chain::bounded,
     guess::flaws,
     ledger::{Answer, Quits, Submission, Verb},
+    rights::Asked,
 };
 use crate::{
     Promise, Terms,
@@ -133,16 +134,37 @@ impl Judge<'_> {
             })
         };
         let is_new = matches!(change.verb, Verb::Create | Verb::Login);
+        let rights = change.rights.as_deref();
         // A refusal that states a fact must be true even while machines fail.
         let is_fair = match refusal {
+            // A player must not learn from a change under control whether an id is in use.
+            Refusal::UnknownId
+                if change.is_lone_access() || rights.is_some_and(Asked::has_term) =>
+            {
+                false
+            }
             Refusal::UnknownId => !is_new && may_be(&|_, presence| presence == Presence::Absent),
             Refusal::DuplicateId => is_new && may_be(&|_, presence| presence == Presence::Present),
             Refusal::WrongVersion => {
                 change.expected.is_some_and(|expected| may_be(&|version, _| version != expected))
             }
             Refusal::Superseded => self.may_be_superseded(change),
-            Refusal::BadId | Refusal::OffLand | Refusal::BadSize | Refusal::DataTooLong => {
-                flaws(self.track.id, change, &self.terms.run.world.land).any(|flaw| flaw == refusal)
+            Refusal::BadId
+            | Refusal::OffLand
+            | Refusal::BadSize
+            | Refusal::DataTooLong
+            | Refusal::BadThreshold => {
+                flaws(self.track.id, change, self.terms).any(|flaw| flaw == refusal)
+            }
+            Refusal::BadLayer | Refusal::TooManyLayers | Refusal::WrongKind => {
+                rights.is_some_and(|it| {
+                    it.may_earn(refusal) || it.flaw(change.verb, &self.terms.rule) == Some(refusal)
+                })
+            }
+            // A claim is also refused to a player that doesn't see the object.
+            Refusal::NotInControl => {
+                rights.is_some_and(Asked::is_claim)
+                    || may_be(&|version, _| self.may_lack_control(change, version))
             }
             Refusal::UnknownParent
             | Refusal::WrongParent
@@ -157,6 +179,15 @@ impl Judge<'_> {
             }
         };
         (!is_fair).then(|| (Promise::Refused, format!("was refused as {refusal:?} without cause")))
+    }
+
+    /// Whether `change` may have lacked the control that it needed at `version`.
+    fn may_lack_control(&self, change: &Submission, version: u64) -> bool {
+        let tenures = self.track.tenures.get(version as usize).map_or(&[][..], Vec::as_slice);
+        match change.rights.as_deref().filter(|it| it.has_term()) {
+            Some(asked) => tenures.is_empty() || tenures.iter().any(|&it| !asked.is_allowed_by(it)),
+            None => tenures.iter().any(|it| it.holder.is_some()),
+        }
     }
 
     /// Whether another session's login may have come after the writer's own, and before `change`.

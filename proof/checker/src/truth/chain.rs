@@ -3,7 +3,7 @@
 use meridian_world::{HashSet, ObjectId};
 
 use super::{
-    End, Presence, State, Track,
+    End, Presence, State, Track, Truth,
     guess::{Guess, flaws},
     ledger::{Quits, Submission, Verb},
     skips::Skips,
@@ -21,10 +21,12 @@ use crate::{
 const MAX_STORIES: usize = 100_000;
 
 /// `changes` are by writer, and then in the order written. The gaps in their versions are closed.
+///
+/// `avatars` has the track of each avatar that is ever given control of the object.
 pub(super) fn trace(
     id: ObjectId,
     changes: &mut [Submission],
-    quits: &Quits,
+    (quits, avatars): (&Quits, &Truth),
     stored: &Stored,
     terms: &Terms,
     findings: &mut Findings,
@@ -37,7 +39,10 @@ pub(super) fn trace(
         findings.untraced_objects += 1;
         track.untraced_from = 1;
     }
-    let is_legal = |change| flaws(id, change, &terms.run.world.land).next().is_none();
+    if changes.iter().any(Submission::has_control) {
+        track.tenures.push(Vec::new());
+    }
+    let is_legal = |change| flaws(id, change, terms).next().is_none();
     let open =
         bounded(changes).filter(|(change, _)| change.is_open() && is_legal(change)).collect();
     let mut chain = Chain {
@@ -46,10 +51,11 @@ pub(super) fn trace(
         allowances: Vec::new(),
         open,
         quits,
+        avatars,
         terms,
         findings,
     };
-    // Each change makes at most one version, and each login at most one more by expiring.
+    // Each change makes at most one version, and each login or term of control at most one more by expiring.
     let most = 2 * changes.len() as u64;
 
     let mut accepted: Vec<_> = changes.iter().filter_map(|c| Some((c.version()?, c))).collect();
@@ -94,6 +100,7 @@ struct Chain<'a> {
     allowances: Vec<(usize, Allowance)>,
     open: Vec<(&'a Submission, [u64; 2])>,
     quits: &'a Quits,
+    avatars: &'a Truth,
     terms: &'a Terms<'a>,
     findings: &'a mut Findings,
 }
@@ -157,7 +164,7 @@ impl Chain<'_> {
 
     fn accept(&mut self, change: &Submission) {
         let version = self.version();
-        if let Some(flaw) = flaws(self.track.id, change, &self.terms.run.world.land).next() {
+        if let Some(flaw) = flaws(self.track.id, change, self.terms).next() {
             self.broke(
                 Promise::WrongState,
                 change.answered,
@@ -173,10 +180,15 @@ impl Chain<'_> {
             );
             self.broke(Promise::TwoOwners, change.answered, what);
         }
-        self.guesses.iter_mut().for_each(|guess| guess.apply(change));
+        self.guesses
+            .iter_mut()
+            .for_each(|guess| guess.apply(change, version + 1, &mut self.track.settings));
         self.push(true);
         match change.verb {
-            Verb::Login => self.track.logins.push(change.scheduled),
+            Verb::Login => {
+                self.track.logins.push(change.scheduled);
+                self.track.answered_logins.push((version + 1, change.answered));
+            }
             Verb::Delete => _ = self.track.deletions.insert(version + 1),
             Verb::Create | Verb::Update => {}
         }
@@ -211,12 +223,13 @@ impl Chain<'_> {
         let mut next = Vec::new();
         for guess in &self.guesses {
             next.extend(self.earliest_expiry(guess).map(|earliest| guess.expired(earliest)));
+            next.extend(self.earliest_release(guess).map(|it| guess.released(version + 1, it)));
             for &(change, [before, after]) in &self.open {
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, version)
                 {
                     let mut changed = guess.clone();
-                    changed.apply(change);
+                    changed.apply(change, version + 1, &mut self.track.settings);
                     next.push(changed);
                 }
             }
@@ -239,8 +252,21 @@ impl Chain<'_> {
         abandoned.into_iter().chain(cut_off).min()
     }
 
+    /// When control may first be taken from a holder that is gone, if it ever may.
+    fn earliest_release(&self, guess: &Guess) -> Option<Time> {
+        let tenure = guess.tenure();
+        let since = tenure.since - self.terms.run.clock_error_us as Time;
+        let holder = self.avatars.track(tenure.holder?);
+        holder
+            .map_or(Some(since), |it| it.may_be_logged_out_from(since))
+            .map(|it| it.max(guess.scheduled))
+    }
+
     /// Adds what the guesses say as the next version. Only a change that was answered has a sure time.
     fn push(&mut self, is_answered: bool) {
+        if !self.track.tenures.is_empty() {
+            self.track.tenures.push(self.guesses.iter().map(Guess::tenure).collect());
+        }
         let allowance = self.allowance();
         if allowance != Allowance::default() {
             self.allowances.push((self.track.states.len(), allowance));
@@ -251,7 +277,9 @@ impl Chain<'_> {
         let mut seen = HashSet::default();
         self.guesses.retain(|guess| seen.insert(guess.clone()));
         let states: Vec<State> = self.guesses.iter().map(Guess::state).collect();
-        let outline = |state: &State| (state.presence, state.place, state.size_mm);
+        let outline = |state: &State| {
+            (state.presence, state.place, state.size_mm, state.layer, state.settings)
+        };
         let is_agreed = states.iter().all(|state| outline(state) == outline(&states[0]));
         let state = if is_answered && is_agreed && self.is_traced() {
             states[0]
@@ -303,7 +331,7 @@ impl Chain<'_> {
         }
         // An unanswered change that was stored is owed on time, unless a fault may have held it up.
         let excused = self.terms.normal.excused(&[&self.track]);
-        if self.guesses.iter().all(|guess| guess.scheduled == self.last().from)
+        if self.guesses.iter().all(|guess| guess.scheduled == self.last().from && !guess.is_release)
             && !excused.touches(state.from..self.allowance().owed_from(state.from) + DEADLINE)
         {
             self.track.states[version as usize] = state;
@@ -312,7 +340,16 @@ impl Chain<'_> {
         self.track
             .states
             .extend(expiry.map(|at| State::bare(at.max(self.last().from), Presence::Doubtful)));
-        self.track.end = End::Stored { version, state, may_expire: expiry.is_some() };
+        // Control may yet end before the witnesses stop reading.
+        let release = |it: &Guess| Some(it.released(version + 1, self.earliest_release(it)?));
+        let released: Vec<_> = self.guesses.iter().filter_map(release).collect();
+        let may_be_released = !released.is_empty();
+        if may_be_released {
+            self.guesses = released;
+            self.push(false);
+        }
+        self.track.end =
+            End::Stored { version, state, may_expire: expiry.is_some(), may_be_released };
     }
 
     /// An avatar that was still stored may yet expire before the witnesses stop reading.

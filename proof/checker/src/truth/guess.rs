@@ -3,22 +3,26 @@
 //! While every change is answered there is just one. A change that never was may or may not have
 //! taken effect, and then the checker follows every story that fits the answers.
 
-use meridian_world::{Land, MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose, Refusal};
+use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose, Refusal};
 
 use super::{
     Presence, State,
     ledger::{Submission, Verb, Writer},
+    rights::{Rights, SettingsTable, Tenure},
 };
-use crate::{distance::Allowance, fingerprint, spans::Time};
+use crate::{Terms, distance::Allowance, fingerprint, spans::Time};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Guess {
     /// The pose and the data's CRC, unless it is deleted or not yet made.
     body: Option<(Pose, u32)>,
+    rights: Rights,
     /// The session that logged it in, if it is an avatar.
     pub player: Option<Writer>,
     /// When the change that led here was scheduled.
     pub scheduled: Time,
+    /// Whether the servers made this version by themselves, for which they have no deadline.
+    pub is_release: bool,
     /// The extra time that this change gets.
     pub allowance: Allowance,
     /// When the last of all the changes that led here was scheduled.
@@ -33,15 +37,32 @@ impl Guess {
         let fits = match change.verb {
             Verb::Create => self.body.is_none(),
             Verb::Login => self.body.is_none() || self.player.is_some(),
-            Verb::Update | Verb::Delete => self.body.is_some(),
+            Verb::Update | Verb::Delete => self.body.is_some() || change.is_lone_access(),
         };
+        let is_avatar = match change.verb {
+            Verb::Create => false,
+            _ => change.verb == Verb::Login || self.body.is_none() || self.player.is_some(),
+        };
+        let fits = fits
+            && change
+                .rights
+                .iter()
+                .all(|it| it.suits(is_avatar) && it.is_allowed_by(self.tenure()));
         let is_past =
             |&(writer, last): &(Writer, u32)| writer == change.writer && change.sequence <= last;
         fits && change.expected.is_none_or(|expected| expected == version)
             && !self.progress.iter().any(is_past)
     }
 
-    pub fn apply(&mut self, change: &Submission) {
+    /// Has `change` make `version`.
+    pub fn apply(&mut self, change: &Submission, version: u64, settings: &mut SettingsTable) {
+        let is_present =
+            change.verb != Verb::Delete && (self.body.is_some() || change.verb != Verb::Update);
+        self.rights.apply(
+            (change.verb, change.rights.as_deref()),
+            (version, change.scheduled),
+            settings,
+        );
         let (old, old_crc) = self.body.filter(|_| change.verb == Verb::Update).unwrap_or_default();
         let pose = Pose {
             place: change.place.unwrap_or(old.place),
@@ -49,13 +70,14 @@ impl Guess {
             rotation: change.rotation.unwrap_or(old.rotation),
         };
         let data_crc = change.data.map_or(old_crc, |[_, crc]| crc);
-        self.body = (change.verb != Verb::Delete).then_some((pose, data_crc));
+        self.body = is_present.then_some((pose, data_crc));
         self.player = match change.verb {
             Verb::Login => Some(change.writer),
             Verb::Update => self.player,
             Verb::Create | Verb::Delete => None,
         };
         (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
+        self.is_release = false;
         self.complete = self.complete.max(Some(change.scheduled));
         self.progress.retain(|(writer, _)| *writer != change.writer);
         if change.is_open() {
@@ -69,6 +91,19 @@ impl Guess {
         Self { body: None, player: None, scheduled: earliest, allowance, ..self.clone() }
     }
 
+    pub fn tenure(&self) -> Tenure {
+        self.body.map_or_else(Tenure::default, |_| self.rights.tenure)
+    }
+
+    /// The servers take control from its holder, which makes `version`.
+    pub fn released(&self, version: u64, earliest: Time) -> Self {
+        let mut released =
+            Self { scheduled: earliest, allowance: Allowance::default(), ..self.clone() };
+        released.is_release = true;
+        released.rights.release(version);
+        released
+    }
+
     /// Its state, from when a viewer could first be sent it.
     pub fn sight(&self) -> State {
         State { from: self.complete.unwrap_or(self.scheduled), ..self.state() }
@@ -78,11 +113,19 @@ impl Guess {
         let Some((pose, data_crc)) = &self.body else {
             return State::bare(self.scheduled, Presence::Absent);
         };
+        let Rights { layer, tenure, settings, .. } = self.rights;
+        let control = [tenure.is_claimable, tenure.holder.is_some()];
         State {
             from: self.scheduled,
+            layer,
+            settings,
             place: pose.place,
             size_mm: pose.size_mm,
-            fingerprint: fingerprint::of_parts(pose, *data_crc),
+            fingerprint: fingerprint::with_rights(
+                fingerprint::of_parts(pose, *data_crc),
+                layer,
+                control,
+            ),
             presence: Presence::Present,
         }
     }
@@ -92,8 +135,9 @@ impl Guess {
 pub(super) fn flaws(
     id: ObjectId,
     change: &Submission,
-    land: &Land,
-) -> impl Iterator<Item = Refusal> {
+    terms: &Terms,
+) -> impl Iterator<Item = Refusal> + use<> {
+    let land = &terms.run.world.land;
     let [width, depth] = [land.columns, land.rows].map(|count| count * land.region_side_mm);
     let is_off_land = (change.place)
         .is_some_and(|place| place.x >= width || place.y >= depth || place.z > MAX_HEIGHT_MM);
@@ -105,4 +149,5 @@ pub(super) fn flaws(
     ]
     .into_iter()
     .filter_map(|(is_so, flaw)| is_so.then_some(flaw))
+    .chain(change.rights.as_ref().and_then(|it| it.flaw(change.verb, &terms.rule)))
 }

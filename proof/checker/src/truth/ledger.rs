@@ -9,6 +9,7 @@ use serde::{
     de::value::{self, StrDeserializer},
 };
 
+use super::rights::Asked;
 use crate::{
     HistoryError,
     distance::{Allowance, RoundTrip},
@@ -56,6 +57,7 @@ pub(super) struct Submission {
     /// The data's length and CRC.
     pub data: Option<[u32; 2]>,
     pub expected: Option<u64>,
+    pub rights: Option<Box<Asked>>,
     pub answer: Answer,
     pub answered: Time,
 }
@@ -66,6 +68,17 @@ impl Submission {
             Answer::Accepted(version) => Some(version),
             _ => None,
         }
+    }
+
+    /// Whether it only grants or revokes a layer, for which its avatar need not be logged in.
+    pub fn is_lone_access(&self) -> bool {
+        let is_empty =
+            (self.place, self.size_mm, self.rotation, self.data) == (None, None, None, None);
+        is_empty && self.rights.as_ref().is_some_and(|it| it.has_access())
+    }
+
+    pub fn has_control(&self) -> bool {
+        self.rights.as_ref().is_some_and(|it| it.has_control())
     }
 
     /// Whether its writer never learned if it took effect.
@@ -219,6 +232,7 @@ impl Reader {
             rotation: line.optional()?.map(|[yaw, pitch, roll]| Rotation { yaw, pitch, roll }),
             data: line.optional()?,
             expected: line.optional()?.map(|[version]| version),
+            rights: read_rights(line)?,
             answer: Answer::None,
             answered: NEVER,
         });
@@ -253,6 +267,16 @@ impl Reader {
         }
         self.ledger
     }
+}
+
+/// The words and values at the end of a change's line.
+fn read_rights(line: &mut Line) -> Result<Option<Box<Asked>>, Problem> {
+    let mut rights: Option<Box<Asked>> = None;
+    while !line.is_empty() {
+        let is_known = rights.get_or_insert_default().read(line.word(), line)?;
+        is_known.then_some(()).ok_or("a change ends in a word that is not known")?;
+    }
+    Ok(rights)
 }
 
 fn refusal(word: &[u8]) -> Result<Answer, Problem> {

@@ -5,6 +5,7 @@ mod chain;
 mod guess;
 mod ledger;
 mod recovered;
+mod rights;
 mod skips;
 mod stored;
 mod track;
@@ -12,13 +13,17 @@ mod track;
 use meridian_world::{HashMap, ObjectId};
 use rayon::prelude::*;
 
-use self::{ledger::Ledger, stored::Stored};
+use self::{
+    ledger::{Ledger, Quits, Submission},
+    stored::Stored,
+};
 use crate::{
     History, HistoryError, Promise, Terms,
     findings::Findings,
     spans::{NEVER, time},
 };
 pub use recovered::check_recovered;
+pub(crate) use rights::Settings;
 pub(crate) use track::{End, Presence, Start, State, Track};
 
 /// Submissions take more memory than the tracks made of them. So long logs are read several
@@ -26,6 +31,7 @@ pub(crate) use track::{End, Presence, Start, State, Track};
 const LOG_BYTES_PER_PASS: u64 = 3 << 30;
 
 /// Every object's accepted versions.
+#[derive(Default)]
 pub(crate) struct Truth {
     pub tracks: Vec<Track>,
     by_id: HashMap<ObjectId, usize>,
@@ -38,36 +44,17 @@ impl Truth {
         let stored = Stored::read(history, &mut findings)?;
         let logs = history.logs_of("changes");
         let passes = logs.iter().map(|log| log.len_bytes()).sum::<u64>() / LOG_BYTES_PER_PASS + 1;
-        let mut tracks = Vec::new();
-        let mut turned_away = Vec::new();
+        let (mut truth, mut controlled) = (Self::default(), Vec::new());
+        let (mut quits, mut turned_away) = Default::default();
         for pass in 0..passes {
-            let ledger = Ledger::read(&logs, |id| id.0 % passes == pass)?;
-            turned_away = ledger.turned_away;
-            let traced = (ledger.objects.into_par_iter().with_min_len(256))
-                .fold(
-                    <(Vec<_>, Findings)>::default,
-                    |(mut tracks, mut found), (id, mut changes)| {
-                        let track = chain::trace(
-                            id,
-                            &mut changes,
-                            &ledger.quits,
-                            &stored,
-                            terms,
-                            &mut found,
-                        );
-                        answers::check(&track, &changes, &ledger.quits, terms, &mut found);
-                        tracks.push(track);
-                        (tracks, found)
-                    },
-                )
-                .collect::<Vec<_>>();
-            for (more, found) in traced {
-                tracks.extend(more);
-                findings = findings.merged(found);
-            }
+            let mut ledger = Ledger::read(&logs, |id| id.0 % passes == pass)?;
+            (quits, turned_away) = (ledger.quits, ledger.turned_away);
+            // Control ends with its holder's avatar, so these must wait until all avatars are traced.
+            let has_control = |(_, all): &mut (_, Vec<_>)| all.iter().any(Submission::has_control);
+            controlled.extend(ledger.objects.extract_if(.., has_control));
+            findings = findings.merged(truth.trace(ledger.objects, &quits, &stored, terms));
         }
-        let by_id = tracks.iter().enumerate().map(|(index, track)| (track.id, index)).collect();
-        let truth = Self { tracks, by_id };
+        findings = findings.merged(truth.trace(controlled, &quits, &stored, terms));
 
         for id in stored.ids().filter(|id| truth.track(*id).is_none()) {
             findings
@@ -83,6 +70,32 @@ impl Truth {
             }
         }
         Ok((truth, findings))
+    }
+
+    /// Adds the tracks of `objects`, and checks their answers.
+    fn trace(
+        &mut self,
+        objects: Vec<(ObjectId, Vec<Submission>)>,
+        quits: &Quits,
+        stored: &Stored,
+        terms: &Terms,
+    ) -> Findings {
+        let trace_one = |(mut tracks, mut found): (Vec<_>, Findings),
+                         (id, mut changes): (_, Vec<_>)| {
+            let track = chain::trace(id, &mut changes, (quits, self), stored, terms, &mut found);
+            answers::check(&track, &changes, quits, terms, &mut found);
+            tracks.push(track);
+            (tracks, found)
+        };
+        let traced: Vec<_> =
+            objects.into_par_iter().with_min_len(256).fold(Default::default, trace_one).collect();
+        let mut findings = Findings::default();
+        for (tracks, found) in traced {
+            self.by_id.extend(tracks.iter().map(|track| track.id).zip(self.tracks.len()..));
+            self.tracks.extend(tracks);
+            findings = findings.merged(found);
+        }
+        findings
     }
 
     pub fn track(&self, id: ObjectId) -> Option<&Track> {

@@ -47,10 +47,16 @@ pub fn check_recovered(
     for log in history.logs_of("sights") {
         let Some((avatar, set)) = Witness::read(log, &writes, &mut findings)? else { continue };
         let is_visible = |object: &&Object| {
-            let distance = |eye: &Object| distance_squared(eye.pose.place, object.pose.place);
-            objects
-                .get(&avatar)
-                .is_some_and(|eye| rule.is_visible(object.pose.size_mm, distance(eye)))
+            let Some(eye) = objects.get(&avatar) else { return false };
+            let (settings, layer) = (&eye.data.extras().settings, object.data.extras().layer);
+            let distance_squared = distance_squared(eye.pose.place, object.pose.place);
+            settings
+                .threshold
+                .map_or(rule, Rule::of)
+                .is_visible(object.pose.size_mm, distance_squared)
+                && (layer.0 == 0
+                    || settings.layers.iter().any(|it| it == layer)
+                    || object.id == avatar)
         };
         let state = |it: &Object| (it.id, (it.version.0, fingerprint::of(it)));
         let due: Set = objects.values().filter(is_visible).map(state).collect();
@@ -114,7 +120,10 @@ fn check_changes(
         {
             last.verb != Verb::Delete && last.place.is_none_or(|place| place == object.pose.place)
         }
-        Some(object) => object.version.0 > version && changes.iter().any(Submission::is_open),
+        // The end of a holder's control takes a version too.
+        Some(object) => {
+            object.version.0 > version && changes.iter().any(|it| it.is_open() || it.has_control())
+        }
     };
     if !is_kept {
         let found = stored.map(|object| (object.version, object.pose));

@@ -23,7 +23,8 @@ impl Skips {
     /// `stored` is the version that was read back.
     pub(super) fn find(changes: &[Submission], stored: Option<u64>, run: &Run) -> Self {
         let [start, end] = [run.timed_from, run.end].map(time);
-        let is_creation = |it: &Submission| matches!(it.verb, Verb::Create | Verb::Login);
+        let is_creation =
+            |it: &Submission| matches!(it.verb, Verb::Create | Verb::Login) || it.is_lone_access();
         let mut known: Vec<_> =
             changes.iter().filter_map(|it| Some((it.version()?, Some(it)))).collect();
         known.sort_by_key(|(version, _)| *version);
@@ -69,8 +70,9 @@ impl Skips {
             if let Answer::Accepted(version) = &mut change.answer {
                 *version = self.close(*version);
             }
-            change.expected =
-                change.expected.map(|it| if is_skipped(it) { u64::MAX } else { self.close(it) });
+            let renumber = |it| if is_skipped(it) { u64::MAX } else { self.close(it) };
+            change.expected = change.expected.map(renumber);
+            change.rights.iter_mut().for_each(|rights| rights.renumber_term(renumber));
         }
     }
 }

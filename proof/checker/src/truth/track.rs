@@ -7,7 +7,10 @@ use std::{
 
 use meridian_world::{Land, ObjectId, Place, RegionId};
 
-use super::skips::Skips;
+use super::{
+    rights::{SettingsTable, Tenure},
+    skips::Skips,
+};
 use crate::{
     distance::Allowance,
     rule::{Rule, distance_squared},
@@ -32,23 +35,29 @@ pub(crate) struct State {
     pub from: Time,
     pub place: Place,
     pub size_mm: u32,
+    pub layer: u32,
+    /// If it is an avatar, the position of its settings in its track's table.
+    pub settings: u32,
     pub fingerprint: u32,
     pub presence: Presence,
 }
 
 impl State {
     pub const fn bare(from: Time, presence: Presence) -> Self {
-        Self { from, place: Place::new(0, 0, 0), size_mm: 0, fingerprint: 0, presence }
+        Self {
+            from,
+            place: Place::new(0, 0, 0),
+            size_mm: 0,
+            layer: 0,
+            settings: 0,
+            fingerprint: 0,
+            presence,
+        }
     }
 
     #[inline]
     pub fn is_present(&self) -> bool {
         self.presence == Presence::Present
-    }
-
-    #[inline]
-    pub fn is_visible_from(&self, viewer: &Self, rule: &Rule) -> bool {
-        rule.is_visible(self.size_mm, distance_squared(self.place, viewer.place))
     }
 }
 
@@ -60,6 +69,9 @@ impl fmt::Display for State {
             Presence::Absent if self.from == -NEVER => return write!(f, "not yet made"),
             Presence::Absent => write!(f, "deleted")?,
             Presence::Doubtful => write!(f, "in doubt")?,
+        }
+        if self.layer != 0 {
+            write!(f, " on layer {}", self.layer)?;
         }
         write!(f, " since {}", seconds(self.from))
     }
@@ -73,6 +85,8 @@ pub(crate) enum End {
         version: u64,
         state: State,
         may_expire: bool,
+        /// Its holder may be gone, so there may be one more version.
+        may_be_released: bool,
     },
     /// Its region was not read, or what was read is a violation already.
     Unknown,
@@ -107,6 +121,11 @@ pub(crate) struct Track {
     pub deletions: BTreeSet<u64>,
     /// When each accepted login was scheduled, in the order of their versions.
     pub logins: Vec<Time>,
+    /// The version that each accepted login made, and when that was answered.
+    pub answered_logins: Vec<(u64, Time)>,
+    pub settings: SettingsTable,
+    /// If it was ever under control: by version, all that its control may be.
+    pub tenures: Vec<Vec<Tenure>>,
     /// Nothing is known from this version on.
     pub untraced_from: u64,
     pub end: End,
@@ -126,6 +145,9 @@ impl Track {
             surely_present: BTreeSet::new(),
             deletions: BTreeSet::new(),
             logins: Vec::new(),
+            answered_logins: Vec::new(),
+            settings: SettingsTable::default(),
+            tenures: Vec::new(),
             untraced_from: u64::MAX,
             end: End::Unknown,
             starts: Vec::new(),
@@ -188,6 +210,26 @@ impl Track {
     /// Whether `version` may be a deletion or an expiry.
     pub fn may_be_absent(&self, version: u64) -> bool {
         !self.states[version as usize].is_present() && !self.surely_present.contains(&version)
+    }
+
+    /// Whether this avatar, in the state `eye`, sees `object` in the state `state`. `rule` is the world's.
+    #[inline]
+    pub fn sees(&self, eye: &State, (object, state): (ObjectId, &State), rule: &Rule) -> bool {
+        let rule = self.settings.rule(eye.settings).unwrap_or(rule);
+        rule.is_visible(state.size_mm, distance_squared(state.place, eye.place))
+            && (self.settings.allows(eye.settings, state.layer) || object == self.id)
+    }
+
+    /// The first time, from `since` on, at which a server may find that this is no avatar.
+    pub fn may_be_logged_out_from(&self, since: Time) -> Option<Time> {
+        let Some(&(login, _)) = self.answered_logins.iter().rfind(|(_, at)| *at < since) else {
+            return Some(since);
+        };
+        let is_in_doubt =
+            |&version: &u64| version >= self.untraced_from || self.may_be_absent(version);
+        let first = (login..self.states.len() as u64).find(is_in_doubt);
+        let from = first.map(|version| self.states[version as usize].from);
+        from.or((self.end == End::Unknown).then_some(since)).map(|from| from.max(since))
     }
 
     /// When the login that was scheduled for `login_at` was taken over, if it ever was.

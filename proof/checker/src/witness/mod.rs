@@ -63,16 +63,18 @@ impl Witness<'_> {
             End::Unknown => return,
         };
         for object in &truth.tracks {
+            let held = self.sights.of(object.id).and_then(Seen::held);
             let (due, may_expire) = match object.end {
-                End::Stored { version, state, may_expire } => {
-                    let is_visible =
-                        eye.is_some_and(|eye| state.is_visible_from(&eye, &self.terms.rule));
+                End::Stored { version, state, may_expire, may_be_released } => {
+                    let version = version + u64::from(may_be_released && held == Some(version + 1));
+                    let is_visible = eye.is_some_and(|eye| {
+                        self.viewer.sees(&eye, (object.id, &state), &self.terms.rule)
+                    });
                     (is_visible.then_some(version), may_expire)
                 }
                 End::Absent => (None, false),
                 End::Unknown => continue,
             };
-            let held = self.sights.of(object.id).and_then(Seen::held);
             if held != due && !(may_expire && held.is_none()) {
                 let name = |version: Option<u64>| {
                     version.map_or("nothing".into(), |v| format!("version {v}"))

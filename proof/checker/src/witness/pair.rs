@@ -33,11 +33,11 @@ pub(super) struct Pair<'a> {
 
 impl Pair<'_> {
     #[inline]
-    fn verdict(&self, eye: &State, state: &State, distance_squared: i64) -> Verdict {
+    fn verdict(&self, eye: &State, state: &State) -> Verdict {
         match state.presence {
             _ if !eye.is_present() => Verdict::Either,
             Presence::Doubtful => Verdict::Either,
-            Presence::Present if self.rule.is_visible(state.size_mm, distance_squared) => {
+            Presence::Present if self.viewer.sees(eye, (self.object.id, state), &self.rule) => {
                 Verdict::Visible
             }
             Presence::Present | Presence::Absent => Verdict::Hidden,
@@ -54,7 +54,7 @@ impl Pair<'_> {
         while from < span.end {
             let until = next(eyes).min(next(states)).min(span.end);
             let distance_squared = distance_squared(eyes[0].place, states[0].place);
-            let verdict = self.verdict(&eyes[0], &states[0], distance_squared);
+            let verdict = self.verdict(&eyes[0], &states[0]);
             visit(Piece { span: from..until, verdict, distance_squared, changes });
             (from, changes) = (until, 0);
             while next(eyes) <= from {
@@ -110,9 +110,7 @@ impl Pair<'_> {
         let is_own = self.viewer.id == self.object.id;
         eyes.iter().all(|eye| {
             let states = if is_own { std::slice::from_ref(eye) } else { states };
-            states.iter().all(|state| {
-                self.verdict(eye, state, distance_squared(eye.place, state.place)) == verdict
-            })
+            states.iter().all(|state| self.verdict(eye, state) == verdict)
         })
     }
 

@@ -9,7 +9,7 @@ use crate::{
     history::Log,
     line::{Line, Problem, UNKNOWN_WORD},
     spans::{NEVER, Spans, Time},
-    truth::{End, State, Track, Truth},
+    truth::{End, Settings, State, Track, Truth},
 };
 
 /// All that one witness was sent.
@@ -63,8 +63,15 @@ impl<'a> Sights<'a> {
         findings: &mut Findings,
     ) -> Result<Self, HistoryError> {
         let sights = Self::default();
-        let mut reader =
-            Reader { sights, events: Vec::new(), avatar_version: 0, truth, terms, findings };
+        let mut reader = Reader {
+            sights,
+            events: Vec::new(),
+            avatar_version: 0,
+            settings: Settings::default(),
+            truth,
+            terms,
+            findings,
+        };
         log.read(|word, line| reader.take(word, line))?;
         Ok(reader.sights)
     }
@@ -92,6 +99,8 @@ struct Reader<'a, 'f> {
     /// Those of the frame that is being read.
     events: Vec<(ObjectId, Event)>,
     avatar_version: u64,
+    /// What its frames last said that they were made with.
+    settings: Settings,
     truth: &'a Truth,
     terms: &'a Terms<'a>,
     findings: &'f mut Findings,
@@ -107,6 +116,12 @@ impl Reader<'_, '_> {
             b"+" => self.events.push((ObjectId(line.number()?), Event::Enter(sent(line)?))),
             b"-" => self.events.push((ObjectId(line.number()?), Event::Leave)),
             b"frame" => self.frame(line.time()?, line.number()?),
+            b"settings" => {
+                self.settings = Settings { threshold: line.threshold()?, ..Settings::default() };
+                while !line.is_empty() {
+                    self.settings.layers.insert(line.number()?);
+                }
+            }
             b"malformed" => {
                 let (at, avatar) = (line.time()?, self.sights.avatar);
                 let describe =
@@ -147,9 +162,20 @@ impl Reader<'_, '_> {
                 describe,
             );
         }
+        if let (Some(viewer), [eye, ..]) = (viewer, eyes)
+            && eyes.iter().all(|eye| *viewer.settings.get(eye.settings) != self.settings)
+        {
+            let (told, saved) = (&self.settings, viewer.settings.get(eye.settings));
+            let describe = || {
+                format!(
+                    "viewer {avatar}'s frame names {told:?}, but version {version} of it has {saved:?}"
+                )
+            };
+            self.findings.broke(Promise::WrongState, at, describe);
+        }
 
         let mut frame =
-            Frame { at, avatar, version, eyes, terms: self.terms, findings: self.findings };
+            Frame { at, avatar, viewer, version, eyes, terms: self.terms, findings: self.findings };
         frame.findings.sightings += self.events.len() as u64;
         for (id, event) in self.events.drain(..) {
             if let Some(seen) = self.sights.seen.get_mut(&id) {
@@ -176,6 +202,7 @@ fn blame(track: &Track, version: u64) -> Promise {
 struct Frame<'a> {
     at: Time,
     avatar: ObjectId,
+    viewer: Option<&'a Track>,
     version: u64,
     /// Where that version of the avatar may be.
     eyes: &'a [State],
@@ -187,6 +214,10 @@ impl Frame<'_> {
     fn broke(&mut self, promise: Promise, id: ObjectId, what: String) {
         self.findings
             .broke(promise, self.at, || format!("viewer {}: object {id} {what}", self.avatar));
+    }
+
+    fn sees(&self, eye: &State, track: &Track, state: &State) -> bool {
+        self.viewer.is_some_and(|viewer| viewer.sees(eye, (track.id, state), &self.terms.rule))
     }
 
     fn take(&mut self, seen: &mut Seen, event: Event) {
@@ -232,7 +263,7 @@ impl Frame<'_> {
         let is_in_sight = |state: &State| {
             state.is_present()
                 && !self.eyes.is_empty()
-                && self.eyes.iter().all(|eye| state.is_visible_from(eye, &self.terms.rule))
+                && self.eyes.iter().all(|eye| self.sees(eye, track, state))
         };
         let next = track.deletions.range(held..).next().filter(|&&version| {
             let (before, after) = track.states.split_at(version as usize);
@@ -245,9 +276,7 @@ impl Frame<'_> {
     fn check_cause(&mut self, track: &Track, held: u64) {
         // An avatar with no place, or a version that was never accepted, is a violation already.
         let ([eye, ..], Some(state)) = (self.eyes, track.states.get(held as usize)) else { return };
-        let is_hidden = |state: &State| {
-            self.eyes.iter().any(|eye| !state.is_visible_from(eye, &self.terms.rule))
-        };
+        let is_hidden = |state: &State| self.eyes.iter().any(|eye| !self.sees(eye, track, state));
         let is_cause = |version: u64| {
             track.may_be_absent(version) && version > held
                 || track.possible(version).iter().any(is_hidden)
@@ -290,7 +319,7 @@ impl Frame<'_> {
             self.broke(Promise::WrongState, track.id, what);
         }
         if let [eye, ..] = self.eyes
-            && !self.eyes.iter().any(|eye| state.is_visible_from(eye, &self.terms.rule))
+            && !self.eyes.iter().any(|eye| self.sees(eye, track, state))
         {
             let what = format!(
                 "came at version {version} ({state}), unseen from version {} of the avatar ({eye})",

@@ -5,6 +5,7 @@
 
 pub(crate) mod faults;
 pub(crate) mod overload;
+pub(crate) mod rights;
 pub(crate) mod workload;
 
 use std::{fmt, ops::Range, time::Duration};
@@ -22,6 +23,8 @@ pub(crate) const OPENING: Moment = Moment(2_500_000);
 pub const FIRST_SEED_WITH_CROWDS: u64 = 1_000_000;
 /// So did forced recovery, which half of the storms from this seed on have.
 pub const FIRST_SEED_WITH_FORCED_RECOVERY: u64 = 100_000_000;
+/// From this seed on, clients use more than loose, public objects.
+pub const FIRST_SEED_WITH_FEATURES: u64 = 1_000_000_000_000;
 
 /// One run's world, clients and faults.
 #[derive(Debug)]
@@ -76,6 +79,16 @@ pub enum Bug {
     PublishBeforeCommit,
     /// The floor that a client brings from another server is ignored.
     DropFloor,
+    /// A login gets all its token's layers, even those that were revoked.
+    ForgetRevocations,
+    /// A change is made whichever term of control it names.
+    IgnoreTerms,
+    /// An object stays on the layer that it had when it came into a mirror.
+    IgnoreNewLayers,
+    /// A camera is seen like any avatar.
+    ShowCameras,
+    /// What a viewer brings from its last view is judged by the world's threshold, and not its own.
+    KeepBroughtByWorldThreshold,
 }
 
 impl Scenario {
@@ -134,6 +147,10 @@ impl Scenario {
         // These have dice of their own, so that all else that a seed draws stays as it was.
         let mut dice = Dice::new(!seed);
         scenario.roles.iter_mut().for_each(|role| role.ignores_transfers = dice.chance(30));
+        if seed >= FIRST_SEED_WITH_FEATURES {
+            let Self { world, roles, luck, .. } = &mut scenario;
+            rights::add(&mut Dice::new(*luck ^ 1), world, OPENING..quiet, roles);
+        }
         scenario
     }
 

@@ -7,6 +7,7 @@ use meridian_client::{
     Action, CloseReason, Config, ConnectionId, Error, Event as News, Session, Status,
 };
 use meridian_protocol::frame::Event as Sight;
+use meridian_workloads::Terms;
 use meridian_world::{
     Change, Edit, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId, Version,
 };
@@ -25,6 +26,7 @@ pub(super) struct Clients<'a> {
     log: ChangeLog,
     /// The newest version of each object that any client was acknowledged.
     newest: HashMap<ObjectId, Version>,
+    terms: Terms,
     /// The regions whose scans are awaited, by request.
     scans: BTreeMap<u64, RegionId>,
 }
@@ -51,7 +53,13 @@ impl<'a> Clients<'a> {
     pub fn new(roles: &'a [Role], recorder: &Recorder) -> Self {
         let roles = roles.iter().map(Some).chain([None]);
         let all = roles.map(|role| Client { role, ..Client::default() }).collect();
-        Self { all, log: recorder.changes(), newest: HashMap::default(), scans: BTreeMap::new() }
+        Self {
+            all,
+            log: recorder.changes(),
+            newest: HashMap::default(),
+            terms: Terms::default(),
+            scans: BTreeMap::new(),
+        }
     }
 
     /// Among the witnesses that are still there.
@@ -102,7 +110,7 @@ impl Simulation<'_> {
         if self.clients.all[index].session.is_none() {
             self.start_client(index);
         }
-        let (now, Clients { all, log, newest, .. }) = (self.agenda.now, &mut self.clients);
+        let (now, Clients { all, log, newest, terms, .. }) = (self.agenda.now, &mut self.clients);
         let client = &mut all[index];
         let (Some(role), Some(session)) = (client.role, &mut client.session) else { return };
         let (_, cue) = &role.cues[client.cues_taken];
@@ -115,11 +123,12 @@ impl Simulation<'_> {
         match cue {
             Cue::Submit(change) | Cue::SubmitGuarded(change) => {
                 let expected = matches!(cue, Cue::SubmitGuarded(_)).then(|| newest(&change.id));
-                let change = Change { expected, ..change.clone() };
+                let change = terms.name_in(Change { expected, ..change.clone() });
                 client.has_logged_out |= change.edit == Edit::Delete
                     && role.avatar.is_some_and(|(id, _)| id == change.id);
                 if let Ok(sequence) = session.submit(change.clone()) {
                     log.submit(index as u64, sequence, now, &change);
+                    terms.note_change((index, sequence), &change);
                 }
             }
             Cue::Read(id) => {
@@ -169,6 +178,7 @@ impl Simulation<'_> {
                         Sight::Enter(object) => sights.enter(object),
                         Sight::Update(object) => sights.update(object),
                         Sight::Leave(id) => sights.leave(id),
+                        Sight::Settings(settings) => sights.settings(settings),
                     })?;
                     sights.frame(now, version);
                     Ok(())
@@ -247,6 +257,7 @@ impl Simulation<'_> {
 
     fn take_answer(&mut self, index: usize, sequence: u64, id: ObjectId, outcome: Outcome) {
         self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
+        self.clients.terms.note_answer((index, sequence), id, outcome);
         let client = &mut self.clients.all[index];
         client.open_login.take_if(|_| sequence == 1);
         match outcome {
@@ -261,6 +272,7 @@ impl Simulation<'_> {
             Err(Refusal::Unavailable) => self.count("changes refused by a stopped region", 1),
             Err(Refusal::Forgotten) => self.count("retries too old to recognise", 1),
             Err(Refusal::Superseded) => self.count("changes refused after a takeover", 1),
+            Err(Refusal::NotInControl) => self.count("changes refused for want of control", 1),
             Err(_) => {}
         }
     }

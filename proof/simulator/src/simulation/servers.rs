@@ -293,7 +293,7 @@ impl Simulation<'_> {
 
 #[cfg(feature = "planted-bugs")]
 fn plant(bug: crate::Bug, settings: &mut Settings) {
-    use meridian_node::Bug as OfNode;
+    use meridian_node::{Bug as OfNode, RegionBug, ViewBug};
     use meridian_replication::Bug as OfReplication;
     match bug {
         crate::Bug::AckBeforeFsync => {
@@ -305,7 +305,16 @@ fn plant(bug: crate::Bug, settings: &mut Settings) {
         crate::Bug::PublishBeforeCommit => {
             settings.replication.bug = Some(OfReplication::PublishBeforeCommit)
         }
-        crate::Bug::AdmitTwice => settings.bug = Some(OfNode::AdmitTwice),
+        crate::Bug::AdmitTwice => settings.bug = Some(OfNode::InRegion(RegionBug::AdmitTwice)),
+        crate::Bug::ForgetRevocations => {
+            settings.bug = Some(OfNode::InRegion(RegionBug::ForgetRevocations))
+        }
+        crate::Bug::IgnoreTerms => settings.bug = Some(OfNode::InRegion(RegionBug::IgnoreTerms)),
+        crate::Bug::IgnoreNewLayers => settings.view.bug = Some(ViewBug::IgnoreNewLayers),
+        crate::Bug::ShowCameras => settings.view.bug = Some(ViewBug::ShowCameras),
+        crate::Bug::KeepBroughtByWorldThreshold => {
+            settings.view.bug = Some(ViewBug::KeepBroughtByWorldThreshold)
+        }
         crate::Bug::DropFloor => settings.bug = Some(OfNode::DropFloor),
     }
 }

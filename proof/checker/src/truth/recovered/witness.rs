@@ -56,7 +56,18 @@ impl Writes<'_> {
         })
     }
 
-    fn may_leave(&self, id: ObjectId, held: u64, eyes: &[Place], at: Time) -> bool {
+    /// The coarsest rule that `avatar` may ever have had.
+    fn coarsest_rule(&self, avatar: ObjectId) -> Rule {
+        let rules = self.of(avatar).filter_map(|it| it.rights.as_ref()?.rule());
+        rules.fold(self.rule, |most, next| if most.is_finer_than(&next) { next } else { most })
+    }
+
+    fn may_leave(
+        &self,
+        (id, held): (ObjectId, u64),
+        (eyes, rule): (&[Place], Rule),
+        at: Time,
+    ) -> bool {
         // A version from before the recovery may have been lost, and any earlier one restored.
         let is_safe = self.placement(id, held).is_some_and(|it| it.scheduled >= self.forced_at);
         let is_later = |it: &Submission| it.is_open() || it.version() > Some(held);
@@ -64,13 +75,15 @@ impl Writes<'_> {
             && (!self.stored.contains_key(&id)
                 || self.of(id).any(|it| it.verb == Verb::Create && is_later(it)));
         let size_mm = self.of(id).filter_map(|it| it.size_mm).min().unwrap_or(0);
-        let is_hidden = |place| {
-            eyes.iter().any(|&eye| !self.rule.is_visible(size_mm, distance_squared(eye, place)))
-        };
+        let is_hidden =
+            |place| eyes.iter().any(|&eye| !rule.is_visible(size_mm, distance_squared(eye, place)));
         let is_cause = |it: &Submission| {
             let counts = !is_safe || is_later(it) || it.version() == Some(held);
             let may_expire = it.verb == Verb::Login;
-            may_expire || counts && (it.verb == Verb::Delete || it.place.is_some_and(is_hidden))
+            let may_be_private = it.rights.as_ref().is_some_and(|it| it.is_private());
+            may_expire
+                || may_be_private
+                || counts && (it.verb == Verb::Delete || it.place.is_some_and(is_hidden))
         };
         is_lost || self.of(id).filter(|it| it.scheduled <= at).any(is_cause)
     }
@@ -138,13 +151,16 @@ impl<'a> Witness<'a> {
             self.broke(Promise::Order, at, what);
         }
         let eyes = self.writes.places(self.avatar, avatar_version);
+        let rule = self.writes.coarsest_rule(self.avatar);
         for (id, event) in std::mem::take(&mut self.events) {
             let held = self.set.remove(&id).map(|(version, _)| version);
             if held.is_some() == matches!(event, Event::Enter(..)) {
                 self.broke(Promise::Stream, at, format!("an event for {id} out of turn"));
             }
             let (Event::Enter(version, state) | Event::Update(version, state)) = event else {
-                if let Some(held) = held.filter(|&it| !self.writes.may_leave(id, it, &eyes, at)) {
+                if let Some(held) =
+                    held.filter(|&it| !self.writes.may_leave((id, it), (&eyes, rule), at))
+                {
                     let what = format!("a leave of {id} at version {held}, for no cause");
                     self.broke(Promise::Flicker, at, what);
                 }

@@ -1,0 +1,261 @@
+//! Layers, control and a viewer's settings: what a change asks of them, and what they then are.
+//!
+//! Like the rule, this is the checker's own reading of the documents, and calls none of the servers'.
+
+use std::collections::BTreeSet;
+
+use meridian_world::{ObjectId, Refusal, Threshold};
+
+use super::ledger::Verb;
+use crate::{
+    line::{Line, Problem},
+    rule::Rule,
+    spans::Time,
+};
+
+const PUBLIC: u32 = 0;
+const CAMERA: u32 = u32::MAX;
+
+/// What one change says of them. Most changes say nothing.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Asked {
+    layer: Option<u32>,
+    threshold: Option<Option<Threshold>>,
+    /// Those that a login starts with.
+    layers: BTreeSet<u32>,
+    access: Option<(Access, u32)>,
+    control: Option<Control>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Access {
+    Grant,
+    Revoke,
+    Withdraw,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Control {
+    Set { holder: Option<ObjectId>, is_claimable: bool },
+    InTerm { act: Act, avatar: ObjectId, term: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Act {
+    Claim,
+    Use,
+    Release,
+}
+
+impl Asked {
+    /// Takes the values that follow `word` at the end of a change's line. Returns whether it knew it.
+    pub fn read(&mut self, word: &[u8], line: &mut Line) -> Result<bool, Problem> {
+        let in_term = |act, line: &mut Line| -> Result<_, Problem> {
+            Ok(Some(Control::InTerm {
+                act,
+                avatar: ObjectId(line.number()?),
+                term: line.number()?,
+            }))
+        };
+        match word {
+            b"layer" => self.layer = Some(line.number()?),
+            b"threshold" => self.threshold = Some(line.threshold()?),
+            b"sees" => _ = self.layers.insert(line.number()?),
+            b"grant" => self.access = Some((Access::Grant, line.number()?)),
+            b"revoke" => self.access = Some((Access::Revoke, line.number()?)),
+            b"withdraw" => self.access = Some((Access::Withdraw, line.number()?)),
+            b"control" => {
+                let holder = line.optional()?.map(|[id]| ObjectId(id));
+                self.control =
+                    Some(Control::Set { holder, is_claimable: line.number::<u8>()? > 0 });
+            }
+            b"claim" => self.control = in_term(Act::Claim, line)?,
+            b"use" => self.control = in_term(Act::Use, line)?,
+            b"release" => self.control = in_term(Act::Release, line)?,
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    pub fn is_private(&self) -> bool {
+        self.layer.is_some_and(|layer| layer != PUBLIC)
+    }
+
+    pub fn rule(&self) -> Option<Rule> {
+        self.threshold.flatten().map(Rule::of)
+    }
+
+    pub fn has_access(&self) -> bool {
+        self.access.is_some()
+    }
+
+    pub fn has_control(&self) -> bool {
+        self.control.is_some()
+    }
+
+    pub fn has_term(&self) -> bool {
+        matches!(self.control, Some(Control::InTerm { .. }))
+    }
+
+    pub fn is_claim(&self) -> bool {
+        matches!(self.control, Some(Control::InTerm { act: Act::Claim, .. }))
+    }
+
+    /// Counts the term that it names as the checker counts versions.
+    pub fn renumber_term(&mut self, renumber: impl Fn(u64) -> u64) {
+        if let Some(Control::InTerm { term, .. }) = &mut self.control {
+            *term = renumber(*term);
+        }
+    }
+
+    /// Whether it may be made under this `tenure`.
+    pub fn is_allowed_by(&self, tenure: Tenure) -> bool {
+        match self.control {
+            Some(Control::InTerm { act: Act::Claim, term, .. }) => {
+                tenure.is_claimable && tenure.holder.is_none() && tenure.term == term
+            }
+            Some(Control::InTerm { avatar, term, .. }) => {
+                tenure.holder == Some(avatar) && tenure.term == term
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether it may be made to an avatar, or else to an object that is none.
+    pub fn suits(&self, is_avatar: bool) -> bool {
+        let is_for_avatar =
+            self.threshold.is_some() || self.access.is_some() || !self.layers.is_empty();
+        if is_avatar { self.control.is_none() } else { !is_for_avatar }
+    }
+
+    /// Why it is illegal whatever the object's state, in a world with this `rule`.
+    pub fn flaw(&self, verb: Verb, rule: &Rule) -> Option<Refusal> {
+        let mut granted = self.layers.iter().chain(self.access.as_ref().map(|(_, layer)| layer));
+        if granted.any(|layer| [PUBLIC, CAMERA].contains(layer))
+            || (self.layer == Some(CAMERA) && verb != Verb::Login)
+        {
+            return Some(Refusal::BadLayer);
+        }
+        let is_finer =
+            self.threshold.flatten().is_some_and(|own| Rule::of(own).is_finer_than(rule));
+        is_finer.then_some(Refusal::BadThreshold)
+    }
+
+    /// Whether it could earn a refusal that depends on the object's state.
+    pub fn may_earn(&self, refusal: Refusal) -> bool {
+        match refusal {
+            Refusal::BadLayer => self.layer.is_some(),
+            Refusal::TooManyLayers => self.access.is_some() || !self.layers.is_empty(),
+            _ => !self.suits(true) || !self.suits(false),
+        }
+    }
+}
+
+/// An object's control at one version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Tenure {
+    pub holder: Option<ObjectId>,
+    pub is_claimable: bool,
+    term: u64,
+    /// When the change that began the term was scheduled.
+    pub since: Time,
+}
+
+/// All of this that is known of one id at one version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Rights {
+    pub layer: u32,
+    pub tenure: Tenure,
+    /// Its position in the track's [`SettingsTable`].
+    pub settings: u32,
+    revoked: BTreeSet<u32>,
+}
+
+impl Rights {
+    /// Follows a change that was scheduled `at` some time, and made `version`.
+    pub fn apply(
+        &mut self,
+        (verb, asked): (Verb, Option<&Asked>),
+        (version, at): (u64, Time),
+        table: &mut SettingsTable,
+    ) {
+        if verb != Verb::Update {
+            self.clear();
+        }
+        let Some(asked) = asked else { return };
+        self.layer = asked.layer.unwrap_or(self.layer);
+        let mut settings = table.get(self.settings).clone();
+        settings.threshold = asked.threshold.unwrap_or(settings.threshold);
+        settings.layers.extend(asked.layers.difference(&self.revoked));
+        if let Some((access, layer)) = asked.access {
+            (_, _) = (settings.layers.remove(&layer), self.revoked.remove(&layer));
+            match access {
+                Access::Grant => _ = settings.layers.insert(layer),
+                Access::Revoke => _ = self.revoked.insert(layer),
+                Access::Withdraw => {}
+            }
+        }
+        self.settings = table.position_of(settings);
+        let kept = self.tenure.is_claimable;
+        let (holder, is_claimable) = match asked.control {
+            None | Some(Control::InTerm { act: Act::Use, .. }) => return,
+            Some(Control::Set { holder, is_claimable }) => (holder, is_claimable),
+            Some(Control::InTerm { act: Act::Claim, avatar, .. }) => (Some(avatar), kept),
+            Some(Control::InTerm { act: Act::Release, .. }) => (None, kept),
+        };
+        self.tenure = Tenure { holder, is_claimable, term: version, since: at };
+    }
+
+    /// Only revocations outlive an object.
+    pub fn clear(&mut self) {
+        *self = Self { revoked: std::mem::take(&mut self.revoked), ..Self::default() };
+    }
+
+    /// The servers have taken control from a holder that is gone, which made `version`.
+    pub fn release(&mut self, version: u64) {
+        self.tenure = Tenure { holder: None, term: version, ..self.tenure };
+    }
+}
+
+/// A viewer's own threshold, and the layers that it may see.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Settings {
+    pub threshold: Option<Threshold>,
+    pub layers: BTreeSet<u32>,
+}
+
+/// All the different settings that one avatar has had. The first is the default.
+#[derive(Default)]
+pub(crate) struct SettingsTable(Vec<(Settings, Option<Rule>)>);
+
+impl SettingsTable {
+    pub fn get(&self, position: u32) -> &Settings {
+        static NONE: Settings = Settings { threshold: None, layers: BTreeSet::new() };
+        self.entry(position).map_or(&NONE, |(settings, _)| settings)
+    }
+
+    /// The rule of a viewer's own threshold, if it has one.
+    #[inline]
+    pub fn rule(&self, position: u32) -> Option<&Rule> {
+        self.entry(position)?.1.as_ref()
+    }
+
+    #[inline]
+    pub fn allows(&self, position: u32, layer: u32) -> bool {
+        layer == PUBLIC || self.get(position).layers.contains(&layer)
+    }
+
+    #[inline]
+    fn entry(&self, position: u32) -> Option<&(Settings, Option<Rule>)> {
+        self.0.get(position.checked_sub(1)? as usize)
+    }
+
+    fn position_of(&mut self, settings: Settings) -> u32 {
+        let count = self.0.len() as u32;
+        (0..=count).find(|&known| *self.get(known) == settings).unwrap_or_else(|| {
+            let rule = settings.threshold.map(Rule::of);
+            self.0.push((settings, rule));
+            count + 1
+        })
+    }
+}
