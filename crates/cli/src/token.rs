@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, value_parser};
 use meridian_access::{Claims, Grant, Role};
-use meridian_world::ObjectId;
+use meridian_world::{Layer, Layers, MAX_LAYERS, ObjectId};
 
 use crate::security::read_token_key;
 
@@ -39,6 +39,12 @@ enum Bearer {
         /// The ids that it may create objects with, which must be no other player's.
         #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
         objects: Option<(ObjectId, ObjectId)>,
+        /// The private layers that it sees from its login on, unless they have been revoked.
+        #[arg(long, value_name = "N,N,...", value_delimiter = ',')]
+        layers: Vec<u32>,
+        /// Lets it log in as a camera, which nobody sees.
+        #[arg(long)]
+        camera: bool,
     },
     /// Changes and reads anything.
     Service {
@@ -54,8 +60,16 @@ enum Bearer {
 
 pub fn run(args: Args) -> Result<()> {
     let grant = match args.bearer {
-        Bearer::Player { name, avatar, objects } => {
-            Grant { avatar: Some(ObjectId(avatar)), objects, ..Grant::new(name, Role::Player) }
+        Bearer::Player { name, avatar, objects, layers, camera } => {
+            let layers: Layers = layers.into_iter().map(Layer).collect();
+            layers.validate(MAX_LAYERS)?;
+            Grant {
+                avatar: Some(ObjectId(avatar)),
+                objects,
+                layers,
+                camera,
+                ..Grant::new(name, Role::Player)
+            }
         }
         Bearer::Service { name } => Grant::new(name, Role::Service),
         Bearer::Operator { name } => Grant::new(name, Role::Operator),

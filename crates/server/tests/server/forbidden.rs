@@ -11,25 +11,25 @@ use meridian_world::{Change, Edit, ObjectId, Patch, Pose, Refusal, Version};
 
 use crate::kit::*;
 
-const ADA: u64 = 100;
-const ADAS_CUP: u64 = 101;
-const BOB: u64 = 200;
-const BOBS_CUP: u64 = 201;
-const NEAR: u64 = 1;
-const FAR: u64 = 2;
-const NOTHING: u64 = 3;
+pub const ADA: u64 = 100;
+pub const ADAS_CUP: u64 = 101;
+pub const BOB: u64 = 200;
+pub const BOBS_CUP: u64 = 201;
+pub const NEAR: u64 = 1;
+pub const FAR: u64 = 2;
+pub const NOTHING: u64 = 3;
 
 fn key() -> TokenKey {
     TokenKey::parse(&[b'k'; 32]).unwrap()
 }
 
-fn token(grant: Grant, life_s: i64) -> String {
+pub fn token(grant: Grant, life_s: i64) -> String {
     let expires_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs().strict_add_signed(life_s);
     key().mint("town", &Claims { grant, expires_s, starts_s: 0 }).unwrap()
 }
 
 /// A player owns the ten ids after its avatar's.
-fn player_grant(avatar: u64) -> Grant {
+pub fn player_grant(avatar: u64) -> Grant {
     let objects = Some((ObjectId(avatar + 1), ObjectId(avatar + 10)));
     Grant {
         avatar: Some(ObjectId(avatar)),
@@ -42,7 +42,7 @@ fn player(avatar: u64) -> wire::Hello {
     wire::Hello { token: token(player_grant(avatar), 3600), ..hello(avatar) }
 }
 
-fn staff(role: Role) -> wire::Hello {
+pub fn staff(role: Role) -> wire::Hello {
     wire::Hello { token: token(Grant::new("staff", role), 3600), ..hello(0) }
 }
 
@@ -51,7 +51,7 @@ fn resize(id: u64, size_mm: u32) -> Change {
 }
 
 /// Ada stands at 0 m and sees one thing. Another is out of sight at 60 m. Returns Ada.
-fn town(caps: Caps) -> (Cluster, Client) {
+pub fn town(caps: Caps) -> (Cluster, Client) {
     let cluster = Cluster::start(1, |config| {
         config.settings.token_keys = vec![key()];
         config.settings.caps = caps;
@@ -65,7 +65,7 @@ fn town(caps: Caps) -> (Cluster, Client) {
 }
 
 impl Client {
-    fn read(&mut self, id: u64) -> wire::Reading {
+    pub fn read(&mut self, id: u64) -> wire::Reading {
         self.say(Kind::Read(wire::Read { request: 1, id }));
         self.expect(|mut notice| notice.readings.pop())
     }

@@ -2,4 +2,5 @@
 
 mod forbidden;
 mod kit;
+mod layers;
 mod serving;
