@@ -1,10 +1,21 @@
 import { isWhole, normalised } from "./changes.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
+import { Moves } from "./moves.js";
 import type { Options } from "./options.js";
 import * as requests from "./requests.js";
 import { Session } from "./session.js";
-import type { Change, Condition, NewObject, Patch, Scan, World, WorldObject } from "./world.js";
+import type {
+  Change,
+  Condition,
+  NewObject,
+  Patch,
+  Place,
+  Rotation,
+  Scan,
+  World,
+  WorldObject,
+} from "./world.js";
 import { isOnLand } from "./world.js";
 
 /**
@@ -15,6 +26,7 @@ import { isOnLand } from "./world.js";
  */
 export class Client {
   #session: Session;
+  #moves = new Moves((move) => this.#submit(move));
   #login?: Promise<number>;
   #connected?: Promise<void>;
 
@@ -69,6 +81,17 @@ export class Client {
     return this.#write({ ...patch, ...condition, verb: "update", id });
   }
 
+  /**
+   * Moves and perhaps turns something that is moved again and again, such as an avatar.
+   *
+   * While 16 such moves of one object await their answers, the next is held back, and a later one
+   * replaces it. So a slow cluster is sent fewer, and has no backlog of them to work off. A move
+   * that was replaced resolves to `undefined`. If it turned the object, that is kept.
+   */
+  async moveLatest(id: number, place: Place, rotation?: Rotation): Promise<number | undefined> {
+    return this.#moves.push(normalised({ verb: "update", id, place, rotation }));
+  }
+
   /** Deletes an object. */
   delete(id: number, condition?: Condition): Promise<number> {
     return this.#write({ ...condition, verb: "delete", id });
@@ -112,8 +135,13 @@ export class Client {
   }
 
   async #write(raw: Change): Promise<number> {
-    const session = this.#session;
     const change = normalised(raw);
+    this.#moves.release(change.id);
+    return this.#submit(change);
+  }
+
+  async #submit(change: Change): Promise<number> {
+    const session = this.#session;
     const { id, place } = change;
     if (id === session.avatar && place && (!this.world || isOnLand(this.world, place))) {
       session.near = place;

@@ -48,6 +48,24 @@ test("writes resolve to versions, and failures are typed errors", PATIENCE, asyn
   await assert.rejects(second.delete(id), UnreachableError);
 });
 
+test("piled-up moves are replaced by the latest, and keep their order", PATIENCE, async (t) => {
+  const client = new Client({ servers: (await startCluster(t, 1)).servers });
+  t.after(() => client.close());
+  await Promise.all([client.connect(), client.create({ id: 2, place, sizeMm: 90 })]);
+  const turned = { yaw: 7, pitch: 0, roll: 0 };
+  const steps = (length: number) =>
+    Array.from({ length }, (_, x) =>
+      client.moveLatest(2, { ...place, x }, x === 50 ? turned : undefined),
+    );
+
+  const sent = Array.from({ length: 16 }, (_, index) => index + 2);
+  assert.deepEqual(await Promise.all(steps(100)), [...sent, ...Array(83).fill(undefined), 18]);
+  const cup = await client.read(2);
+  assert.deepEqual([cup.place.x, cup.rotation], [99, turned]);
+  assert.deepEqual(await Promise.all([steps(20).at(-1), client.delete(2)]), [35, 36]);
+  await assert.rejects(client.moveLatest(2, place), { refusal: "UNKNOWN_ID" });
+});
+
 test("over TLS, a token is honoured and its faults are typed errors", PATIENCE, async (t) => {
   const { servers, authority, mint } = await startCluster(t, 1, "--tls");
   const openSocket = (url: string) => new WebSocket(url, { ca: readFileSync(authority) }) as Socket;

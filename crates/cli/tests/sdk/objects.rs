@@ -1,6 +1,8 @@
 //! Writing and reading.
 
-use meridian_client::{Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, Version};
+use meridian_client::{
+    Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Version,
+};
 
 use crate::town::*;
 
@@ -23,6 +25,28 @@ async fn an_object_is_created_changed_deleted_and_created_again() {
     assert_eq!(client.delete(CUP).await, Ok(Version(3)));
     assert_eq!(client.read(CUP).await, Err(Refusal::UnknownId.into()));
     assert_eq!(client.create(CUP, person(HERE), b"").await, Ok(Version(4)));
+}
+
+#[tokio::test]
+async fn moves_that_pile_up_are_replaced_by_the_latest_and_keep_their_order() {
+    let town = Town::start(3);
+    let client = town.connect().await;
+    client.create(CUP, person(HERE), b"").await.unwrap();
+    // Nothing is awaited meanwhile, and this runtime has one thread, so nothing is answered.
+    let turned = Rotation { yaw: 7, ..Rotation::default() };
+    let step = |x| client.move_latest(CUP, Place { x, ..HERE }, (x == 50).then_some(turned));
+    let mut versions = Vec::new();
+    for answer in Vec::from_iter((1..=100).map(step)) {
+        versions.push(answer.await.unwrap().map(|version| version.0));
+    }
+    let expected = (2..=17).map(Some).chain([None; 83]).chain([Some(18)]);
+    assert_eq!(versions, Vec::from_iter(expected));
+    let pose = client.read(CUP).await.unwrap().pose;
+    assert_eq!((pose.place.x, pose.rotation), (100, turned));
+
+    let last = (1..=20).map(step).collect::<Vec<_>>().pop().unwrap();
+    assert_eq!(client.delete(CUP).await, Ok(Version(36)));
+    assert_eq!(last.await, Ok(Some(Version(35))));
 }
 
 #[tokio::test]

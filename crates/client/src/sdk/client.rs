@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use meridian_protocol::frame::Set;
 use meridian_world::{
-    Change, Edit, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Refusal, RegionId, Version,
-    World,
+    Change, Edit, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Refusal, RegionId,
+    Rotation, Version, World,
 };
 use tokio::sync::oneshot;
 
@@ -13,7 +13,7 @@ use super::{
     Listener,
     driver::{self, Shared, State, Waiting},
 };
-use crate::{Config, Error, Scan, Session};
+use crate::{Config, Error, Scan};
 
 /// A connection to a cluster that outlives any one server. Share it in an [`Arc`].
 ///
@@ -61,9 +61,9 @@ impl Client {
     pub fn write(&self, change: Change) -> impl Future<Output = Result<Version, Error>> + use<> {
         // Far too much data would cost the connection, and not only this change.
         let is_too_long = change.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES);
-        let submit = |session: &mut Session| match is_too_long {
-            true => Err(Refusal::DataTooLong.into()),
-            false => session.submit(change),
+        let submit = |State { session, moves, .. }: &mut State| {
+            moves.release(change.id, session);
+            if is_too_long { Err(Refusal::DataTooLong.into()) } else { session.submit(change) }
         };
         let asked = self.ask(submit, |state| &mut state.writes);
         answer(Arc::clone(&self.shared), asked)
@@ -97,6 +97,23 @@ impl Client {
         self.update(id, Patch { place: Some(place), ..Patch::default() })
     }
 
+    /// Moves and perhaps turns something that is moved again and again, such as an avatar.
+    ///
+    /// While 16 such moves of one object await their answers, the next is held back, and a later
+    /// one replaces it. So a slow cluster is sent fewer, and has no backlog of them to work off.
+    /// A move that was replaced resolves to `None`. If it turned the object, that is kept.
+    pub fn move_latest(
+        &self,
+        id: ObjectId,
+        place: Place,
+        rotation: Option<Rotation>,
+    ) -> impl Future<Output = Result<Option<Version>, Error>> + use<> {
+        let patch = Patch { place: Some(place), rotation, ..Patch::default() };
+        let ((caller, answer), shared) = (oneshot::channel(), Arc::clone(&self.shared));
+        shared.act(|state| state.moves.push(id, patch, caller, &mut state.session));
+        async move { shared.answer(answer).await }
+    }
+
     /// Deletes an object.
     pub fn delete(&self, id: ObjectId) -> impl Future<Output = Result<Version, Error>> + use<> {
         self.edit(id, Edit::Delete)
@@ -104,13 +121,13 @@ impl Client {
 
     /// Reads one object, no older than any change that was acknowledged before this call.
     pub fn read(&self, id: ObjectId) -> impl Future<Output = Result<Object, Error>> + use<> {
-        let asked = self.ask(|session| session.read(id), |state| &mut state.reads);
+        let asked = self.ask(|state| state.session.read(id), |state| &mut state.reads);
         answer(Arc::clone(&self.shared), asked)
     }
 
     /// Reads all that one region stores.
     pub fn scan(&self, region: RegionId) -> impl Future<Output = Result<Box<Scan>, Error>> + use<> {
-        let asked = self.ask(|session| session.scan(region), |state| &mut state.scans);
+        let asked = self.ask(|state| state.session.scan(region), |state| &mut state.scans);
         answer(Arc::clone(&self.shared), asked)
     }
 
@@ -159,11 +176,11 @@ impl Client {
 
     fn ask<T>(
         &self,
-        request: impl FnOnce(&mut Session) -> Result<u64, Error>,
+        request: impl FnOnce(&mut State) -> Result<u64, Error>,
         waiting: fn(&mut State) -> &mut Waiting<T>,
     ) -> Asked<T> {
         self.shared.act(|state| {
-            let number = request(&mut state.session)?;
+            let number = request(state)?;
             let (caller, answer) = oneshot::channel();
             waiting(state).insert(number, caller);
             Ok(answer)

@@ -13,7 +13,7 @@ use tokio::{
 };
 use tokio_tungstenite::Connector;
 
-use super::{News, news::Audience, socket};
+use super::{News, moves::Moves, news::Audience, socket};
 use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
 
 /// What the client, the driver and the sockets' tasks have in common.
@@ -30,6 +30,7 @@ pub(super) struct State {
     pub session: Session,
     pub audience: Audience,
     pub writes: Waiting<Version>,
+    pub moves: Moves,
     pub reads: Waiting<Object>,
     pub scans: Waiting<Box<Scan>>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
@@ -45,6 +46,7 @@ impl Shared {
             session: Session::new(config, rand::random(), Moment(0)),
             audience: Audience::default(),
             writes: Waiting::default(),
+            moves: Moves::default(),
             reads: Waiting::default(),
             scans: Waiting::default(),
             welcome: Some(welcome),
@@ -77,7 +79,10 @@ impl Shared {
     }
 
     /// Waits for an answer, or for the end of the session.
-    pub async fn answer<T>(&self, it: oneshot::Receiver<Result<T, Refusal>>) -> Result<T, Error> {
+    pub async fn answer<T, E>(&self, it: oneshot::Receiver<Result<T, E>>) -> Result<T, Error>
+    where
+        Error: From<E>,
+    {
         match it.await {
             Ok(answer) => Ok(answer?),
             Err(_) => Err(self.lock().session.end().cloned().unwrap_or(Error::Stopped)),
@@ -100,7 +105,8 @@ impl State {
         }
         while let Some(event) = self.session.poll_event() {
             match event {
-                Event::Answered { sequence, outcome, .. } => {
+                Event::Answered { sequence, id, outcome } => {
+                    self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
                 Event::Read { request, result } => resolve(&mut self.reads, request, result),
@@ -114,6 +120,7 @@ impl State {
                 }
                 Event::Ended(error) => {
                     self.audience.end(&error);
+                    self.moves = Moves::default();
                     (self.welcome, self.writes, self.reads, self.scans) = Default::default();
                 }
             }

@@ -2,6 +2,7 @@
 
 mod client;
 mod driver;
+mod moves;
 mod news;
 mod socket;
 
