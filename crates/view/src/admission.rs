@@ -307,9 +307,9 @@ impl Brought {
             gate.awaited.missing.push(self.id);
             return None;
         };
-        // The mirror may yet be told of a version from before a deletion.
-        let gone_by = if reading.found.pose.is_some() { floor } else { reading.clock };
-        (!gate.sees(reading.found)).then_some(gone_by)
+        // The mirror may yet be told of a version from before a deletion. Even an object that was
+        // found alive may have had one.
+        (!gate.sees(reading.found)).then_some(reading.clock)
     }
 }
 

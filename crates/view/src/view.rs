@@ -214,11 +214,10 @@ impl View {
             let is_owed = viewer.owed.contains(slot);
             let since = if is_owed { viewer.ration.oldest() } else { viewer.looked };
             let last = self.objects.observe_key(key, &self.index);
-            let lacks = if self.objects.is_removed(key) || last.pose.is_none() {
-                // The next view may drop it for this, and must then not show it as it was before.
-                floor = floor.max(entry.source.stamp);
-                Carry::StateAndData
-            } else if entry.history.data_changed > since {
+            // The next view may drop it for this news, and must then not show it as it was before.
+            floor = floor.max(entry.source.stamp);
+            let is_gone = self.objects.is_removed(key) || last.pose.is_none();
+            let lacks = if is_gone || entry.history.data_changed > since {
                 Carry::StateAndData
             } else if is_owed || entry.history.changed > since {
                 Carry::State

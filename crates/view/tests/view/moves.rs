@@ -180,6 +180,30 @@ fn an_object_that_a_read_found_deleted_does_not_come_back_with_an_older_version(
 }
 
 #[test]
+fn nor_does_one_that_was_deleted_and_made_again_out_of_sight() {
+    for is_found_by_a_read in [true, false] {
+        let (mut old, mut new, mut client) = scene_with_a_stranger();
+        if is_found_by_a_read {
+            hand_over(&old, &mut new, &mut client);
+        }
+        old.tick_clock();
+        old.remove(3);
+        old.tick_clock();
+        old.put(3, east(200));
+        if is_found_by_a_read {
+            new.view.handle_reading(ObjectId(3), old.reading(ObjectId(3), new.view.steps()));
+            new.step([&mut client]);
+        } else {
+            hand_over(&old, &mut new, &mut client);
+        }
+        new.tick_clock();
+        new.put(3, east(5));
+        (0..10).for_each(|_| new.step([&mut client]));
+        assert_eq!(client.ids(), [AVATAR, THING]);
+    }
+}
+
+#[test]
 fn what_one_view_could_not_account_for_is_handed_on_with_its_evidence() {
     let (mut old, mut new, mut client) = scene_with_a_stranger();
     hand_over(&old, &mut new, &mut client);
