@@ -162,8 +162,10 @@ impl Census {
             if unclaimed.remove(&id) || (was_incomplete && !is_held(id)) {
                 affected.restored.extend(record.body.is_some().then_some(id));
                 // Viewers may hold later versions, with other contents. The low bits go on counting.
-                let raised = Version(floor.0 | u64::from(record.version.0 as u32));
-                record.version = raised.max(record.version);
+                let raise = |it: Version| Version(floor.0 | u64::from(it.0 as u32)).max(it);
+                record.version = raise(record.version);
+                // A copy's log may end with changes whose versions other changes were given.
+                record.receipts.raise(raise);
                 restored.push((id, *record));
             } else if is_from_old_copy && record.body.is_some() {
                 affected.superseded.push(id);

@@ -120,6 +120,12 @@ impl Receipts {
         self.kept.newest_of(writer).into_iter().for_each(|newest| newest.stamp = now);
     }
 
+    /// Has each accepted change count as having made a higher version.
+    pub fn raise(&mut self, raise: impl Fn(Version) -> Version) {
+        let raised = |it: &Receipt| Receipt { outcome: it.outcome.map(&raise), ..*it };
+        self.kept = self.kept.iter().map(raised).collect();
+    }
+
     /// From now on, a change from before `horizon` is never made, in any region.
     pub fn refuse_before(&mut self, horizon: Stamp) {
         self.forgotten = self.forgotten.max(horizon);

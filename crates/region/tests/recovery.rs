@@ -61,3 +61,21 @@ fn a_deletion_is_not_collected_while_an_old_record_could_still_undo_it() {
     assert_eq!(world[HOME.index()].affected().superseded, [CUP]);
     assert_eq!(ask(world, HOME, Operation::Read(CUP)), Answer::Read(None));
 }
+
+/// The old copy may end with entries that were never committed, whose versions other changes then took.
+#[test]
+fn a_retry_is_not_told_a_version_that_the_lost_end_of_the_log_may_have_made() {
+    let world = &mut regions();
+    serve(world, 1, change(1, create_in(HOME)));
+    let before = world[HOME.index()].clone();
+    assert_eq!(serve(world, 1, change(2, move_to(HOME))), Answer::Changed(Ok(Version(2)), HOME));
+    world[HOME.index()] = before;
+    serve(world, 2, change(1, move_to(HOME)));
+    commit(&mut world[HOME.index()], &Command::Recover { lineage: 1 << 32 });
+    for region in [A, B] {
+        announce(world, region);
+        ship(world, region, HOME);
+    }
+    let restored = Answer::Changed(Ok(Version((1 << 32) + 2)), HOME);
+    assert_eq!(serve(world, 2, change(1, move_to(HOME))), restored);
+}
