@@ -1,12 +1,13 @@
 //! Clients that are too slow for a server, and servers that are too slow or cut off.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
+use meridian_client::Event;
 use meridian_protocol::{
     split_message,
     wire::{Notice, close::Reason},
 };
-use meridian_world::{Change, Data, Edit, ObjectId, Patch, RegionId};
+use meridian_world::{Change, Data, Edit, ObjectId, Patch, Refusal, RegionId, ServerId};
 
 use crate::town::{ADA, Guest, Town, fan, player, pose};
 
@@ -144,6 +145,30 @@ fn what_only_the_last_server_could_hear_of_is_kept_until_the_next_one_hears_too(
     }
     let mut viewers = town.fronts.iter().flat_map(|front| front.views().viewers());
     assert!(viewers.next().is_some_and(|viewer| viewer.has_arrived()));
+}
+
+#[test]
+fn a_scan_of_a_stopped_region_is_refused_and_never_passes_for_an_empty_one() {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    town.step_apart(300);
+    let session = &mut town.guests[SERVICE].session;
+    let here = ServerId(session.url().unwrap().parse().unwrap());
+    std::iter::from_fn(|| session.poll_event()).for_each(drop);
+    let regions = [0, 1, 2, 3].map(RegionId);
+    let requests = regions.map(|region| session.scan(region).unwrap());
+    town.step_apart(600);
+
+    let mut refusals = BTreeMap::new();
+    while let Some(event) = town.guests[SERVICE].session.poll_event() {
+        if let Event::Scanned { request, result } = event {
+            refusals.insert(request, result.err());
+        }
+    }
+    let is_here = |region| town.fronts[here.0 as usize].owners().any(|it| it == (region, here));
+    let expected = regions.map(|region| (!is_here(region)).then_some(Refusal::Unavailable));
+    assert!(expected.contains(&None) && expected.contains(&Some(Refusal::Unavailable)));
+    assert_eq!(requests.map(|request| refusals[&request]), expected);
 }
 
 #[test]
