@@ -117,6 +117,7 @@ impl<K: Copy> Mirror<K> {
             Arrival::Next => delivery.pages.iter().all(|page| self.read(now, sender, page, scene)),
         };
         if !is_whole {
+            tracing::debug!(server = %from, "a feed starts again from snapshots");
             self.gaps += 1;
             self.resubscribe(now, from);
         }

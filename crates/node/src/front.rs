@@ -165,7 +165,10 @@ impl<O: Outlet> Front<O> {
         self.parts.make_rounds(now, (self.steps, STEPS_PER_REVIEW), missed);
         let sent = self.parts.write_frames(now, workers);
         self.sent_bytes_a_step = (15 * self.sent_bytes_a_step + sent) / 16;
-        self.parts.look_up_missing_objects(now);
+        if self.parts.look_up_missing_objects(now) {
+            // A viewer's deadline is running, so they can't wait for the next step.
+            self.forward(now);
+        }
         self.ask_feeds(now);
     }
 
@@ -188,7 +191,9 @@ impl<O: Outlet> Front<O> {
     /// Decides what to mirror, and tells the host and the other servers how this one stands.
     fn review_cluster(&mut self, now: Moment) {
         let Parts { me, views, balancer, gateway, sessions, overload, .. } = &mut self.parts;
-        let is_review_due = self.steps % STEPS_PER_REVIEW == 1;
+        // A server that has just woken must not repeat the offer that it made before its pause.
+        let is_review_due =
+            self.steps % STEPS_PER_REVIEW == 1 || balancer.health() < balancer.presence().health;
         if is_review_due {
             views.reassign(now, balancer);
         }

@@ -107,6 +107,7 @@ impl MirrorState {
         let Some((Lookup { asked, orphan }, found)) = lookup.zip(found) else {
             return;
         };
+        tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
         self.view.handle_reading(id, Reading { found: Observation::of_read(found), asked, clock });
         if let Some(orphan) = orphan {
             self.mirror.resolve(now, orphan, (found, clock), &mut self.view);

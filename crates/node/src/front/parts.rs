@@ -170,13 +170,15 @@ impl<O: Outlet> Parts<O> {
         bytes
     }
 
-    /// Has the gateway read the objects that the views need news of.
-    pub fn look_up_missing_objects(&mut self, now: Moment) {
-        while let Some(id) = self.views.poll_lookup() {
+    /// Has the gateway read the objects that the views need news of. Returns whether there are any.
+    pub fn look_up_missing_objects(&mut self, now: Moment) -> bool {
+        let ids = Vec::from_iter(std::iter::from_fn(|| self.views.poll_lookup()));
+        for &id in &ids {
             let pending = Pending::new(Operation::Read(id), 0, false);
             let seen_in = |id| locate(&self.views, &self.map.world, id);
             self.gateway.submit(now, (ConnectionId::SERVER, Subject::Object(id)), pending, seen_in);
         }
+        !ids.is_empty()
     }
 }
 
