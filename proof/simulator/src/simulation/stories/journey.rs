@@ -125,7 +125,11 @@ impl Simulation<'_> {
     }
 
     pub(super) fn counters_of(&self, region: RegionId) -> FrontCounters {
-        self.servers[self.server_of(region)].process.as_ref().unwrap().front.counters()
+        self.counters(self.server_of(region))
+    }
+
+    pub(super) fn counters(&self, server: usize) -> FrontCounters {
+        self.servers[server].process.as_ref().unwrap().front.counters()
     }
 }
 

@@ -1,6 +1,8 @@
 //! A client's connection follows its view to another server.
 
-use super::{Blow, after_opening, journey::*};
+use std::time::Duration;
+
+use super::{Blow, Simulation, after_opening, journey::*};
 use crate::{Links, Scenario, Weather, scenario::faults::Fault};
 
 const STEPS: [Step; 6] = [
@@ -78,5 +80,24 @@ fn a_viewer_that_must_leave_a_draining_server_does_so_with_no_gap() {
         let coverage = scenario.assert_kept();
         let paths = ["views: adopted by a new connection", "viewers: resumed on a new connection"];
         assert_eq!(paths.map(|path| coverage[path]), [1, 0], "{coverage:?}");
+    });
+}
+
+#[test]
+fn and_its_new_server_can_carry_on_the_frames_if_the_views_server_then_dies() {
+    with_luck(LINKS.repeat(4), |luck, links| {
+        let mut scenario = Scenario::before_journey(links, luck);
+        let drain = Fault::Replan { draining: Some(scenario.server_of(ENTRANCE)) };
+        scenario.faults.push((after_opening(SETS_OUT_MS)..scenario.quiet, drain));
+        let (mut rehearsal, at) = (Simulation::new(&scenario), after_opening(SETS_OUT_MS + 7000));
+        rehearsal.open();
+        rehearsal.play_until(at);
+        let has_view = |&it: &usize| rehearsal.counters(it).views.views == 1;
+        let victim = (0..scenario.machines.len()).find(has_view).unwrap();
+        let loses_its_socket = rehearsal.clients.is_reading(TRAVELLER, victim);
+        drop(rehearsal);
+        scenario.strike(Blow::Kill, &[victim], at, Duration::from_secs(2));
+        let resumes = scenario.assert_kept()["viewers: resumed on a new connection"];
+        assert!(resumes == 0 || loses_its_socket, "with luck {luck}: {scenario}");
     });
 }
