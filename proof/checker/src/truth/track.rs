@@ -279,6 +279,13 @@ fn starts(states: &[State], allowances: &[(usize, Allowance)]) -> Vec<Start> {
         starts[version] =
             Start { counted: allowance.counted_from(from), owed: allowance.owed_from(from) };
     }
+    // A doubtful version has the earliest time that it may have, which must not make the one
+    // before it due any sooner.
+    for version in (1..states.len()).filter(|&it| states[it].presence == Presence::Doubtful) {
+        let [last, own] = [starts[version - 1], starts[version]];
+        starts[version] =
+            Start { counted: own.counted.max(last.counted), owed: own.owed.max(last.owed) };
+    }
     let mut next = Start::at(NEVER);
     for start in starts.iter_mut().rev() {
         next = Start { counted: next.counted.min(start.counted), owed: next.owed.min(start.owed) };

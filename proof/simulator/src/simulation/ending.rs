@@ -50,7 +50,22 @@ impl Simulation<'_> {
                 .filter(|clients| !clients.is_empty())
                 .map(|clients| format!("clients {clients:?}"))
         });
-        self.play_until(self.agenda.now + 2 * GLANCE);
+        // After a forced recovery the sets are compared with the regions as they are at the very
+        // end. So the run can't end just as an abandoned avatar expires.
+        loop {
+            let objects = self.count_objects();
+            self.play_until(self.agenda.now + 2 * GLANCE);
+            if self.operator.last_forced_at.is_none() || self.count_objects() == objects {
+                return;
+            }
+        }
+    }
+
+    fn count_objects(&self) -> usize {
+        let hosts = self.servers.iter().flat_map(|server| &server.process).map(|it| &it.host);
+        let regions = Vec::from_iter(hosts.flat_map(|host| host.owned_regions()));
+        let ids = self.scenario.roles.iter().flat_map(|role| role.ids());
+        ids.filter_map(|id| regions.iter().find_map(|it| it.find_owned(id)?.after)).count()
     }
 
     /// Plays on until `missing` names nothing.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use meridian_replication::{MemoryDisk, Role, Status};
-use meridian_world::{Moment, Object, ObjectId, RegionId};
+use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId};
 
 use super::{Simulation, agenda::Event};
 
@@ -57,7 +57,14 @@ impl Simulation<'_> {
             replicas.extend(status.map(|status| (server, status)));
         }
         let voters = || replicas.iter().filter(|(_, it)| it.role != Role::Learner);
-        if voters().any(|(_, it)| 2 * voters().count() > it.voters.len()) {
+        // A copy that was left behind by a move may name other members, who would never elect it.
+        let could_lead = |leader: &Status| {
+            let backers = voters().filter(|(server, it)| {
+                leader.voters.contains(&ServerId(*server as u32)) && it.committed <= leader.last
+            });
+            2 * backers.count() > leader.voters.len()
+        };
+        if voters().any(|(_, it)| could_lead(it)) {
             return None;
         }
         let is_awake = |server| self.host_wakes_at(server).is_none();
