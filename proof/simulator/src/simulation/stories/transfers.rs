@@ -89,8 +89,14 @@ fn and_its_new_server_can_carry_on_the_frames_if_the_views_server_then_dies() {
         let mut scenario = Scenario::before_journey(links, luck);
         let drain = Fault::Replan { draining: Some(scenario.server_of(ENTRANCE)) };
         scenario.faults.push((after_opening(SETS_OUT_MS)..scenario.quiet, drain));
-        let (mut rehearsal, at) = (Simulation::new(&scenario), after_opening(SETS_OUT_MS + 7000));
+        let mut rehearsal = Simulation::new(&scenario);
         rehearsal.open();
+        rehearsal.play_until(after_opening(SETS_OUT_MS));
+        while rehearsal.counters(scenario.server_of(ENTRANCE)).sessions.connections > 0 {
+            assert!(rehearsal.agenda.now < scenario.quiet, "it never left: {scenario}");
+            rehearsal.play_until(rehearsal.agenda.now + Duration::from_millis(100));
+        }
+        let at = rehearsal.agenda.now + Duration::from_millis(100);
         rehearsal.play_until(at);
         let has_view = |&it: &usize| rehearsal.counters(it).views.views == 1;
         let victim = (0..scenario.machines.len()).find(has_view).unwrap();
