@@ -161,11 +161,8 @@ impl Census {
             // A home that lost nothing, and knows nothing of the id, has collected it as deleted.
             if unclaimed.remove(&id) || (was_incomplete && !is_held(id)) {
                 affected.restored.extend(record.body.is_some().then_some(id));
-                // Viewers may hold later versions, with other contents. The low bits go on counting.
-                let raise = |it: Version| Version(floor.0 | u64::from(it.0 as u32)).max(it);
-                record.version = raise(record.version);
-                // A copy's log may end with changes whose versions other changes were given.
-                record.receipts.raise(raise);
+                // Viewers may hold later versions, with other contents.
+                record.version = leap(record.version, floor);
                 restored.push((id, *record));
             } else if is_from_old_copy && record.body.is_some() {
                 affected.superseded.push(id);
@@ -179,4 +176,9 @@ impl Census {
     pub fn affected(&self) -> &Affected {
         &self.affected
     }
+}
+
+/// Takes `version` up to the high bits of a census's `floor`. The low bits go on counting.
+pub(crate) fn leap(version: Version, floor: Version) -> Version {
+    Version(floor.0 | u64::from(version.0 as u32)).max(version)
 }

@@ -47,6 +47,9 @@ impl Region {
             doubtful.extend(self.take_all_records().into_iter().map(|(id, record)| {
                 (id, Doubtful { record: Box::new(record), is_from_old_copy: true })
             }));
+            // The copy's log may end with changes whose versions other changes were given.
+            let raise = |version| crate::census::leap(version, self.census.version_floor());
+            doubtful.iter_mut().for_each(|(_, it)| it.record.receipts.raise(raise));
         }
         for (id, doubtful) in doubtful {
             match self.land.home_of(id) {
