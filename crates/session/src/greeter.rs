@@ -55,8 +55,11 @@ pub(crate) fn welcome(
             })?)
         }
     };
-    if transfer.is_some_and(|it| !cx.balancer.is_running(it.server)) {
-        let problem = "the transfer's view can't be reached; stay on the old connection";
+    if transfer
+        .is_some_and(|it| it.has_expired(cx.timestamp()) || !cx.balancer.is_running(it.server))
+    {
+        let problem =
+            "the transfer is too old, or its view is out of reach; stay on the old connection";
         return Err(Farewell::new(Reason::Unavailable, problem));
     }
     let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_mesh::{Health, Work};
 use meridian_protocol::wire::Redirect;
-use meridian_world::{Moment, ServerId};
+use meridian_world::{Moment, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Context, context::Shared, view_link::ViewLink};
@@ -15,6 +15,9 @@ const SETTLED_AFTER: Duration = Duration::from_millis(500);
 /// then after twice as long each time.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 const LAST_PATIENCE: Duration = Duration::from_secs(160);
+/// A Hello that was held up for longer may be from a client that has given the move up. If it took
+/// the view over, that client would lose the one connection that it has.
+const TRANSFER_LIFE: Duration = Duration::from_secs(3);
 /// A client that ought to leave is reminded this often, each time of other servers.
 const REMINDER: Duration = Duration::from_secs(1);
 /// A client that has just arrived is not sent on for the sake of load.
@@ -29,11 +32,17 @@ pub(crate) struct Transfer {
     pub server: ServerId,
     /// The session's server, and its number for the view.
     pub view: (ServerId, u64),
+    /// By the cluster's clock.
+    offered: Stamp,
 }
 
 impl Transfer {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
+    }
+
+    pub fn has_expired(&self, clock: Stamp) -> bool {
+        Duration::from_micros(clock.0.saturating_sub(self.offered.0)) > TRANSFER_LIFE
     }
 
     fn write(self) -> Vec<u8> {
@@ -45,13 +54,16 @@ pub(crate) struct Redirects {
     /// The view that the client was last asked to follow, and when to ask that again.
     following: Option<(ServerId, Moment)>,
     patience: Duration,
+    /// The last that was offered. A reminder repeats it, so that a move under way goes on.
+    transfer: Option<Transfer>,
     /// Until then it isn't asked to leave.
     stays_until: Moment,
 }
 
 impl Redirects {
     pub fn new(now: Moment) -> Self {
-        Self { following: None, patience: FIRST_PATIENCE, stays_until: now + SETTLING_IN }
+        let stays_until = now + SETTLING_IN;
+        Self { following: None, patience: FIRST_PATIENCE, transfer: None, stays_until }
     }
 
     /// The Redirect that is due, if any. A viewer has a `link`, and `work` is that of its changes.
@@ -91,7 +103,7 @@ impl Redirects {
         &mut self,
         link: &ViewLink,
         lot: u64,
-        cx: &Context,
+        cx: &mut Context,
         me: ServerId,
     ) -> Option<Redirect> {
         let (server, id) = match link {
@@ -107,15 +119,18 @@ impl Redirects {
             }
             _ => return None,
         };
+        let (view, clock) = ((me, id.number), cx.timestamp());
+        let last = self.transfer.filter(|it| it.view == view && !it.has_expired(clock));
+        let transfer = last.unwrap_or(Transfer { server, view, offered: clock });
         let is_healthy =
             cx.balancer.presence_of(server).is_some_and(|it| it.health == Health::Healthy);
         let url = cx.url_of(server).filter(|&url| is_healthy && Some(url) != cx.url_of(me));
         let asked_until =
             self.following.filter(|(asked, _)| *asked == server).map(|(_, until)| until);
         let has_stayed = asked_until.is_some_and(|until| cx.now >= until);
-        let transfer = Transfer { server, view: (me, id.number) };
         if cx.balancer.is_draining() && (url.is_none() || has_stayed) {
             let redirect = self.leave(cx.balancer.refuges(), lot, cx)?;
+            self.transfer = Some(transfer);
             return Some(Redirect { transfer: transfer.write(), leaving: true, ..redirect });
         }
         let url = url.filter(|_| asked_until.is_none() || has_stayed)?;

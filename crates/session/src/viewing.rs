@@ -88,7 +88,7 @@ impl Viewing {
     }
 
     /// Asks for the view that the session's earlier connection has.
-    pub fn adopt(&mut self, Transfer { server, view }: Transfer, shared: &mut Shared) {
+    pub fn adopt(&mut self, Transfer { server, view, .. }: Transfer, shared: &mut Shared) {
         let at = self.fresh_address(server, shared);
         shared.to_views.push_back((at, ToView::Adopt { from: view, writer: self.writer }));
         self.link = ViewLink::Adopting { at };

@@ -107,3 +107,18 @@ fn and_its_new_server_can_carry_on_the_frames_if_the_views_server_then_dies() {
         assert!(resumes == 0 || loses_its_socket, "with luck {luck}: {scenario}");
     });
 }
+
+/// If it did, the old connection would end, and the client no longer has the new one.
+#[test]
+fn a_hello_that_comes_after_its_client_has_given_the_move_up_adopts_nothing() {
+    with_luck(LINKS.to_vec(), |luck, links| {
+        let hide = |scenario: &mut Scenario, at| {
+            let cut = Fault::CutFromClients { servers: vec![scenario.server_of(DESTINATION)] };
+            scenario.healed = at + Duration::from_millis(4500);
+            scenario.faults.push((at..scenario.healed, cut));
+        };
+        for coverage in strike_each_step(|| script(links, luck), &STEPS[..3], hide) {
+            assert_eq!(coverage["viewers: resumed on a new connection"], 0, "{coverage:?}");
+        }
+    });
+}
