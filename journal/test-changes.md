@@ -182,9 +182,9 @@ Seed 100501420 failed the new check at first, wrongly. A change was shown, lost 
 These gaps stay, in runs with a forced recovery. No deadline is judged. A state's rotation and data are compared only between witnesses and with the stored world.
 An avatar may always be taken to have expired. And such a run ends 10 s later than others, for which time a viewer whose avatar was lost may keep its set.
 
-## Three false alarms in a sweep with links
+## Four false alarms in sweeps with links
 
-Each was one or two seeds of 120,000, and each is in `failed-once.txt`.
+Each was one or two seeds of 100,000 or more, and each is in `failed-once.txt`.
 
 - **The simulator's operator** forces no recovery while a region might be running. It counted every voter toward every copy's majority. In seeds 110018319 and 110108991 a move had left an
   old copy behind, which named other members and could never be elected. So the operator waited for ever, where `meridian recover` would have gone ahead. It now counts only the voters
@@ -193,6 +193,9 @@ Each was one or two seeds of 120,000, and each is in `failed-once.txt`.
   reported for a leave that was still on its way. Such a run now goes on until half a second has passed in which no object went. The comparison is the same.
 - **The checker's doubtful versions.** A version that no writer was told of gets the earliest time that it may have, but none before its predecessor's. In seed 110214777 the predecessor was a distant login,
   which counts from three round trips later, and the doubtful version took that allowance away from it. Now a doubtful version's deadline starts no sooner than its predecessor's. Nothing changes without links.
+- **A leave between two forced recoveries.** The checker accepts a leave of an object that a recovery lost, but judged that by whether the object was there at the end. In seeds 111213860 and 111312993 one
+  recovery lost it, a read by id rightly found nothing, and a second recovery brought it back from another copy. Now a leave between the first recovery and the last may be for such a loss. This is weaker:
+  `flicker` is not judged in that span. The history doesn't say what a recovery lost, so we found no narrower rule.
 
 **A second reader has yet to check it.**
 

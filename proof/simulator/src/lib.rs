@@ -13,6 +13,7 @@ mod simulation;
 use std::{
     collections::BTreeMap,
     fmt,
+    ops::RangeInclusive,
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
@@ -36,8 +37,8 @@ pub struct Verdict {
     pub history: Option<History>,
     /// What the checker made of that.
     pub report: Option<Report>,
-    /// If any recovery was forced: when the last one was, and all that the regions held at the end.
-    pub recovered: Option<(Moment, BTreeMap<ObjectId, Object>)>,
+    /// If any recovery was forced: when the first and the last were, and all that the regions held at the end.
+    pub recovered: Option<(RangeInclusive<Moment>, BTreeMap<ObjectId, Object>)>,
     /// What the checker can't see: a panic, a stale read, a cluster that never settled.
     pub complaints: Vec<String>,
     /// Which rare paths were taken.
@@ -57,7 +58,7 @@ impl Scenario {
             });
         let check = |history| match &verdict.recovered {
             None => meridian_checker::check(history),
-            Some((at, objects)) => meridian_checker::check_recovered(history, *at, objects),
+            Some((at, objects)) => meridian_checker::check_recovered(history, at, objects),
         };
         let report = verdict.history.as_ref().map(check).transpose();
         verdict.report = report.expect("the recorder keeps the format");

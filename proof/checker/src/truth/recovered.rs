@@ -5,7 +5,7 @@
 
 mod witness;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use meridian_world::{Moment, Object, ObjectId, Refusal};
 
@@ -27,15 +27,15 @@ use crate::{
 /// most, that no version was made twice, and that each witness's frames keep the promises that no
 /// fault excuses, as far as that can be told without the chain.
 ///
-/// `objects` is all that the regions hold at the end.
+/// `forced` runs from the first recovery to the last. `objects` is all that the regions hold at the end.
 pub fn check_recovered(
     history: &History,
-    last_forced_at: Moment,
+    forced: &RangeInclusive<Moment>,
     objects: &BTreeMap<ObjectId, Object>,
 ) -> Result<Report, HistoryError> {
     let mut findings = Findings::default();
     Stored::read(history, &mut findings)?;
-    let (forced_at, rule) = (time(last_forced_at), Rule::new(&history.run.world));
+    let (forced_at, rule) = (time(*forced.end()), Rule::new(&history.run.world));
     let ledger = Ledger::read(&history.logs_of("changes"), |_| true)?;
     for (id, changes) in &ledger.objects {
         findings.changes += changes.len() as u64;
@@ -43,7 +43,13 @@ pub fn check_recovered(
         check_changes(*id, changes, forced_at, objects.get(id), &mut findings);
     }
     let changes = ledger.objects.into_iter().collect();
-    let writes = Writes { changes, forced_at, stored: objects, rule };
+    let writes = Writes {
+        changes,
+        first_forced_at: time(*forced.start()),
+        forced_at,
+        stored: objects,
+        rule,
+    };
     for log in history.logs_of("sights") {
         let Some((avatar, set)) = Witness::read(log, &writes, &mut findings)? else { continue };
         let is_visible = |object: &&Object| {

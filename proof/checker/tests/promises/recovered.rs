@@ -24,7 +24,9 @@ fn street() -> Story {
 #[track_caller]
 fn check(story: &Story, broken: &[Promise]) {
     let objects = story.stored.iter().map(|(_, it)| (it.id, it.clone())).collect();
-    let report = meridian_checker::check_recovered(&story.history(), ms(4000), &objects).unwrap();
+    let report =
+        meridian_checker::check_recovered(&story.history(), &(ms(4000)..=ms(4000)), &objects)
+            .unwrap();
     assert_eq!(report.broken().collect::<Vec<_>>(), broken, "{report}");
 }
 

@@ -23,7 +23,7 @@ const GLANCE: Duration = Duration::from_millis(250);
 impl Simulation<'_> {
     pub(super) fn settle(&mut self) {
         self.play_until(self.scenario.healed + RECOVERY);
-        if self.operator.last_forced_at.is_some() {
+        if self.operator.forced.is_some() {
             self.play_until(self.agenda.now + LOGIN_PATIENCE);
         }
         self.wait_for("the cluster never came to rest", |simulation| {
@@ -55,7 +55,7 @@ impl Simulation<'_> {
         loop {
             let objects = self.count_objects();
             self.play_until(self.agenda.now + 2 * GLANCE);
-            if self.operator.last_forced_at.is_none() || self.count_objects() == objects {
+            if self.operator.forced.is_none() || self.count_objects() == objects {
                 return;
             }
         }
@@ -63,9 +63,8 @@ impl Simulation<'_> {
 
     fn count_objects(&self) -> usize {
         let hosts = self.servers.iter().flat_map(|server| &server.process).map(|it| &it.host);
-        let regions = Vec::from_iter(hosts.flat_map(|host| host.owned_regions()));
-        let ids = self.scenario.roles.iter().flat_map(|role| role.ids());
-        ids.filter_map(|id| regions.iter().find_map(|it| it.find_owned(id)?.after)).count()
+        let records = hosts.flat_map(|host| host.owned_regions()).flat_map(|it| it.owned());
+        records.filter(|record| record.after.is_some()).count()
     }
 
     /// Plays on until `missing` names nothing.

@@ -119,7 +119,7 @@ impl<'a> Simulation<'a> {
 
         let run = self.account();
         (0..self.servers.len()).for_each(|server| self.tally(server));
-        let recovered = self.operator.last_forced_at.map(|at| (at, self.take_stock()));
+        let recovered = self.operator.forced.clone().map(|at| (at, self.take_stock()));
         drop(self.clients);
         Verdict {
             history: Some(self.recorder.into_history(run)),

@@ -1,6 +1,6 @@
 //! An operator who forces the recovery of every region that stops, and what must hold afterwards.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use meridian_replication::{MemoryDisk, Role, Status};
 use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId};
@@ -14,7 +14,8 @@ pub(super) struct Operator {
     is_on_duty: bool,
     /// For each region, the process that was last forced to restart it.
     chosen: BTreeMap<RegionId, u64>,
-    pub last_forced_at: Option<Moment>,
+    /// From the first recovery to the last.
+    pub forced: Option<RangeInclusive<Moment>>,
 }
 
 impl Simulation<'_> {
@@ -39,7 +40,8 @@ impl Simulation<'_> {
             if process.host.force_recovery(region, self.map.revision).is_ok() {
                 tracing::debug!(%region, server, "recovery is forced");
                 self.operator.chosen.insert(region, process.incarnation);
-                self.operator.last_forced_at = Some(self.agenda.now);
+                let first = self.operator.forced.take().map_or(self.agenda.now, |it| *it.start());
+                self.operator.forced = Some(first..=self.agenda.now);
             }
         }
     }

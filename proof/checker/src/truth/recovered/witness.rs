@@ -23,6 +23,7 @@ pub(super) type Set = BTreeMap<ObjectId, (u64, u32)>;
 /// All that was written, and all that was left at the end.
 pub(super) struct Writes<'a> {
     pub changes: BTreeMap<ObjectId, Vec<Submission>>,
+    pub first_forced_at: Time,
     pub forced_at: Time,
     pub stored: &'a BTreeMap<ObjectId, Object>,
     pub rule: Rule,
@@ -72,7 +73,9 @@ impl Writes<'_> {
         let is_safe = self.placement(id, held).is_some_and(|it| it.scheduled >= self.forced_at);
         let is_later = |it: &Submission| it.is_open() || it.version() > Some(held);
         let is_lost = !is_safe
-            && (!self.stored.contains_key(&id)
+            // What one recovery has lost, a later one may restore from another copy.
+            && ((self.first_forced_at..self.forced_at).contains(&at)
+                || !self.stored.contains_key(&id)
                 || self.of(id).any(|it| it.verb == Verb::Create && is_later(it)));
         let size_mm = self.of(id).filter_map(|it| it.size_mm).min().unwrap_or(0);
         let is_hidden =
