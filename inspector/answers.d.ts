@@ -46,6 +46,11 @@ export interface Mirrored {
   place: Place;
   size_mm: number;
   data_bytes: number;
+  is_avatar: boolean;
+  /** Each number, and its value with escapes for what isn't printable. */
+  properties: [number, string][];
+  /** Its events of the last second, oldest first, with the same escapes. */
+  events: string[];
   region: number;
   sight_mm: number;
   edges: { line: Area; level: number }[];

@@ -73,6 +73,9 @@ export function object({ objectId, object, viewServer, isAnswered }, { regions, 
       `${[place.x, place.y, place.z].map((mm) => (mm / 1000).toFixed(1)).join(", ")} m`,
     ),
     fact("Size", `${length(object.size_mm)}, with ${plural(object.data_bytes, "byte")}`),
+    fact("Kind", object.is_avatar ? "An avatar" : "An object"),
+    ...object.properties.map(([number, value]) => fact(`Property ${number}`, abridged(value))),
+    ...object.events.slice(-3).map((payload) => fact("Just emitted", abridged(payload))),
     fact("Seen within", length(object.sight_mm)),
     fact("Edges", `${edges.length}${level}, on ${servers.get(object.server)?.name}`),
   ];
@@ -183,4 +186,9 @@ function bar(share, background) {
   const fill = element("i");
   Object.assign(fill.style, { width: `${100 * share}%`, background });
   return element("div.bar", fill);
+}
+
+/** @param {string} text */
+function abridged(text) {
+  return text.length > 40 ? `${text.slice(0, 39)}…` : text;
 }

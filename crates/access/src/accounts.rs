@@ -30,6 +30,10 @@ const ATTACHMENT_COST: usize = 20;
 /// A new threshold may bring the viewer a whole set. A new layer or holder has all of an object's data
 /// sent to every viewer again.
 const RESTATEMENT_COST: usize = 20;
+/// Moves that come in one tick reach a viewer as one, but every event is sent.
+const EVENT_COST: usize = 5;
+/// The feeds carry all of an object's data and extras when any property changes.
+const PROPERTIES_COST: usize = 2;
 /// Data is sent on to every viewer of its object.
 const DATA_BYTES_A_MESSAGE: usize = 64;
 /// A long message takes time to decode, whatever is in it.
@@ -116,11 +120,15 @@ impl Accounts {
         }
         let cost = |Change { edit, .. }: &Change| {
             let is_giant = edit.size_mm().is_some_and(|size_mm| self.caps.is_giant(size_mm));
-            let data_bytes = edit.data().map_or(0, |data| data.len());
-            let attachment = if edit.attachment().parent.is_some() { ATTACHMENT_COST } else { 1 };
-            let restatement = if is_restatement(edit) { RESTATEMENT_COST } else { 1 };
-            (if is_giant { GIANT_COST } else { 1 }).max(attachment).max(restatement)
-                + data_bytes / DATA_BYTES_A_MESSAGE
+            let base = match edit {
+                _ if is_giant => GIANT_COST,
+                _ if edit.attachment().parent.is_some() => ATTACHMENT_COST,
+                _ if is_restatement(edit) => RESTATEMENT_COST,
+                Edit::Emit(_) => EVENT_COST,
+                Edit::Update(_) if edit.properties().is_some() => PROPERTIES_COST,
+                _ => 1,
+            };
+            base + edit.carried_bytes() / DATA_BYTES_A_MESSAGE
         };
         self.charge(now, who, changes.into_iter().map(cost).sum::<usize>().saturating_sub(1))
     }

@@ -25,6 +25,8 @@ pub struct Caps {
     pub objects: Option<u64>,
     /// How many objects a player may hang from an avatar, and so bring aboard a vehicle.
     pub carried: Option<u32>,
+    /// How many bytes of properties a player may put on one object. Every viewer is sent them.
+    pub property_bytes: Option<u32>,
     /// How many messages a player may send. [`Accounts`](crate::Accounts) says what each counts for.
     pub messages_per_s: Option<NonZeroU32>,
 }
@@ -41,6 +43,7 @@ impl Caps {
         giants: 0,
         objects: None,
         carried: None,
+        property_bytes: None,
         messages_per_s: None,
     };
 
@@ -74,6 +77,7 @@ impl Default for Caps {
             giants: 1,
             objects: Some(100),
             carried: Some(16),
+            property_bytes: Some(1024),
             messages_per_s: NonZeroU32::new(100),
         }
     }

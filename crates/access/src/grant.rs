@@ -1,6 +1,6 @@
 //! What each role may do.
 
-use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Refusal};
+use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Properties, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::Caps;
@@ -126,7 +126,9 @@ impl Grant {
             (!is_creation || caps.objects.is_none_or(|most| rank < most))
                 && size_mm.is_none_or(|size_mm| caps.allows_object(rank, size_mm))
         };
-        if is_within_caps { Ok(()) } else { Err(Refusal::OverLimit) }
+        let property_bytes = change.edit.properties().map_or(0, Properties::bytes);
+        let has_room = caps.property_bytes.is_none_or(|most| property_bytes <= most as usize);
+        if is_within_caps && has_room { Ok(()) } else { Err(Refusal::OverLimit) }
     }
 
     /// What a player's view must confirm before a change that [`Self::permit`] allows is made.

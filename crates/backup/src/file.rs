@@ -1,15 +1,20 @@
 //! The backup file: a line of JSON that describes it, and then one for each object.
 
-use std::io::{self, BufRead, Read, Write};
+use std::{
+    collections::BTreeMap,
+    io::{self, BufRead, Read, Write},
+};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use meridian_world::{Change, Edit, Land, Object, ObjectId, Place, Pose, Rotation, Version, World};
+use meridian_world::{
+    Change, Data, Edit, Land, Object, ObjectId, Place, Pose, Rotation, Version, World,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Backup, Item};
 
 const FORMAT: u32 = 1;
-/// The longest object takes under 2 KiB.
+/// The longest object takes under 10 KiB.
 const MAX_LINE_BYTES: u64 = 64 << 10;
 
 /// What is wrong with a backup file, and where.
@@ -45,6 +50,8 @@ struct Line {
     data: String,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     avatar: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    properties: BTreeMap<u8, String>,
 }
 
 impl Backup {
@@ -126,6 +133,9 @@ impl From<&Item> for Line {
             rotation: [rotation.yaw, rotation.pitch, rotation.roll],
             data: BASE64_STANDARD.encode(&*object.data),
             avatar: *is_avatar,
+            properties: (object.data.extras().properties.iter())
+                .map(|(number, value)| (number, BASE64_STANDARD.encode(value)))
+                .collect(),
         }
     }
 }
@@ -137,7 +147,12 @@ impl Line {
         let rotation = Rotation { yaw, pitch, roll };
         let pose = Pose { place: Place::new(x, y, z), size_mm, rotation };
         let data = BASE64_STANDARD.decode(self.data).map_err(|_| "the data isn't base64")?;
-        let mut object = Object { id, version, pose, data: data[..].into() };
+        let decode = |(number, value)| BASE64_STANDARD.decode(value).map(|value| (number, value));
+        let properties: Result<_, _> = self.properties.into_iter().map(decode).collect();
+        let properties = properties.map_err(|_| "a property isn't base64")?;
+        let mut data = Data::from(&data[..]);
+        data.edit_extras(|extras| extras.properties.apply(&properties));
+        let mut object = Object { id, version, pose, data };
         let create = Change { id, edit: Edit::Create(pose, object.data.clone()), expected: None };
         create.validate(land).map_err(|refusal| refusal.to_string())?;
         object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
@@ -150,7 +165,7 @@ mod tests {
     use super::*;
 
     const FILE: &str = r#"{"format":1,"objects":2}
-{"id":7,"place":[1,2,3],"size_mm":100}
+{"id":7,"place":[1,2,3],"size_mm":100,"properties":{"0":"AQ==","63":"AgM="}}
 {"id":9,"version":4,"place":[255999,0,0],"size_mm":1800,"rotation":[1,2,3],"data":"AP8=","avatar":true}
 "#;
 
@@ -163,6 +178,7 @@ mod tests {
     fn a_backup_survives_being_written_and_read() {
         let backup = Backup::read(FILE.as_bytes(), &plot().land).unwrap();
         assert_eq!(*backup.items[&ObjectId(9)].object.data, [0, 255]);
+        assert_eq!(backup.items[&ObjectId(7)].object.data.extras().properties.get(63), [2, 3]);
         let mut file = Vec::new();
         backup.write(&plot(), &mut file).unwrap();
         assert_eq!(Backup::read(&file[..], &plot().land), Ok(backup));
@@ -177,6 +193,7 @@ mod tests {
             (r#""size_mm":100"#, r#""size_mm":0"#, 2, "sizes run from"),
             ("255999", "256000", 3, "off the land"),
             (r#""id":9"#, r#""id":7"#, 3, "has the id 7 too"),
+            (r#""63""#, r#""64""#, 2, "numbered from 0 to 63"),
             ("AP8=", "!", 3, "isn't base64"),
             ("true}", "tr", 3, "EOF"),
         ] {

@@ -2,7 +2,7 @@
 
 use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error};
-use meridian_world::{Object, ObjectId};
+use meridian_world::{Change, Edit, Object, ObjectId};
 
 use crate::{Backup, export, patiently};
 
@@ -64,7 +64,9 @@ pub async fn import(
             .map(|it| it.0 / REGIONS_AT_ONCE)
     });
     let creates = stream::iter(wanted).map(|&Object { id, pose, ref data, .. }| {
-        let create = patiently(move || client.create(id, pose, data));
+        let create = patiently(move || {
+            client.write(Change { id, edit: Edit::Create(pose, data.clone()), expected: None })
+        });
         async move { create.await.map_err(|error| ImportError::Interrupted(id, error)) }
     });
     let mut creates = creates.buffer_unordered(CREATES_AT_ONCE);

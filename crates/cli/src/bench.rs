@@ -26,7 +26,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -43,6 +43,9 @@ pub struct Args {
     /// The avatars in a concert or crowd [default: 20,000 times the scale]
     #[arg(long, value_name = "N")]
     fans: Option<u32>,
+    /// How many avatars each chat once a second. In a concert or crowd they are fans.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    chatters: u32,
     /// Delay every avatar's connection: `local` for not at all, a round trip in milliseconds, or
     /// `internet` for a mix from 20 to 200.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
@@ -191,9 +194,9 @@ impl Args {
         if let Some(folder) = &self.script {
             return Ok((Script::read(folder)?, None));
         }
-        let Self { workload, side, scale, seconds, fans, .. } = *self;
+        let Self { workload, side, scale, seconds, fans, chatters, .. } = *self;
         let workload = workload.context("name a workload")?;
-        let recipe = Recipe { workload, side, scale, seed, seconds, fans };
+        let recipe = Recipe { workload, side, scale, seed, seconds, fans, chatters };
         Ok((recipe.generate()?, recipe.surge_ms()))
     }
 

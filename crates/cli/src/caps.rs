@@ -43,6 +43,9 @@ pub struct CapFlags {
     /// How many objects a player may hang from an avatar [default: 16]
     #[arg(long, value_name = "N", value_parser = |text: &str| cap(text, |it| Ok(it.parse::<u32>()?)))]
     max_carried: Option<Cap<u32>>,
+    /// How many bytes of properties a player may put on one object [default: 1024]
+    #[arg(long, value_name = "N", value_parser = |text: &str| cap(text, |it| Ok(it.parse::<u32>()?)))]
+    max_property_bytes: Option<Cap<u32>>,
     /// How many messages a player may send a second, to all servers together [default: 100]
     #[arg(long, value_name = "N", value_parser = rate)]
     max_rate: Option<Cap<NonZeroU32>>,
@@ -65,6 +68,7 @@ impl CapFlags {
             giant_size_mm: self.giant_size.map_or(unset.giant_size_mm, |it| it.0),
             objects: self.max_objects.map_or(unset.objects, |it| it.0),
             carried: self.max_carried.map_or(unset.carried, |it| it.0),
+            property_bytes: self.max_property_bytes.map_or(unset.property_bytes, |it| it.0),
             messages_per_s: self.max_rate.map_or(unset.messages_per_s, |it| it.0),
         }
     }

@@ -35,7 +35,8 @@ pub struct Args {
 
 pub fn run(Args { workload, scale, fans, servers, port }: Args) -> Result<()> {
     let (seed, seconds) = (rand::random(), Some(ROUND_S));
-    let script = Recipe { side: Some(4), scale, seed, seconds, fans, workload }.generate()?;
+    let script =
+        Recipe { side: Some(4), scale, seed, seconds, fans, ..Recipe::new(workload) }.generate()?;
     let (binary, stop) = (env::current_exe()?, StopRequest::listen()?);
     let data = tempfile::Builder::new().prefix("meridian-demo-").tempdir()?;
     let mut plan = ClusterPlan::new(&binary, data.path(), script.world.clone(), servers.into());

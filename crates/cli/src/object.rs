@@ -27,6 +27,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     writeln!(out, "size      {} mm, seen from up to {sight_mm} mm", pose.size_mm)?;
     writeln!(out, "rotation  yaw {yaw}, pitch {pitch}, roll {roll}")?;
     writeln!(out, "data      {} bytes: \"{}\"", data.len(), data.escape_ascii())?;
+    for (number, value) in data.extras().properties.iter() {
+        writeln!(out, "property  {number}: \"{}\"", value.escape_ascii())?;
+    }
 
     // The state is worth showing even while the directory is down.
     let ledger = args.connection.directory.open()?.ledger().ok();

@@ -140,7 +140,7 @@ impl Outbox {
         for (&sequence, change) in self.changes.range(first..end).take(count) {
             submit.changes.push(wire::Change::new(sequence, change));
             progress.last_change_sent = sequence;
-            bytes += CHANGE_BYTES + change.edit.data().map_or(0, |data| data.len());
+            bytes += CHANGE_BYTES + change.edit.carried_bytes();
             if bytes >= SUBMIT_BYTES {
                 break;
             }

@@ -17,8 +17,8 @@ use std::{
 
 use meridian_region::{Departure, Found};
 use meridian_world::{
-    Bounds, Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
-    World,
+    Bounds, Data, Emitted, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp,
+    Version, World,
 };
 
 use crate::{
@@ -53,6 +53,9 @@ pub trait Scene {
     fn orphan(&mut self, _key: Self::Key) {}
     /// It was deleted or out of reach at the version `last`, whose stamp is no higher than `stamp`.
     fn remove(&mut self, key: Self::Key, last: Observation, stamp: Stamp);
+    /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
+    /// a snapshot.
+    fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
     /// The scene has everything that `region` did up to `stamp`.
     fn set_passed(&mut self, region: RegionId, stamp: Stamp);
 }
@@ -198,6 +201,13 @@ impl<K: Copy> Merge<K> {
         let (id, version, pose, data, departure) = match e {
             Event::Gone(id, last, bounds) => {
                 return self.take_gone(now, (id, last, bounds), page.stamp, scene);
+            }
+            Event::Emitted(id, event) => return scene.hear(id, event.into_owned(), false),
+            Event::Repeated(id, event) => {
+                if !event.has_expired(page.stamp) {
+                    scene.hear(id, event.into_owned(), true);
+                }
+                return;
             }
             Event::Present { id, version, pose, data, departure } => {
                 (id, version, pose, data.map(Cow::into_owned), departure)

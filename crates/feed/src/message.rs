@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
-use meridian_world::{Bounds, Data, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{
+    Bounds, Data, Emitted, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation};
@@ -116,9 +118,19 @@ pub(crate) enum Event<'a> {
     },
     /// Deleted, or out of reach, as of this version. Unless it is deleted, it comes with its group's bounds.
     Gone(ObjectId, Observation, Option<Bounds>),
+    /// The object has just emitted this.
+    Emitted(ObjectId, Cow<'a, Emitted>),
+    /// It did so before a handoff or a snapshot. The mirror may have heard of that already.
+    Repeated(ObjectId, Cow<'a, Emitted>),
 }
 
 impl<'a> Event<'a> {
+    /// Appends the recent events of an object that has just come to a region or to a mirror.
+    #[inline]
+    pub fn repeat(&Transition { id, events, .. }: &Transition<'a>, page: &mut Vec<u8>) {
+        events.iter().for_each(|event| Self::Repeated(id, Cow::Borrowed(event)).append_to(page));
+    }
+
     /// How `transition` looks to a mirror that it reached before, or reaches now, or both.
     pub fn of(transition: &Transition<'a>, reached: bool, reaches: bool) -> Self {
         let Transition { id, version, after, sets_data, departure, .. } = *transition;
@@ -140,12 +152,16 @@ impl<'a> Event<'a> {
     }
 
     pub fn id(&self) -> ObjectId {
-        let (Self::Present { id, .. } | Self::Gone(id, ..)) = self;
+        let (Self::Present { id, .. }
+        | Self::Gone(id, ..)
+        | Self::Emitted(id, _)
+        | Self::Repeated(id, _)) = self;
         *id
     }
 
     fn fits(&self, land: &Land) -> bool {
         match self {
+            Self::Emitted(_, event) | Self::Repeated(_, event) => event.fits(land),
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {
                 let fits_either = || pose.fits(land) || pose.fits_a_child();

@@ -1,9 +1,12 @@
 //! The sending end: each committed change goes to the servers that it reaches, and to no other.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+};
 
 use meridian_region::{InGroup, Region, Transition};
-use meridian_world::{Bounds, HashMap, Land, RegionId, ServerId, Stamp, World};
+use meridian_world::{Bounds, Emitted, HashMap, Land, ObjectId, RegionId, ServerId, Stamp, World};
 
 use crate::{
     Ask, Delivery, Interest,
@@ -299,7 +302,23 @@ impl Edition<'_> {
                 }
                 (reached, reaches) => Event::of(transition, reached, reaches).append_to(events),
             }
+            if transition.before.is_none() || is_visitor {
+                Event::repeat(transition, events);
+            }
             self.reached = self.reached.max(rank + 1);
+        }
+    }
+
+    /// Sends an event to each subscriber whose viewers may have its object in their sets.
+    pub fn add_event(&mut self, id: ObjectId, event: &Emitted) {
+        let reach = self.ruler.reach(event.group.unwrap_or(event.pose.into()));
+        // The object may be outside the region, so the audience's order is no help.
+        for (rank, &(_, at)) in self.audience.iter().enumerate() {
+            let Subscriber { interest, events, .. } = &mut self.subscribers[at];
+            if interest.is_reached_by(Some(reach)) {
+                Event::Emitted(id, Cow::Borrowed(event)).append_to(events);
+                self.reached = self.reached.max(rank + 1);
+            }
         }
     }
 

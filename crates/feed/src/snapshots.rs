@@ -100,6 +100,7 @@ impl Snapshots {
             let reached = old.is_some_and(|old| old.is_reached_by(reach));
             if reached != new.is_reached_by(reach) {
                 Event::of(&object, reached, !reached).append_to(&mut events);
+                Event::repeat(&object, &mut events);
             }
         }
         self.allowance_bytes -= events.len() as i64;

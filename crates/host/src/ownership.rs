@@ -7,7 +7,7 @@ use meridian_region::{
     Admission, Affected, Answer, COLLECTION_INTERVAL, Command, Effects, Region, SWEEPS_PER_GRACE,
     Transition,
 };
-use meridian_world::{Bounds, Moment, RegionId, ServerId, World};
+use meridian_world::{Bounds, Emitted, Moment, ObjectId, RegionId, ServerId, World};
 
 use crate::{HostCounters, courier::Courier};
 
@@ -125,6 +125,10 @@ impl Effects for Consequences<'_> {
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
         self.edition.as_ref().is_some_and(|edition| edition.has_other_audience(before, after))
+    }
+
+    fn emitted(&mut self, id: ObjectId, event: &Emitted) {
+        self.edition.iter_mut().for_each(|edition| edition.add_event(id, event));
     }
 
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {

@@ -16,17 +16,19 @@ pub struct Ask {
 /// Either half is null if this server doesn't have it. Both are read at one moment.
 pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
     let Subject { world, probe, .. } = subject;
-    let (object, (edges, children), viewer, is_viewer) = probe.with_front(move |front| {
-        let viewer = front.views().viewers().find(|viewer| Some(viewer.avatar()) == ask.viewer);
-        let viewer =
-            viewer.and_then(|it| Some((front.views().view().prospect(it, id)?, it.is_throttled())));
-        let is_viewer = front.views().viewers().any(|viewer| viewer.avatar() == id);
-        let view = front.views().view();
-        let object =
-            view.get(id).zip(view.observe(id).and_then(|it| it.pose)).zip(view.root_of(id));
-        let object = object.map(|((it, placed), root)| (it.clone(), placed, root.clone()));
-        (object, (view.edges_of(id), view.children_of(id)), viewer, is_viewer)
-    })?;
+    let (object, (edges, children, events), viewer, is_viewer) =
+        probe.with_front(move |front| {
+            let viewer = front.views().viewers().find(|viewer| Some(viewer.avatar()) == ask.viewer);
+            let viewer = viewer
+                .and_then(|it| Some((front.views().view().prospect(it, id)?, it.is_throttled())));
+            let is_viewer = front.views().viewers().any(|viewer| viewer.avatar() == id);
+            let view = front.views().view();
+            let object =
+                view.get(id).zip(view.observe(id).and_then(|it| it.pose)).zip(view.root_of(id));
+            let object = object.map(|((it, placed), root)| (it.clone(), placed, root.clone()));
+            let events = Vec::from_iter(view.events_of(id).map(|it| it.escape_ascii().to_string()));
+            (object, (view.edges_of(id), view.children_of(id), events), viewer, is_viewer)
+        })?;
 
     let viewer = viewer.map(|(prospect, is_throttled)| {
         let Prospect { from, cell, set_size, is_candidate, is_held } = prospect;
@@ -41,6 +43,8 @@ pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
         })
     });
     let object = object.map(|(Object { version, pose: own, data, .. }, pose, root)| {
+        let property =
+            |(number, value): (u8, &[u8])| json!([number, value.escape_ascii().to_string()]);
         let edge = |&Edge { line, level }| json!({"line": line, "level": level});
         json!({
             "version": version,
@@ -52,6 +56,9 @@ pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
             "offset": data.parent().map(|_| Offset::from(own.place)),
             "root": root.id,
             "children": children,
+            "is_avatar": data.extras().is_avatar,
+            "properties": Vec::from_iter(data.extras().properties.iter().map(property)),
+            "events": events,
             "sight_mm": world.threshold.sight(pose.size_mm).radius_mm(),
             "edges": Vec::from_iter(edges.iter().map(edge)),
         })

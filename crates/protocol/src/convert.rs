@@ -3,8 +3,8 @@
 mod rights;
 
 use meridian_world::{
-    Attachment, Change, Data, Edit, Extras, ExtrasPatch, Land, Object, ObjectId, Offset, Outcome,
-    Patch, Place, Pose, Refusal, Rotation, Version, World,
+    Attachment, Change, Data, Edit, Emission, Extras, ExtrasPatch, Land, Object, ObjectId, Offset,
+    Outcome, Patch, Place, Pose, Properties, Refusal, Rotation, Version, World,
 };
 
 use crate::{
@@ -48,6 +48,19 @@ impl From<wire::Rotation> for Rotation {
     }
 }
 
+fn list(properties: &Properties) -> Vec<wire::Property> {
+    let property = |(number, value): (u8, &[u8])| wire::Property {
+        number: number.into(),
+        value: value.into(),
+    };
+    properties.iter().map(property).collect()
+}
+
+/// A number that is too high stays too high, so that its change is refused.
+fn gather(list: &[wire::Property]) -> Properties {
+    list.iter().map(|it| (it.number.try_into().unwrap_or(u8::MAX), &it.value)).collect()
+}
+
 impl From<&Object> for wire::Object {
     fn from(object: &Object) -> Self {
         let extras = object.data.extras();
@@ -61,6 +74,7 @@ impl From<&Object> for wire::Object {
             rotation: Some(object.pose.rotation.into()),
             data: object.data.to_vec(),
             is_avatar: extras.is_avatar,
+            properties: list(&extras.properties),
             ..Self::default()
         }
         .with_rights(extras)
@@ -78,7 +92,12 @@ impl From<wire::Object> for Object {
             size_mm: object.size_mm,
             rotation: object.rotation.unwrap_or_default().into(),
         };
-        let mut extras = Extras { is_avatar: object.is_avatar, parent, ..Extras::NONE };
+        let mut extras = Extras {
+            is_avatar: object.is_avatar,
+            parent,
+            properties: gather(&object.properties),
+            ..Extras::NONE
+        };
         object.set_rights(&mut extras);
         let data = Data::from(&object.data[..]).with_extras(extras);
         Self { id: ObjectId(object.id), version: Version(object.version), pose, data }
@@ -122,6 +141,7 @@ impl wire::Change {
             Edit::Update(patch) => (Verb::Update, patch.rotation),
             Edit::Delete => (Verb::Delete, None),
             Edit::DeleteWithChildren => (Verb::DeleteWithChildren, None),
+            Edit::Emit(_) => (Verb::Emit, None),
         };
         let Attachment { parent, offset } = change.edit.attachment();
         Self {
@@ -135,6 +155,8 @@ impl wire::Change {
             parent: parent.map(|parent| parent.map_or(0, |it| it.0)),
             offset: offset.map(Into::into),
             expected_version: change.expected.map(|version| version.0),
+            properties: change.edit.properties().map(list).unwrap_or_default(),
+            radius_mm: if let Edit::Emit(it) = &change.edit { it.radius_mm } else { None },
             ..Self::default()
         }
         .with_rights(&change.edit)
@@ -152,7 +174,12 @@ impl TryFrom<wire::Change> for Change {
             size_mm: change.size_mm,
             rotation: change.rotation.map(Into::into),
             data: change.data.as_deref().map(Into::into),
-            extras: ExtrasPatch { attachment, ..change.patch_of_rights()? }.boxed(),
+            extras: ExtrasPatch {
+                attachment,
+                properties: gather(&change.properties),
+                ..change.patch_of_rights()?
+            }
+            .boxed(),
         };
         let whole = |patch: Patch, edit: fn(_, _) -> Edit| {
             let place = match (patch.place, parent.flatten(), attachment.offset) {
@@ -178,6 +205,13 @@ impl TryFrom<wire::Change> for Change {
             Verb::Login => whole(patch, Edit::Login)?,
             Verb::Delete => Edit::Delete,
             Verb::DeleteWithChildren => Edit::DeleteWithChildren,
+            Verb::Emit => {
+                let payload = patch.data.unwrap_or_default();
+                Edit::Emit(
+                    Emission { payload, radius_mm: change.radius_mm, tenure: change.tenure()? }
+                        .into(),
+                )
+            }
         };
         Ok(Self { id: ObjectId(change.id), edit, expected: change.expected_version.map(Version) })
     }
@@ -209,7 +243,9 @@ macro_rules! refusal_codes {
 refusal_codes! {
     BadId, OffLand, BadSize, DataTooLong, UnknownId, DuplicateId, WrongVersion, Superseded,
     Unavailable, Forbidden, OverLimit, Forgotten,
-    UnknownParent, WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind, NotInControl
+    UnknownParent, WrongParent, Cycle, GroupTooLarge,
+    BadLayer, TooManyLayers, BadThreshold, WrongKind, NotInControl,
+    BadProperty, PropertiesTooLong
 }
 
 impl wire::Notice {

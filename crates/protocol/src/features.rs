@@ -9,8 +9,10 @@ pub struct Features(u64);
 impl Features {
     /// Frames may carry an object's extras with its data.
     pub const EXTRAS: Self = Self(1);
+    /// Frames may carry events.
+    pub const EVENTS: Self = Self(32);
     /// All that this release knows.
-    pub const ALL: Self = Self(Self::EXTRAS.0);
+    pub const ALL: Self = Self(Self::EXTRAS.0 | Self::EVENTS.0);
 
     /// Those among `bits` that this release knows.
     pub fn known(bits: u64) -> Self {

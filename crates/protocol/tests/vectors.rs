@@ -9,8 +9,8 @@ use meridian_protocol::{
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{
-    Change, Edit, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Version, ViewSettings,
-    World,
+    Change, Edit, Emission, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Version,
+    ViewSettings, World,
 };
 use prost::Message;
 
@@ -46,9 +46,20 @@ fn describe(event: Event) -> String {
                 Vec::from_iter(layers.iter().map(|it| it.0))
             );
         }
+        Event::Emitted(id, payload) => return format!("event {id} [{}]", hex(payload)),
+        Event::Dropped(count) => return format!("dropped {count}"),
     };
     let Pose { place: Place { x, y, z }, size_mm, rotation: Rotation { yaw, pitch, roll } } = pose;
-    format!("{word} {id} v{version} ({x} {y} {z}) {size_mm} ({yaw} {pitch} {roll}) [{}]", hex(data))
+    let mut text = format!(
+        "{word} {id} v{version} ({x} {y} {z}) {size_mm} ({yaw} {pitch} {roll}) [{}]",
+        hex(data)
+    );
+    let extras = data.extras();
+    text.extend(extras.is_avatar.then_some(" avatar"));
+    text.extend(
+        extras.properties.iter().map(|(number, value)| format!(" {number}=[{}]", hex(value))),
+    );
+    text
 }
 
 #[test]
@@ -129,6 +140,33 @@ fn requests_are_encoded_as_the_vectors_say() {
     ] {
         check(name, &wire::Request { kind: Some(kind) }.encode_to_vec());
     }
+}
+
+#[test]
+fn properties_and_events_are_encoded_as_the_vectors_say() {
+    let edits = [
+        Edit::Update(Patch::of_properties([(0, &[][..]), (63, &[1])])),
+        Edit::Emit(Emission { payload: [5][..].into(), radius_mm: Some(0), tenure: None }.into()),
+    ];
+    let changes = (1..).zip(edits).map(|(sequence, edit)| {
+        let change = Change { id: ObjectId(7), edit, expected: None };
+        let encoded = wire::Change::new(sequence, &change);
+        assert_eq!(encoded.clone().try_into(), Ok(change));
+        encoded
+    });
+    let submit = Kind::Submit(wire::Submit { changes: changes.collect(), ..Default::default() });
+    check("submit_properties_and_events", &wire::Request { kind: Some(submit) }.encode_to_vec());
+
+    let mut avatar =
+        Object { id: ObjectId(7), version: Version(2), pose: POSE, data: [5][..].into() };
+    avatar.data.edit_extras(|extras| {
+        extras.is_avatar = true;
+        extras.properties = [(0, &[1][..]), (63, &[2, 3])].into_iter().collect();
+    });
+    let reading = wire::Reading { request: 1, refusal: 0, object: Some((&avatar).into()) };
+    let mut message = Vec::new();
+    join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
+    check("reading_with_properties", &message);
 }
 
 #[test]

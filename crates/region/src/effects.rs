@@ -1,6 +1,8 @@
 //! What applying an entry means for the rest of the cluster.
 
-use meridian_world::{Bounds, Data, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version};
+use meridian_world::{
+    Bounds, Data, Emitted, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Admission, Affected, Answer, Command};
@@ -16,6 +18,8 @@ pub trait Effects {
     fn has_other_audience(&mut self, _before: Option<Bounds>, _after: Option<Bounds>) -> bool {
         true
     }
+    /// An object emitted an event.
+    fn emitted(&mut self, _id: ObjectId, _event: &Emitted) {}
     /// A gateway's batch was served, with one answer for each request.
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
     /// `command` is for `region`. Like any command, it may be dropped.
@@ -51,6 +55,8 @@ pub struct Transition<'a> {
     pub after: Option<(Pose, &'a Data)>,
     /// Whether the step set the data.
     pub sets_data: bool,
+    /// The events that it has emitted lately.
+    pub events: &'a [Emitted],
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,
     /// Absent if the object is on its own, and was so before. Only then are its poses sure to be

@@ -24,6 +24,7 @@ mod horizon;
 mod packing;
 mod placement;
 mod receipts;
+mod recent_events;
 mod record;
 mod region;
 mod revocations;

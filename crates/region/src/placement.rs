@@ -26,7 +26,9 @@ impl Placement {
         let (parent, rotation) = match &change.edit {
             Edit::Update(patch) => (parent.unwrap_or(record.parent()), patch.rotation),
             Edit::Create(pose, _) | Edit::Login(pose, _) => (parent.flatten(), Some(pose.rotation)),
-            Edit::Delete | Edit::DeleteWithChildren => unreachable!("a deletion has no placement"),
+            Edit::Delete | Edit::DeleteWithChildren | Edit::Emit(_) => {
+                unreachable!("it has no placement")
+            }
         };
         // A writer that is wrong about whether the object hangs would send it somewhere absurd.
         let place = match (parent, change.edit.place(), offset) {

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, Operation, Pace, Request, Transition, WriterId, format1, gait::Gait, group::Links,
-    handoff::MAX_HANDOFFS, placement::Placement, receipts::Receipts, revocations::Revocations,
+    handoff::MAX_HANDOFFS, placement::Placement, receipts::Receipts, recent_events::RecentEvents,
+    revocations::Revocations,
 };
 
 /// An id's object, or what remains of it after a deletion.
@@ -23,6 +24,7 @@ pub(crate) struct Record {
     /// Present if it has ever had children, or been handed off in a group.
     pub links: Option<Box<Links>>,
     revocations: Revocations,
+    pub events: RecentEvents,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,7 +93,7 @@ impl Record {
     /// Whether `edit` needs to look at other objects. A root's move doesn't.
     #[inline]
     pub fn concerns_group(&self, edit: &Edit) -> bool {
-        self.parent().is_some()
+        (self.parent().is_some() && edit.takes_a_version())
             || edit.attachment() != Attachment::default()
             || (edit.is_deletion() && !self.children().is_empty())
     }
@@ -116,6 +118,7 @@ impl Record {
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
             && self.links.as_deref().is_none_or(are_sound)
+            && self.events.all().iter().all(|event| event.fits(land))
             && self.gait.iter().all(|gait| land.contains(gait.place))
     }
 
@@ -141,6 +144,7 @@ impl Record {
             before: None,
             after,
             sets_data: true,
+            events: self.events.all(),
             departure,
             group: None,
         }
@@ -220,6 +224,7 @@ impl Record {
                 body.pose = patch.applied_to(body.pose);
             }
             (Edit::Update(_), None) => {}
+            (Edit::Emit(_), _) => return Ok(self.version),
             _ => return Ok(self.delete()),
         }
         if let Some((_, Placement { parent, place, rotation, .. })) = in_group {
@@ -335,6 +340,7 @@ impl Record {
             self.receipts.renew(login.writer, now);
         }
         self.receipts.forget_before(horizon);
+        self.events.trim(now);
         self.body.is_none() && self.revoked().is_none() && self.receipts.are_covered_by(horizon)
     }
 

@@ -12,8 +12,8 @@ use std::{
 };
 
 use meridian_world::{
-    Bounds, Change, HashMap, Land, Object, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp,
-    Version,
+    Bounds, Change, Edit, Emission, Emitted, HashMap, Land, Object, ObjectId, Outcome, Pose,
+    Refusal, RegionId, Stamp, Version,
 };
 use serde::Deserialize;
 
@@ -149,7 +149,7 @@ impl Region {
                 let id = request.operation.object();
                 let answer = match seeking.filter(|(child, _)| *child == (request.writer, id)) {
                     Some((_, parent)) => Some(Answer::Seek(parent)),
-                    None => self.answer(request, batch.sent, &mut unsettled),
+                    None => self.answer(request, batch.sent, &mut unsettled, effects),
                 };
                 let answer = answer.unwrap_or_else(|| {
                     unsettled.take().into_iter().for_each(|run| self.settle(run, effects));
@@ -194,6 +194,7 @@ impl Region {
         request: &Request,
         sent: Stamp,
         unsettled: &mut Option<Unsettled>,
+        effects: &mut impl Effects,
     ) -> Option<Answer> {
         let Request { writer, ref operation } = *request;
         let Some(id) = operation.object() else { return Some(self.scan()) };
@@ -218,7 +219,7 @@ impl Region {
             });
         };
         let born = Batch::born(sent, age_ms);
-        let is_fenced = change.edit.extras_patch().is_some();
+        let is_fenced = change.edit.extras_patch().is_some() || !change.edit.takes_a_version();
         #[cfg(feature = "planted-bugs")]
         let is_fenced = is_fenced && self.bug != Some(Bug::IgnoreTerms);
         if is_fenced {
@@ -234,6 +235,7 @@ impl Region {
             None => self.records.entry(id).or_default(),
         };
         record.receipts.refuse_before(self.horizon.stamp());
+        let mut emission = None;
         #[cfg(feature = "planted-bugs")]
         if self.bug == Some(Bug::ForgetRevocations) && !record.is_avatar() {
             record.forget_revocations();
@@ -246,14 +248,31 @@ impl Region {
                 let outcome = record.change(request, self.horizon.version(), None);
                 let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
                 record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
-                if outcome.is_ok() {
+                if let (Ok(_), Edit::Emit(accepted)) = (outcome, &change.edit) {
+                    emission = Some(accepted);
+                } else if outcome.is_ok() {
                     let run = unsettled.get_or_insert(Unsettled { id, before, sets_data });
                     run.sets_data |= sets_data;
                 }
                 outcome
             }
         };
-        Some(Answer::Changed(outcome, record.residence(id, &self.land).unwrap_or(self.id)))
+        let residence = record.residence(id, &self.land).unwrap_or(self.id);
+        emission.into_iter().for_each(|emission| self.emit(id, emission, effects));
+        Some(Answer::Changed(outcome, residence))
+    }
+
+    fn emit(&mut self, id: ObjectId, emission: &Emission, effects: &mut impl Effects) {
+        let Some(Found { world, bounds, .. }) = self.read(id) else { return };
+        let root = self.forest().root_of(id).record.body.as_ref();
+        let layer = root.map(|body| body.data.extras().layer).unwrap_or_default();
+        let (stamp, record) = (self.stamp, self.record(id));
+        let group = (!record.children().is_empty()).then_some(bounds);
+        let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
+        let order = record.events.next_order(stamp);
+        let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
+        effects.emitted(id, &event);
+        record.events.push(event);
     }
 
     fn read(&self, id: ObjectId) -> Option<Found> {
@@ -314,7 +333,8 @@ impl Region {
 
     /// The one moment at which ownership moves.
     fn depart(&mut self, id: ObjectId, target: RegionId) {
-        let record = Box::new(self.records.remove(&id).expect("only an owner hands off"));
+        let mut record = Box::new(self.records.remove(&id).expect("only an owner hands off"));
+        record.events.trim(self.stamp);
         self.note_departure(id, &record, target);
         self.outbox.post(target, Handoff::Record { id, record, departed: self.stamp });
     }

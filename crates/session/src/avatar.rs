@@ -32,7 +32,7 @@ pub(crate) struct Avatar {
     pending_move: Option<(u64, Place)>,
     /// The highest sequence number answered.
     answered: u64,
-    /// How many of the client's changes to it have no answer yet.
+    /// How many of the client's changes to it have no answer yet, and may take a version.
     unanswered: u64,
     distrusted_until: Moment,
     /// When its region was last sent word that the client is there.
@@ -122,7 +122,7 @@ impl Avatar {
     /// The client has submitted a legal change to it.
     pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
         self.touched_at = Some(now);
-        self.unanswered += 1;
+        self.unanswered += u64::from(change.edit.takes_a_version());
         if let Some(place) = change.edit.place().filter(|_| now >= self.distrusted_until) {
             self.pending_move = Some((sequence, place));
         } else if change.edit.parent().is_some() {
@@ -139,7 +139,7 @@ impl Avatar {
         region: Option<(RegionId, &Land)>,
     ) {
         self.answered = self.answered.max(sequence);
-        self.unanswered = self.unanswered.saturating_sub(1);
+        self.unanswered = self.unanswered.saturating_sub(change.edit.takes_a_version().into());
         self.pending_move.take_if(|(pending, _)| *pending <= sequence);
         let is_logout = change.edit.is_deletion() && outcome.is_ok();
         self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });

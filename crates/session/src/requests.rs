@@ -5,7 +5,7 @@ use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_mesh::Work;
 use meridian_protocol::wire::{self, Notice, close::Reason};
 use meridian_region::{Contents, GroupTerms, Lead, Operation, Pace, PlayerLimits};
-use meridian_world::{Change, Edit, Moment, Object, ObjectId, Outcome, Refusal};
+use meridian_world::{Change, Edit, Moment, Object, ObjectId, Outcome, Patch, Refusal};
 
 use crate::{
     Context, SessionCounters,
@@ -137,6 +137,11 @@ impl Requests {
             .filter(|_| veto.is_none())
             .for_each(|avatar| avatar.note_change(cx.now, sequence, &change));
         let caps = &shared.caps;
+        if let Edit::Update(Patch { extras: Some(extras), .. }) = &mut change.edit
+            && !extras.properties.is_empty()
+        {
+            extras.max_property_bytes = caps.property_bytes.filter(|_| who.is_player());
+        }
         let pace = caps.speed_mm_per_s.filter(|_| who.is_player()).map(|speed_mm_per_s| {
             let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
             Box::new(Pace { at: cx.wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst })

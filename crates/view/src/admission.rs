@@ -163,6 +163,11 @@ impl Admission {
         self.brought.iter().map(|brought| (brought.id, brought.known))
     }
 
+    /// Whether this is one of them.
+    pub fn has_unnamed(&self, id: ObjectId) -> bool {
+        self.position_of(id).is_some()
+    }
+
     /// Those of them that have a parent, each with it.
     pub fn unnamed_parents(&self) -> impl Iterator<Item = (ObjectId, ObjectId)> {
         self.groups.iter().flat_map(|groups| groups.parents())

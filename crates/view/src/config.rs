@@ -13,8 +13,7 @@ pub struct Config {
     pub steps_per_tick: u32,
     /// The budget of a viewer that asks for no less.
     pub budget_bytes_per_s: u32,
-    /// A bug to switch on.
-    #[cfg(feature = "planted-bugs")]
+    /// A mistake to make on purpose. It has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,
 }
 
@@ -30,6 +29,10 @@ impl Config {
     /// The time from one of a viewer's frames to the next.
     pub fn tick_length(&self) -> Duration {
         self.step_length() * self.steps_per_tick
+    }
+
+    pub(crate) fn has(&self, bug: Bug) -> bool {
+        cfg!(feature = "planted-bugs") && self.bug == Some(bug)
     }
 
     pub(crate) fn tick(&self) -> Step {
@@ -48,14 +51,12 @@ impl Default for Config {
             step_ms: 20,
             steps_per_tick: 5,
             budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S,
-            #[cfg(feature = "planted-bugs")]
             bug: None,
         }
     }
 }
 
 /// A mistake that the simulator must be able to catch.
-#[cfg(feature = "planted-bugs")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     /// An object stays on the layer that it had when it came into the mirror.
@@ -64,4 +65,12 @@ pub enum Bug {
     ShowCameras,
     /// What a viewer brings from its last view is judged by the world's threshold, and not its own.
     KeepBroughtByWorldThreshold,
+    /// A new view sends events that the last one has sent.
+    RepeatEvents,
+    /// A new view passes over the events that came before it opened.
+    SkipEvents,
+    /// An update doesn't say which properties were cleared.
+    KeepClearedProperties,
+    /// An event is sent whichever layer its object was on when it emitted it.
+    IgnoreLayersOfEvents,
 }

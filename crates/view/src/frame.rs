@@ -7,11 +7,14 @@ use meridian_protocol::frame::{Rebind, Writer};
 use meridian_world::{ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
 
 use crate::{
-    Step, View, Viewer,
+    Bug, Features, Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
+    earshot::Earshot,
     filling::Filling,
+    hearing::Audible,
     objects::Entry,
     ration::{LARGEST, NEAREST, Share},
+    records::Age,
 };
 
 /// A client can use nothing of a frame until it has all of it, and TCP may take several round trips
@@ -35,6 +38,7 @@ pub struct Scratch {
     keys: Vec<Key>,
     missed: Vec<Key>,
     frames: Vec<(Range<usize>, u64)>,
+    audible: Audible,
 }
 
 impl Scratch {
@@ -66,6 +70,8 @@ pub struct Written {
     pub updates: usize,
     /// Objects that went out of view.
     pub leaves: usize,
+    /// Events that were sent, or counted as dropped.
+    pub events: usize,
 }
 
 impl View {
@@ -110,10 +116,12 @@ impl View {
         scratch.moves.leaves.extend(scratch.look.left());
         let notes = (&mut scratch.claims, &mut scratch.moves);
         viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes);
+        let Gate { from: viewpoint, .. } = gate;
         self.digest_leaves(viewer, &scratch.moves);
 
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
+        self.choose_events(viewer, &viewpoint, scratch);
         viewer.looked = self.now;
         let written = self.write(viewer, (avatar, from), since, scratch, out);
         viewer.ration.spend(written.bytes);
@@ -218,6 +226,44 @@ impl View {
         chosen.unite(below);
     }
 
+    fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
+        let Viewer { avatar, hearing, eye, admission, ration, features, .. } = viewer;
+        let Scratch { moves, audible, .. } = scratch;
+        // Events go in the first frame of a run, and most of a set that is being filled comes later.
+        let is_run = moves.enters.len() > FIRST_ENTERS;
+        let earshot = Earshot {
+            objects: &self.objects,
+            index: &self.index,
+            avatar: *avatar,
+            ignores_layers: self.config.has(Bug::IgnoreLayersOfEvents),
+            from,
+            eye,
+            admission,
+            moves,
+            latecomer_until: self.now.saturating_sub(if is_run { 0 } else { self.config.tick() }),
+            lists: Default::default(),
+        };
+        let understands = features.has(Features::EVENTS);
+        hearing.listen(&self.events, audible, |it| earshot.distance_to(it).filter(|_| understands));
+        if audible.len() > 0 {
+            let clock = (self.now, self.config.step_ms);
+            hearing.ration(clock, ration.budget_bytes_per_s(), &self.events, audible);
+        }
+    }
+
+    /// Writes an update that no other viewer shares, for a client that was up to date at `since`.
+    fn write_update(&self, writer: &mut Writer, key: Key, (age, since): (Age, Step)) {
+        let Entry { object, history, .. } = self.objects.entry(key);
+        let mut lacks_data = history.data_changed > since;
+        if lacks_data && let Some(numbers) = self.property_changes.since(key, since) {
+            let is_cleared = |number| object.data.extras().properties.get(number).is_empty();
+            let is_kept = |&it: &u8| self.config.has(Bug::KeepClearedProperties) && is_cleared(it);
+            writer.properties(object, numbers.filter(|number| !is_kept(number)));
+            lacks_data = false;
+        }
+        writer.update(key, object, history.drift(age), lacks_data);
+    }
+
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
     fn write(
         &self,
@@ -227,7 +273,7 @@ impl View {
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
-        let Scratch { moves, fresh, aged, keys, missed, frames, .. } = scratch;
+        let Scratch { moves, fresh, aged, keys, missed, frames, audible, .. } = scratch;
         let Entry { object: avatar, history, .. } = self.objects.entry(viewpoint.0);
         let may_have_new_settings = match since[0] {
             0 => avatar.data.extras().settings != ViewSettings::NONE,
@@ -239,6 +285,7 @@ impl View {
             enters: moves.enters.len(),
             updates: updates + moves.rebinds.len() + moves.restated.len(),
             leaves: moves.drops.len() + moves.leaves.len(),
+            events: audible.len(),
         };
         if written == Written::default() {
             return written;
@@ -274,14 +321,12 @@ impl View {
             let age = self.records.age(self.now - since);
             viewer.eye.list(mask, keys);
             writer.shared(self.records.table(age), keys, missed);
-            for key in missed.drain(..) {
-                let Entry { object, history, .. } = self.objects.entry(key);
-                writer.update(key, object, history.drift(age), history.data_changed > since);
-            }
+            missed.drain(..).for_each(|key| self.write_update(&mut writer, key, (age, since)));
         }
         if may_have_new_settings {
             writer.settings(&avatar.data.extras().settings);
         }
+        audible.append_to(&self.events, out);
         frames.push((start..out.len(), self.digest_enters(viewer, first)));
         while !rest.is_empty() {
             count = filling.cut(rest, 2 * count);

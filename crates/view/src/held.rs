@@ -5,6 +5,8 @@ use meridian_protocol::frame::Carry;
 use meridian_world::{ObjectId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Heard;
+
 /// A client's set between two views.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldSet {
@@ -14,6 +16,8 @@ pub struct HeldSet {
     pub objects: Vec<(ObjectId, Known)>,
     /// Each of those that has a parent, as the client has it, with that parent.
     pub parents: Vec<(ObjectId, ObjectId)>,
+    /// Which events it is done with, if a view has said. Otherwise that is all up to the floor.
+    pub heard: Option<Heard>,
 }
 
 /// What is known of one held object.
@@ -38,6 +42,7 @@ impl HeldSet {
             floor,
             objects: ids.into_iter().map(ObjectId).zip(known).collect(),
             parents: Vec::new(),
+            heard: None,
         }
     }
 

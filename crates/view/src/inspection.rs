@@ -21,6 +21,12 @@ pub struct Prospect {
 }
 
 impl View {
+    /// The payloads of an object's events of the last second, oldest first.
+    pub fn events_of(&self, id: ObjectId) -> impl Iterator<Item = &[u8]> {
+        let own = self.events.since(0).filter(move |(_, logged)| logged.id == id);
+        own.map(|(_, logged)| &*logged.event.payload)
+    }
+
     /// The mirror from position `first` on, with gaps, and where in the world each object is. An
     /// object keeps its position while it is in the mirror, so a large one can be read in parts.
     pub fn objects_from(&self, first: usize) -> impl Iterator<Item = Option<(&Object, Place)>> {

@@ -11,12 +11,16 @@
 
 mod admission;
 mod config;
+mod earshot;
+mod event_log;
 mod filling;
 mod frame;
 mod groups;
+mod hearing;
 mod held;
 mod inspection;
 mod objects;
+mod property_changes;
 mod ration;
 mod readings;
 mod records;
@@ -24,10 +28,9 @@ mod stagger;
 mod view;
 mod viewer;
 
-#[cfg(feature = "planted-bugs")]
-pub use config::Bug;
-pub use config::Config;
+pub use config::{Bug, Config};
 pub use frame::{Scratch, Written};
+pub use hearing::Heard;
 pub use held::{DigestKey, HeldSet, Known};
 pub use inspection::Prospect;
 pub use meridian_feed::{Observation, Source};

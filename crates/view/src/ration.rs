@@ -111,6 +111,10 @@ impl Ration {
         self.budget_bytes_per_s = asked.max(LEAST_BUDGET_BYTES_PER_S) as f32;
     }
 
+    pub fn budget_bytes_per_s(&self) -> f32 {
+        self.budget_bytes_per_s
+    }
+
     pub fn set_steps_per_tick(&mut self, steps: u32) {
         self.config.steps_per_tick = steps;
     }

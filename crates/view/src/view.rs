@@ -4,15 +4,18 @@ use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_protocol::frame::Carry;
 use meridian_world::{
-    Data, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp, Threshold,
-    Version, Viewpoint, World,
+    Data, Emitted, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp,
+    Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
-    Config, DigestKey, Features, HeldSet, Key, Known, Reading, Source, Step, Viewer,
+    Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Known, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds},
+    event_log::{EventLog, Logged},
     groups::Groups,
+    hearing::Hearing,
     objects::{LINGER, Objects},
+    property_changes::PropertyChanges,
     ration::{Delays, Ration},
     readings::Readings,
     records::Records,
@@ -28,6 +31,10 @@ const RIDING_MS: u32 = 300;
 const LATE_CHANGES_MS: u32 = 2_400;
 /// An avatar that moves this far in one change may have left the land that is mirrored.
 const JUMP_MM: u64 = 4_000;
+/// Events are kept for longer than it takes a view to move here, or a client to reconnect.
+const EVENTS_KEPT_MS: u32 = 1_000;
+/// In normal operation, an event reaches two mirrors and their viewers within this much of each other.
+const MIRRORS_DIFFER_MS: u32 = 160;
 /// So many viewers are fetched at a time.
 const LOOKAHEAD: usize = 16;
 
@@ -42,6 +49,8 @@ pub struct View {
     pub(crate) objects: Objects,
     pub(crate) groups: Groups,
     pub(crate) records: Records,
+    pub(crate) property_changes: PropertyChanges,
+    pub(crate) events: EventLog,
     pub(crate) feeds: Feeds,
     pub(crate) readings: Readings,
     /// One for each length of tick, from 1 step up.
@@ -67,6 +76,8 @@ impl View {
             objects: Objects::default(),
             groups: Groups::new(world.land, world.threshold),
             records: Records::new(&config),
+            property_changes: PropertyChanges::default(),
+            events: EventLog::default(),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
             readings: Readings::default(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
@@ -165,6 +176,10 @@ impl View {
             features: Features::ALL,
             admission: Admission::new(held, self.now),
             ration: Ration::new(self.config, 0, self.now),
+            hearing: Hearing::new(
+                self.heard_by(held),
+                (held.floor, self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS))),
+            ),
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
             owed: Mask::default(),
@@ -176,6 +191,18 @@ impl View {
             riding_until: 0,
             aimed: 0,
             looked: 0,
+        }
+    }
+
+    fn heard_by(&self, held: &HeldSet) -> Heard {
+        match &held.heard {
+            _ if self.config.has(Bug::RepeatEvents) => Heard::default(),
+            _ if self.config.has(Bug::SkipEvents) => {
+                let stamps = self.events.since(0).map(|(_, logged)| logged.event.order.stamp);
+                Heard::below(stamps.fold(held.floor, Stamp::max))
+            }
+            Some(heard) => heard.clone(),
+            None => Heard::below(held.floor),
         }
     }
 
@@ -229,7 +256,7 @@ impl View {
             objects.push((entry.object.id, Known::Observed { last, lacks }));
         }
         objects.sort_unstable_by_key(|(id, _)| *id);
-        Some(HeldSet { floor, objects, parents })
+        Some(HeldSet { floor, objects, parents, heard: Some(viewer.hearing.export(&self.events)) })
     }
 
     /// Whether the viewer should be in the coming step: once a tick, or at once while it arrives.
@@ -254,6 +281,7 @@ impl View {
         self.objects.free_old_keys(self.now);
         self.readings.forget_old(self.now);
         self.groups.forget_old(self.now);
+        self.events.forget_before(self.now.saturating_sub(self.config.steps_in(EVENTS_KEPT_MS)));
         self.records.begin(self.now + 1);
         self.shrink_if_unused();
     }
@@ -265,6 +293,7 @@ impl View {
             self.objects = Objects::default();
             self.index.clear();
             self.records.clear();
+            self.property_changes = PropertyChanges::default();
         }
     }
 
@@ -349,6 +378,7 @@ impl Scene for View {
         } else {
             let key = self.objects.add(object, source, self.now + 1);
             self.records.add(key);
+            self.property_changes.forget(key);
             key
         };
         self.place(key);
@@ -375,6 +405,10 @@ impl Scene for View {
         // Only a forced recovery takes an object back. Viewers must follow it there.
         if to > entry.object.version || (is_later && entry.differs(to, pose, data.as_ref())) {
             let is_jump = entry.object.pose.place.distance_squared(pose.place) > JUMP_MM.pow(2);
+            if let Some(new) = data.as_ref().filter(|&new| *new != entry.object.data) {
+                let steps = [entry.history.data_changed, self.now + 1];
+                self.property_changes.note(key, [&entry.object.data, new], steps);
+            }
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
             #[cfg(feature = "planted-bugs")]
@@ -407,6 +441,10 @@ impl Scene for View {
         if let Some(parent) = object.data.parent() {
             self.groups.unlist(key, parent, &self.objects, &mut self.index);
         }
+    }
+
+    fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
+        self.events.push(Logged { id, event, came: self.now + 1, is_repeat });
     }
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {

@@ -3,7 +3,9 @@
 use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
-use crate::{Features, Key, Step, admission::Admission, ration::Ration, stagger::Turn};
+use crate::{
+    Features, Key, Step, admission::Admission, hearing::Hearing, ration::Ration, stagger::Turn,
+};
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
 #[derive(Debug)]
@@ -15,6 +17,7 @@ pub struct Viewer {
     pub(crate) features: Features,
     pub(crate) admission: Admission,
     pub(crate) ration: Ration,
+    pub(crate) hearing: Hearing,
     /// Of the ids that the client holds.
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Blob, Control, ControlChange, Data, ExtrasPatch, Land, Layer, MAX_DATA_BYTES,
-    MAX_SIZE_MM, ObjectId, Place, Pose, Rotation, Threshold, Version,
+    Access, Blob, Control, ControlChange, Data, Emission, ExtrasPatch, Land, Layer, MAX_DATA_BYTES,
+    MAX_SIZE_MM, ObjectId, Place, Pose, Properties, Rotation, Threshold, Version,
 };
 
 /// One request to alter one object.
@@ -31,6 +31,8 @@ pub enum Edit {
     Delete,
     /// Deletes an object and all that hangs from it, but for avatars and what they carry.
     DeleteWithChildren,
+    /// Sends an event to the object's viewers. It leaves the object as it is, at the same version.
+    Emit(Box<Emission>),
 }
 
 /// The fields that an update sets.
@@ -49,6 +51,12 @@ pub struct Patch {
 }
 
 impl Patch {
+    /// Sets these properties, and clears those of them whose value is empty.
+    pub fn of_properties<V: AsRef<[u8]>>(values: impl IntoIterator<Item = (u8, V)>) -> Self {
+        let extras = ExtrasPatch { properties: values.into_iter().collect(), ..Default::default() };
+        Self { extras: extras.boxed(), ..Self::default() }
+    }
+
     /// `pose` with this patch's fields set.
     #[inline]
     pub fn applied_to(&self, pose: Pose) -> Pose {
@@ -94,7 +102,7 @@ impl Edit {
                 data.parent().is_none().then_some(pose.place)
             }
             Self::Update(patch) => patch.place,
-            Self::Delete | Self::DeleteWithChildren => None,
+            Self::Delete | Self::DeleteWithChildren | Self::Emit(_) => None,
         }
     }
 
@@ -103,23 +111,30 @@ impl Edit {
         match self {
             Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.size_mm),
             Self::Update(patch) => patch.size_mm,
-            Self::Delete | Self::DeleteWithChildren => None,
+            Self::Delete | Self::DeleteWithChildren | Self::Emit(_) => None,
         }
     }
 
-    /// The opaque bytes that this edit sets, if it sets any.
+    /// The opaque bytes that this edit sets or emits, if there are any.
     pub fn data(&self) -> Option<&Blob> {
         match self {
             Self::Create(_, data) | Self::Login(_, data) => Some(data.bytes()),
             Self::Update(patch) => patch.data.as_ref(),
+            Self::Emit(emission) => Some(&emission.payload),
             Self::Delete | Self::DeleteWithChildren => None,
         }
+    }
+
+    /// Whether the object gets a new version if this is accepted.
+    pub fn takes_a_version(&self) -> bool {
+        !matches!(self, Self::Emit(_))
     }
 
     /// Whether it sets the opaque bytes or any extras.
     #[inline]
     pub fn sets_data(&self) -> bool {
-        self.data().is_some() || self.extras_patch().is_some_and(ExtrasPatch::sets_any)
+        self.data().is_some() && self.takes_a_version()
+            || self.extras_patch().is_some_and(ExtrasPatch::sets_any)
     }
 
     /// What it does to the extras, if it is an update.
@@ -156,6 +171,7 @@ impl Edit {
                 let control @ Control { holder, is_claimable, .. } = data.extras().control;
                 (control != Control::NONE).then_some(ControlChange::Set { holder, is_claimable })
             }
+            Self::Emit(emission) => emission.tenure.map(ControlChange::Use),
             _ => self.extras_patch()?.control,
         }
     }
@@ -167,11 +183,29 @@ impl Edit {
         access.filter(|_| *self == Self::Update(lone))
     }
 
+    /// The properties that this edit sets or clears, if there are any.
+    pub fn properties(&self) -> Option<&Properties> {
+        let properties = match self {
+            Self::Create(_, data) | Self::Login(_, data) => &data.extras().properties,
+            Self::Update(patch) => &patch.extras.as_ref()?.properties,
+            Self::Delete | Self::DeleteWithChildren | Self::Emit(_) => return None,
+        };
+        Some(properties).filter(|properties| !properties.is_empty())
+    }
+
+    /// About how much it carries in opaque bytes and properties together.
+    pub fn carried_bytes(&self) -> usize {
+        // A number and two lengths go with each property.
+        let of_properties = self.properties().map(|it| it.bytes() + 8 * it.iter().len());
+        self.data().map_or(0, |data| data.len()) + of_properties.unwrap_or(0)
+    }
+
     fn validate_extras(&self) -> Result<(), Refusal> {
         match self {
             Self::Create(_, data) => data.extras().validate_kind(false),
             Self::Login(_, data) => data.extras().validate_kind(true),
             Self::Update(Patch { extras: Some(patch), .. }) => patch.validate(),
+            Self::Emit(_) => self.control().map_or(Ok(()), ControlChange::validate),
             Self::Update(_) | Self::Delete | Self::DeleteWithChildren => Ok(()),
         }
     }
@@ -208,7 +242,7 @@ pub enum Refusal {
     OffLand,
     #[error("sizes run from 1 mm to 500 m")]
     BadSize,
-    #[error("an object carries at most 1,024 bytes of data")]
+    #[error("an object or an event carries at most 1,024 bytes of data")]
     DataTooLong,
     #[error("no object has this id; create it first")]
     UnknownId,
@@ -246,4 +280,8 @@ pub enum Refusal {
     WrongKind,
     #[error("this player has no control of the object in that term, or may not claim it")]
     NotInControl,
+    #[error("properties are numbered from 0 to 63")]
+    BadProperty,
+    #[error("an object's properties come to at most 4,096 bytes; clear some first")]
+    PropertiesTooLong,
 }

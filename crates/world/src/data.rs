@@ -138,11 +138,8 @@ impl Data {
 
 /// Most avatars have no other extras. They share one copy, which is therefore always in the cache.
 fn share(extras: Extras) -> Option<Arc<Extras>> {
-    static AVATAR: LazyLock<Arc<Extras>> = LazyLock::new(|| {
-        let mut extras = Extras::NONE;
-        extras.is_avatar = true;
-        Arc::new(extras)
-    });
+    static AVATAR: LazyLock<Arc<Extras>> =
+        LazyLock::new(|| Arc::new(Extras { is_avatar: true, ..Extras::NONE }));
     match extras {
         _ if extras == Extras::NONE => None,
         _ if extras == **AVATAR => Some(AVATAR.clone()),

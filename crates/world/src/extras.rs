@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Refusal, Threshold,
-    ViewSettings,
+    Access, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Properties, Refusal,
+    Threshold, ViewSettings,
 };
 
 /// All that an object has besides its pose and its opaque bytes.
@@ -14,6 +14,8 @@ pub struct Extras {
     pub is_avatar: bool,
     /// The object that it hangs from. Its place and rotation are then relative to that one's.
     pub parent: Option<ObjectId>,
+    /// Its numbered values.
+    pub properties: Properties,
     /// Who may see it.
     pub layer: Layer,
     /// Which player may change it. An avatar has none.
@@ -27,6 +29,7 @@ impl Extras {
     pub const NONE: Self = Self {
         is_avatar: false,
         parent: None,
+        properties: Properties::NONE,
         layer: Layer::PUBLIC,
         control: Control::NONE,
         settings: ViewSettings::NONE,
@@ -34,6 +37,7 @@ impl Extras {
 
     /// Checks that an object may have them.
     pub fn validate(&self) -> Result<(), Refusal> {
+        self.properties.validate()?;
         self.settings.layers.validate(MAX_LAYERS)?;
         if self.control.holder.is_none_or(ObjectId::is_legal) {
             Ok(())
@@ -63,6 +67,10 @@ impl Extras {
 pub struct ExtrasPatch {
     /// A new parent or offset. A region sets those itself, since they depend on other objects.
     pub attachment: Attachment,
+    /// The properties to set. An empty value clears one.
+    pub properties: Properties,
+    /// The writer may not make the object's properties grow beyond this. Only a server sets it.
+    pub max_property_bytes: Option<u32>,
     /// A new layer.
     pub layer: Option<Layer>,
     /// For an avatar: a threshold of its own, or with `Some(None)` the world's again.
@@ -76,6 +84,7 @@ pub struct ExtrasPatch {
 impl ExtrasPatch {
     /// Checks everything that can be checked without knowing the object.
     pub fn validate(&self) -> Result<(), Refusal> {
+        self.properties.validate()?;
         if self.layer == Some(Layer::CAMERA)
             || self.access.is_some_and(|it| !it.layer().is_private())
         {
@@ -103,7 +112,14 @@ impl ExtrasPatch {
         if let Some(access) = self.access {
             extras.settings.layers.set(access.layer(), matches!(access, Access::Grant(_)));
         }
-        extras.validate()
+        let bytes_before = extras.properties.bytes();
+        extras.properties.apply(&self.properties);
+        extras.validate()?;
+        let allowed = self.max_property_bytes.map(|most| bytes_before.max(most as usize));
+        if allowed.is_some_and(|allowed| extras.properties.bytes() > allowed) {
+            return Err(Refusal::OverLimit);
+        }
+        Ok(())
     }
 
     /// As a [`Patch`](crate::Patch) holds it: not at all, if it sets nothing.

@@ -23,7 +23,7 @@ pub struct Attachment {
 }
 
 /// A root's place, and enough about its group to say from where any of that can be seen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bounds {
     /// Where the root is.
     pub place: Place,

@@ -8,6 +8,7 @@ mod change;
 mod config;
 mod control;
 mod data;
+mod event;
 mod extras;
 #[cfg(test)]
 mod fuzz;
@@ -16,6 +17,7 @@ mod land;
 mod layer;
 mod object;
 mod place;
+mod properties;
 mod rule;
 mod time;
 mod timings;
@@ -27,6 +29,7 @@ pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
 pub use control::{Control, ControlChange, Tenure};
 pub use data::{Blob, Data, MAX_DATA_BYTES};
+pub use event::{Emission, Emitted, EventOrder};
 pub use extras::{Extras, ExtrasPatch};
 pub use group::{
     Attachment, Bounds, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, world_pose,
@@ -35,6 +38,7 @@ pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
 pub use layer::{Access, Layer, Layers, MAX_LAYERS, MAX_REVOCATIONS};
 pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
 pub use place::{Area, Place};
+pub use properties::{MAX_PROPERTIES, MAX_PROPERTY_BYTES, Properties};
 pub use rule::{Sight, Threshold, ThresholdError};
 pub use time::{Moment, Stamp};
 pub use timings::Timings;

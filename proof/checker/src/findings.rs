@@ -26,6 +26,9 @@ pub(crate) struct Findings {
     pub login: Lags,
     pub state_age: Lags,
     pub ack: Lags,
+    pub event_lag: Lags,
+    pub events_heard: u64,
+    pub events_dropped: u64,
     pub timelines: Timelines,
     longest_pause: Option<Pause>,
     pub overload: Worst,
@@ -86,6 +89,9 @@ impl Findings {
         self.login.add(other.login);
         self.state_age.add(other.state_age);
         self.ack.add(other.ack);
+        self.event_lag.add(other.event_lag);
+        self.events_heard += other.events_heard;
+        self.events_dropped += other.events_dropped;
         self.timelines.add(other.timelines);
         self.paused(other.longest_pause);
         self.overload.add(other.overload);
@@ -126,6 +132,9 @@ impl Findings {
             login_ms: self.login.percentiles(),
             state_age_ms: self.state_age.percentiles(),
             ack_ms: self.ack.percentiles(),
+            event_lag_ms: self.event_lag.percentiles(),
+            events_checked: self.events_heard,
+            events_dropped: self.events_dropped,
             longest_pause_ms: self.longest_pause.map_or(0.0, Pause::length_ms),
             longest_pause: self.longest_pause.map(|pause| pause.to_string()),
             overload: self.overload.into_report(),

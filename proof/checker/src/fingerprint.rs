@@ -22,6 +22,18 @@ pub(crate) fn of_parts(pose: &Pose, data_crc: u32) -> u32 {
     crc(words.map(u32::to_le_bytes).as_flattened())
 }
 
+/// What stands for the data's CRC in an object that has `properties`: each a number, a length and a CRC.
+pub(crate) fn with_properties(data_crc: u32, properties: impl Iterator<Item = [u32; 3]>) -> u32 {
+    properties.fold(data_crc, |so_far, [number, length, of_value]| {
+        crc([so_far, number, length, of_value].map(u32::to_le_bytes).as_flattened())
+    })
+}
+
+/// A property's number, length and CRC.
+pub(crate) fn of_property((number, value): (u8, &[u8])) -> [u32; 3] {
+    [number.into(), value.len() as u32, crc(value)]
+}
+
 /// The same with a layer and control, unless the object is public and has none. Who the holder is
 /// counts for nothing, since other viewers aren't told.
 pub(crate) fn with_rights(plain: u32, layer: u32, [is_claimable, is_held]: [bool; 2]) -> u32 {
@@ -33,7 +45,9 @@ pub(crate) fn with_rights(plain: u32, layer: u32, [is_claimable, is_held]: [bool
 }
 
 pub(crate) fn of(object: &Object) -> u32 {
-    let (plain, extras) = (of_parts(&object.pose, crc(&object.data)), object.data.extras());
+    let extras = object.data.extras();
+    let properties = extras.properties.iter().map(of_property);
+    let plain = of_parts(&object.pose, with_properties(crc(&object.data), properties));
     with_rights(
         plain,
         extras.layer.0,

@@ -123,6 +123,7 @@ impl ChangeLog {
             Edit::Login(pose, _) => ("login", Some(pose.rotation)),
             Edit::Update(patch) => ("update", patch.rotation),
             Edit::Delete | Edit::DeleteWithChildren => ("delete", None),
+            Edit::Emit(_) => ("emit", None),
         };
         let data = change.edit.data();
         (self.0.word(verb).number(scheduled.0).number(session).number(sequence))
@@ -132,8 +133,16 @@ impl ChangeLog {
             .optional(rotation.map(|turn| [turn.yaw, turn.pitch, turn.roll]))
             .optional(data.map(|data| [data.len() as u32, fingerprint::crc(data)]))
             .optional(change.expected.map(|version| [version.0]))
-            .rights(&change.edit)
-            .end_line();
+            .rights(&change.edit);
+        for property in change.edit.properties().iter().flat_map(|it| it.iter()) {
+            self.0.word(" property").optional(Some(fingerprint::of_property(property)));
+        }
+        if let Edit::Emit(emission) = &change.edit
+            && let Some(radius_mm) = emission.radius_mm
+        {
+            self.0.word(" radius").number(radius_mm.into());
+        }
+        self.0.end_line();
     }
 
     /// The answer to a change, at the time when it was read.
@@ -172,7 +181,8 @@ impl SightLog {
 
     /// An object came into the set.
     pub fn enter(&mut self, object: &Object) {
-        self.0.word("+").state(object).end_line();
+        let is_avatar = object.data.extras().is_avatar;
+        self.0.word("+").state(object).word(" avatar").number(is_avatar.into()).end_line();
     }
 
     /// An object in the set changed. `object` is its whole new state.
@@ -189,6 +199,17 @@ impl SightLog {
     pub fn settings(&mut self, settings: &ViewSettings) {
         let line = self.0.word("settings").threshold(settings.threshold);
         settings.layers.iter().fold(line, |line, layer| line.number(layer.0.into())).end_line();
+    }
+
+    /// An object emitted `payload`.
+    pub fn heard(&mut self, id: ObjectId, payload: &[u8]) {
+        let line = self.0.word("heard").number(id.0).number(payload.len() as u64);
+        line.number(fingerprint::crc(payload).into()).end_line();
+    }
+
+    /// The frame says that it left out so many events.
+    pub fn dropped(&mut self, count: u32) {
+        self.0.word("dropped").number(count.into()).end_line();
     }
 
     /// Follows a frame's events: when it was read, and the version of the avatar that it names.

@@ -109,6 +109,12 @@ pub struct Report {
     pub state_age_ms: Percentiles,
     /// From a change's scheduled time until its acknowledgement is read.
     pub ack_ms: Percentiles,
+    /// From an event's scheduled time until a witness that is owed it has it.
+    pub event_lag_ms: Percentiles,
+    /// The events that witnesses were sent.
+    pub events_checked: u64,
+    /// Those that witnesses were told had been dropped.
+    pub events_dropped: u64,
     /// The longest time from a fault until every set was exact and every writer answered again.
     pub longest_pause_ms: f64,
     /// Who waited that long, and when.
@@ -161,12 +167,16 @@ impl fmt::Display for Report {
             ("login", self.login_ms),
             ("state age", self.state_age_ms),
             ("ack", self.ack_ms),
+            ("event lag", self.event_lag_ms),
         ] {
             if samples > 0 {
                 writeln!(f, "  {name:13} {p50:8.1} {p99:8.1} {p999:8.1} {max:8.1} {samples:12}")?;
             }
         }
         writeln!(f, "\nGrazing misses: {}", self.grazing_misses)?;
+        if self.events_checked > 0 {
+            writeln!(f, "Events: {} sent, {} dropped", self.events_checked, self.events_dropped)?;
+        }
         if let Some(pause) = &self.longest_pause {
             writeln!(f, "Longest pause after a fault: {:.0} ms ({pause})", self.longest_pause_ms)?;
         }

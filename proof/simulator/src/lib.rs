@@ -67,6 +67,14 @@ impl Scenario {
         }
         let long_pause = verdict.report.as_ref().and_then(|report| report.overload.complaint());
         verdict.complaints.extend(long_pause);
+        let events = verdict.report.iter().flat_map(|report| {
+            [
+                ("events: heard", report.events_checked),
+                ("events: owed", report.event_lag_ms.samples),
+                ("events: dropped", report.events_dropped),
+            ]
+        });
+        verdict.coverage.extend(events);
         let untraced = verdict.report.as_ref().map_or(0, |report| report.untraced_objects);
         verdict.coverage.insert("objects that the checker could not trace", untraced);
         verdict

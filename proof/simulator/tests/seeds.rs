@@ -153,3 +153,23 @@ fn keeping_a_brought_object_by_the_worlds_threshold_is_caught() {
     let promises = [Promise::Leaked, Promise::Diverged];
     check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::KeepBroughtByWorldThreshold, &promises);
 }
+
+#[test]
+fn an_event_from_a_hidden_layer_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::IgnoreLayersOfEvents, &[Promise::WrongState]);
+}
+
+#[test]
+fn repeating_events_in_a_new_view_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::RepeatEvents, &[Promise::Order]);
+}
+
+#[test]
+fn skipping_events_between_two_views_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::SkipEvents, &[Promise::Late]);
+}
+
+#[test]
+fn keeping_cleared_properties_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::KeepClearedProperties, &[Promise::WrongState]);
+}

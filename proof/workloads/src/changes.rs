@@ -4,7 +4,7 @@ use std::f64::consts::TAU;
 
 use meridian_world::{Change, Data, Edit, ObjectId, Patch, Place, Pose, Rotation};
 
-use crate::{Key, Kind, Step, Track};
+use crate::{Action, Key, Kind, Step, Track};
 
 const SPAWN_DATA_BYTES: u16 = 24;
 
@@ -17,7 +17,7 @@ pub struct Timed {
     pub change: Change,
 }
 
-/// One track's changes, in strictly rising order of time. Made by [`Track::changes`].
+/// One track's changes, in order of time. Made by [`Track::changes`].
 #[derive(Clone, Debug)]
 pub struct Changes {
     track: Track,
@@ -28,6 +28,7 @@ pub struct Changes {
     rotation: Rotation,
     count: u32,
     done: u32,
+    actions_done: u32,
 }
 
 impl Track {
@@ -43,6 +44,7 @@ impl Track {
             rotation: Rotation::default(),
             count: 0,
             done: 0,
+            actions_done: 0,
         };
         changes.seek();
         changes
@@ -53,7 +55,19 @@ impl Changes {
     /// When the next change is due, if there is one.
     #[inline]
     pub fn next_ms(&self) -> Option<u32> {
+        self.due_action().map(|action| action.t_ms).or(self.next_move_ms())
+    }
+
+    #[inline]
+    fn next_move_ms(&self) -> Option<u32> {
         (self.done < self.count).then(|| self.next_of(self.from.t_ms, self.to.t_ms))
+    }
+
+    /// The next action, if it comes before the next move.
+    #[inline]
+    fn due_action(&self) -> Option<Action> {
+        let action = *self.track.actions.get(self.actions_done as usize)?;
+        self.next_move_ms().is_none_or(|t_ms| action.t_ms < t_ms).then_some(action)
     }
 
     /// Goes on to the first leg that still has a change to give.
@@ -103,7 +117,15 @@ impl Iterator for Changes {
 
     #[inline]
     fn next(&mut self) -> Option<Timed> {
-        let t_ms = self.next_ms()?;
+        if let Some(Action { t_ms, act }) = self.due_action() {
+            self.actions_done += 1;
+            let (id, salt) = (self.track.id, t_ms ^ self.actions_done.reverse_bits());
+            return Some(Timed {
+                t_ms,
+                change: Change { id, edit: act.edit(id, salt), expected: None },
+            });
+        }
+        let t_ms = self.next_move_ms()?;
         let (id, pose) = (self.track.id, self.next_pose());
         let edit = match (self.to.step, self.track.kind) {
             (Step::Spawn, Kind::Avatar) => Edit::Login(pose, data(id, 0, SPAWN_DATA_BYTES)),
@@ -140,7 +162,7 @@ fn facing(before: Rotation, from: Place, to: Place) -> Rotation {
 }
 
 /// Bytes that differ from id to id and don't compress: a SplitMix64 stream.
-fn data(id: ObjectId, salt: u32, bytes: u16) -> Data {
+pub(crate) fn data(id: ObjectId, salt: u32, bytes: u16) -> Data {
     let seed = id.0 ^ u64::from(salt) << 32;
     let words = (1..).map(|n: u64| {
         let word = seed.wrapping_add(n.wrapping_mul(0x9E37_79B9_7F4A_7C15));
@@ -162,7 +184,7 @@ mod tests {
     fn play(keys: &[(Step, u32, u32)]) -> Vec<(u32, Edit)> {
         let key = |&(step, t_ms, x)| Key { step, t_ms, place: Place::new(x, 0, 0), size_mm: 5 };
         let keys = keys.iter().map(key).collect();
-        let track = Track { id: ObjectId(1), kind: Kind::Object, keys };
+        let track = Track { id: ObjectId(1), kind: Kind::Object, keys, actions: [].into() };
         track.changes().map(|timed| (timed.t_ms, timed.change.edit)).collect()
     }
 

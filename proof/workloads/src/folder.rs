@@ -1,5 +1,6 @@
-//! A script as a folder of two files. docs/scripts.md gives the format.
+//! A script as a folder of two or three files. docs/scripts.md gives the format.
 
+mod actions;
 #[cfg(test)]
 mod fuzz;
 
@@ -18,6 +19,7 @@ use crate::{Key, Kind, Script, Step, Track};
 
 const WORLD_FILE: &str = "world.toml";
 const MOVES_FILE: &str = "moves.csv";
+const ACTIONS_FILE: &str = "actions.csv";
 const HEADER: &str = "id,kind,step,t_ms,x,y,z,size,hz";
 
 /// Why a script could not be read or written.
@@ -52,6 +54,7 @@ impl Script {
         let file = folder.join(MOVES_FILE);
         let moves = BufReader::new(File::open(&file).map_err(ScriptError::io(&file))?);
         script.tracks = read_moves(&file, moves, &script.world.land)?;
+        actions::read(&folder.join(ACTIONS_FILE), &mut script.tracks)?;
         Ok(script)
     }
 
@@ -71,7 +74,9 @@ impl Script {
         let [world_file, moves_file] = [WORLD_FILE, MOVES_FILE].map(|name| folder.join(name));
         fs::create_dir_all(folder).map_err(ScriptError::io(folder))?;
         fs::write(&world_file, text).map_err(ScriptError::io(&world_file))?;
-        write_moves(&moves_file, &self.tracks).map_err(ScriptError::io(&moves_file))
+        write_moves(&moves_file, &self.tracks).map_err(ScriptError::io(&moves_file))?;
+        let actions_file = folder.join(ACTIONS_FILE);
+        actions::write(&actions_file, &self.tracks).map_err(ScriptError::io(&actions_file))
     }
 }
 
@@ -124,7 +129,12 @@ fn read_moves(file: &Path, moves: impl BufRead, land: &Land) -> Result<Vec<Track
 
 fn take_track(rows: &mut Vec<Row>) -> Option<Track> {
     let &Row { id, kind, .. } = rows.first()?;
-    Some(Track { id, kind, keys: rows.drain(..).map(|row| row.key).collect() })
+    Some(Track {
+        id,
+        kind,
+        keys: rows.drain(..).map(|row| row.key).collect(),
+        actions: Default::default(),
+    })
 }
 
 /// One line of the moves file.
@@ -182,7 +192,7 @@ impl Row {
     }
 }
 
-fn number<T>(name: &str, text: &str, legal: RangeInclusive<T>) -> Result<T, String>
+pub(crate) fn number<T>(name: &str, text: &str, legal: RangeInclusive<T>) -> Result<T, String>
 where
     T: std::str::FromStr + PartialOrd + std::fmt::Display,
 {
@@ -200,7 +210,7 @@ fn is_expressible(track: &Track) -> bool {
 fn write_moves(file: &Path, tracks: &[Track]) -> io::Result<()> {
     let mut out = BufWriter::new(File::create(file)?);
     writeln!(out, "{HEADER}")?;
-    for Track { id, kind, keys } in tracks {
+    for Track { id, kind, keys, .. } in tracks {
         let kind = if *kind == Kind::Avatar { "avatar" } else { "object" };
         for Key { step, t_ms, place: Place { x, y, z }, size_mm } in keys.iter() {
             let (step, hz) = match *step {

@@ -4,6 +4,7 @@
 //! (docs/workloads.md), and a [`Schedule`] turns it into changes in order of time. Nothing here
 //! knows how a change reaches a server.
 
+mod actions;
 mod builtin;
 mod changes;
 mod folder;
@@ -13,6 +14,7 @@ mod script;
 mod statistics;
 mod terms;
 
+pub use actions::{Act, Action};
 pub use builtin::{Recipe, RecipeError, Workload};
 pub use changes::{Changes, Timed};
 pub use folder::ScriptError;

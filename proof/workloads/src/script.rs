@@ -5,6 +5,8 @@ use std::sync::Arc;
 use meridian_world::{Edit, ObjectId, Place, World};
 use serde::{Deserialize, Serialize};
 
+use crate::Action;
+
 /// Everything that happens in one run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Script {
@@ -27,6 +29,8 @@ pub struct Track {
     pub kind: Kind,
     /// In strictly rising order of time. The first is not a glide.
     pub keys: Arc<[Key]>,
+    /// What else it does, in order of time.
+    pub actions: Arc<[Action]>,
 }
 
 /// Who plays a track.

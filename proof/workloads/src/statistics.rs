@@ -87,6 +87,7 @@ impl Script {
                     Edit::Create(pose, _) | Edit::Login(pose, _) => Some(pose),
                     Edit::Update(patch) => pose.map(|pose| patch.applied_to(pose)),
                     Edit::Delete | Edit::DeleteWithChildren => None,
+                    Edit::Emit(_) => pose,
                 };
                 changes_in_last_s += u32::from(*instant_ms - timed.t_ms < 1000);
                 if timed.t_ms > self.warmup_ms {

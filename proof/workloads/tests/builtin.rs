@@ -62,7 +62,7 @@ fn check_legal(script: &Script) {
         let is_in_turn = match timed.change.edit {
             Edit::Create(..) => alive.insert(id),
             Edit::Login(..) => alive.replace(id).is_none() || script.world.name == "churn",
-            Edit::Update(_) => alive.contains(&id),
+            Edit::Update(_) | Edit::Emit(_) => alive.contains(&id),
             Edit::Delete | Edit::DeleteWithChildren => alive.remove(&id),
         };
         assert!(is_in_turn && timed.change.validate(&script.world.land).is_ok(), "{timed:?}");

@@ -2,11 +2,11 @@
 // read what was left of them as some other, legal, number.
 
 import { type Refusal, RefusedError } from "./errors.js";
-import { type Change, MAX_DATA_BYTES } from "./world.js";
+import { type Change, MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES } from "./world.js";
 
 /** `change` in whole numbers. Throws the server's own refusal for what the wire can't carry. */
 export function normalised(change: Change): Change {
-  const { id, place, sizeMm, rotation, data, expectedVersion } = change;
+  const { id, place, sizeMm, rotation, data, expectedVersion, properties = {}, radiusMm } = change;
   const refuse = (refusal: Refusal): never => {
     throw new RefusedError(refusal, `object ${id}`);
   };
@@ -18,8 +18,13 @@ export function normalised(change: Change): Change {
   if (!isWhole(id)) refuse("BAD_ID");
   if (data && data.length > MAX_DATA_BYTES) refuse("DATA_TOO_LONG");
   if (expectedVersion !== undefined && !isWhole(expectedVersion)) refuse("WRONG_VERSION");
+  const isProperty = (key: string) => /^\d+$/.test(key) && Number(key) < MAX_PROPERTIES;
+  if (!Object.keys(properties).every(isProperty)) refuse("BAD_PROPERTY");
+  const bytes = Object.values(properties).reduce((sum, value) => sum + (value?.length ?? 0), 0);
+  if (bytes > MAX_PROPERTY_BYTES) refuse("PROPERTIES_TOO_LONG");
   return {
     ...change,
+    radiusMm: radiusMm === undefined ? undefined : length(radiusMm, "BAD_SIZE"),
     place: place && { x: coordinate(place.x), y: coordinate(place.y), z: coordinate(place.z) },
     sizeMm: sizeMm === undefined ? undefined : length(sizeMm, "BAD_SIZE"),
     rotation: rotation && {

@@ -11,6 +11,7 @@ import type {
   NewObject,
   Patch,
   Place,
+  Reach,
   Rotation,
   Scan,
   World,
@@ -90,6 +91,11 @@ export class Client {
    */
   async moveLatest(id: number, place: Place, rotation?: Rotation): Promise<number | undefined> {
     return this.#moves.push(normalised({ verb: "update", id, place, rotation }));
+  }
+
+  /** Sends up to 1,024 bytes to those who see the object. Resolves to the version that it was at. */
+  emit(id: number, payload: Uint8Array, options?: Reach & Condition): Promise<number> {
+    return this.#write({ ...options, verb: "emit", id, data: payload });
   }
 
   /** Deletes an object. */

@@ -1,17 +1,22 @@
-/** What each refusal means, in the order of their codes, which count from 1. */
+/** Each refusal's code, and what it means. */
 const REFUSALS = {
-  BAD_ID: "ids are whole numbers from 1 to 2^53 - 1",
-  OFF_LAND: "the place is off the land, or higher than 4,096 m",
-  BAD_SIZE: "sizes run from 1 mm to 500 m",
-  DATA_TOO_LONG: "an object carries at most 1,024 bytes of data",
-  UNKNOWN_ID: "no object has this id; create it first",
-  DUPLICATE_ID: "an object already has this id; choose another, or change that one",
-  WRONG_VERSION: "the object is not at the expected version; read it and try again",
-  SUPERSEDED: "a newer login has taken this avatar over",
-  UNAVAILABLE: "the object's region has no majority of its replicas; try again once they are back",
-  FORBIDDEN: "this login may not do that",
-  OVER_LIMIT: "the change is beyond a limit that the operator has set for players",
-  FORGOTTEN: "the retry is too old to recognise, and may have taken effect; read the object",
+  BAD_ID: [1, "ids are whole numbers from 1 to 2^53 - 1"],
+  OFF_LAND: [2, "the place is off the land, or higher than 4,096 m"],
+  BAD_SIZE: [3, "sizes run from 1 mm to 500 m"],
+  DATA_TOO_LONG: [4, "an object or an event carries at most 1,024 bytes of data"],
+  UNKNOWN_ID: [5, "no object has this id; create it first"],
+  DUPLICATE_ID: [6, "an object already has this id; choose another, or change that one"],
+  WRONG_VERSION: [7, "the object is not at the expected version; read it and try again"],
+  SUPERSEDED: [8, "a newer login has taken this avatar over"],
+  UNAVAILABLE: [
+    9,
+    "the object's region has no majority of its replicas; try again once they are back",
+  ],
+  FORBIDDEN: [10, "this login may not do that"],
+  OVER_LIMIT: [11, "the change is beyond a limit that the operator has set for players"],
+  FORGOTTEN: [12, "the retry is too old to recognise, and may have taken effect; read the object"],
+  BAD_PROPERTY: [23, "properties are numbered from 0 to 63"],
+  PROPERTIES_TOO_LONG: [24, "an object's properties come to at most 4,096 bytes; clear some first"],
 } as const;
 
 const CLOSE_REASONS = {
@@ -36,7 +41,7 @@ export type Refusal = keyof typeof REFUSALS;
 export type CloseReason = (typeof CLOSE_REASONS)[keyof typeof CLOSE_REASONS] | "UNSPECIFIED";
 
 export function refusalOf(code: number): Refusal {
-  const refusal = Object.keys(REFUSALS)[code - 1];
+  const refusal = Object.entries(REFUSALS).find(([, [its]]) => its === code)?.[0];
   if (refusal === undefined) throw new MalformedError(`a refusal has the unknown code ${code}`);
   return refusal as Refusal;
 }
@@ -56,7 +61,7 @@ export class RefusedError extends MeridianError {
     readonly refusal: Refusal,
     subject: string,
   ) {
-    super(`${subject}: ${REFUSALS[refusal]}`);
+    super(`${subject}: ${REFUSALS[refusal][1]}`);
   }
 }
 

@@ -20,6 +20,7 @@ export type {
   Patch,
   Place,
   Pose,
+  Reach,
   Rotation,
   Scan,
   World,

@@ -167,7 +167,17 @@ function readScanned(message: Reader): Answer<Scan> {
 function readObject(message: Reader): WorldObject {
   const place = { x: 0, y: 0, z: 0 };
   const rotation = { yaw: 0, pitch: 0, roll: 0 };
-  const object = { id: 0, version: 0, place, sizeMm: 0, rotation, data: NO_BYTES };
+  const properties = new Map<number, Uint8Array>();
+  const object = {
+    id: 0,
+    version: 0,
+    place,
+    sizeMm: 0,
+    rotation,
+    data: NO_BYTES,
+    isAvatar: false,
+    properties,
+  };
   message.fields({
     1: (field) => (object.id = field.varint()),
     2: (field) => (object.version = field.varint()),
@@ -185,6 +195,15 @@ function readObject(message: Reader): WorldObject {
         3: (field) => (rotation.roll = field.varint()),
       }),
     6: (field) => (object.data = field.bytes()),
+    8: (field) => (object.isAvatar = field.varint() !== 0),
+    11: (field) => {
+      let [number, value] = [0, NO_BYTES];
+      field.fields({
+        1: (field) => (number = field.varint()),
+        2: (field) => (value = field.bytes()),
+      });
+      properties.set(number, value);
+    },
   });
   return object;
 }

@@ -39,9 +39,9 @@ export class Reader {
     throw new MalformedError("a varint is over ten bytes long");
   }
 
-  /** A length, and that many bytes. They are copied, so that the message can be freed. */
-  bytes(): Uint8Array {
-    return this.#take(this.varint()).slice();
+  /** So many bytes, or else a length and that many. They are copied, so the message can be freed. */
+  bytes(length = this.varint()): Uint8Array {
+    return this.#take(length).slice();
   }
 
   string(): string {

@@ -3,7 +3,10 @@
 import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
-const VERBS = { update: 0, create: 1, login: 2, delete: 3 };
+const VERBS = { update: 0, create: 1, login: 2, delete: 3, emit: 10 };
+const [EXTRAS, EVENTS] = [0x01, 0x20];
+/** The optional parts of the protocol that this SDK understands. */
+export const FEATURES = EXTRAS | EVENTS;
 const utf8 = new TextEncoder();
 
 /** Encoded bytes. Messages are small, so plain arrays are quick enough. */
@@ -15,6 +18,7 @@ export interface Hello {
   avatar: number;
   near: Place | undefined;
   transfer: Uint8Array | undefined;
+  features: number;
 }
 
 export interface Watch {
@@ -37,6 +41,7 @@ export function hello(it: Hello): Encoded {
     ...number(4, it.avatar),
     ...(it.near ? triple(5, it.near.x, it.near.y, it.near.z) : []),
     ...bytes(6, it.transfer ?? []),
+    ...number(7, it.features),
   ]);
 }
 
@@ -58,6 +63,10 @@ export function change(sequence: number, it: Change): Encoded {
     ...(rotation ? triple(6, rotation.yaw, rotation.pitch, rotation.roll) : []),
     ...(data ? message(7, data) : []),
     ...optional(8, expectedVersion),
+    ...Object.entries(it.properties ?? {}).flatMap(([which, value]) =>
+      message(11, [...number(1, Number(which)), ...bytes(2, value ?? [])]),
+    ),
+    ...optional(25, it.radiusMm),
   ]);
 }
 
@@ -99,7 +108,7 @@ function varint(value: number): Encoded {
 
 /** A number whose presence matters, even when it is 0. */
 function optional(field: number, value: number | undefined): Encoded {
-  return value === undefined ? [] : [field << 3, ...varint(value)];
+  return value === undefined ? [] : [...varint(field << 3), ...varint(value)];
 }
 
 function number(field: number, value: number): Encoded {
@@ -108,7 +117,7 @@ function number(field: number, value: number): Encoded {
 
 /** A field with a length, which is sent even when it is empty. */
 function message(field: number, content: Encoded | Uint8Array): Encoded {
-  return [(field << 3) | 2, ...varint(content.length), ...content];
+  return [...varint((field << 3) | 2), ...varint(content.length), ...content];
 }
 
 function bytes(field: number, content: Encoded | Uint8Array): Encoded {

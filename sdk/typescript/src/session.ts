@@ -36,6 +36,8 @@ export class Session {
     enter: (object) => this.listeners.tell("enter", object),
     update: (object, previous) => this.listeners.tell("update", object, previous),
     leave: (object) => this.listeners.tell("leave", object),
+    event: (id, payload) => this.listeners.tell("event", id, payload),
+    dropped: (count) => this.listeners.tell("dropped", count),
   });
   readonly changes = new Outbox<number>();
   readonly queries = new Outbox<WorldObject | Scan>();
@@ -146,7 +148,16 @@ export class Session {
     this.changes.timestamp = timestamp;
     const [token, ticket] = [this.#token, (this.#ticket ??= greeting.ticket)];
     const { avatar, near } = this;
-    connection.send(requests.hello({ token, ticket, avatar, near, transfer: this.#transfer?.key }));
+    connection.send(
+      requests.hello({
+        token,
+        ticket,
+        avatar,
+        near,
+        transfer: this.#transfer?.key,
+        features: requests.FEATURES,
+      }),
+    );
     if (this.#transfer) return this.#transfer.connect(connection, token);
     if (avatar) connection.send(requests.watch({ floor: this.#floor, held: this.set.renumber() }));
     this.#switchTo(connection);

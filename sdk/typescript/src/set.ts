@@ -1,13 +1,18 @@
 // Applies frames to the objects that a client holds. docs/frames.md is the layout.
 
 import { MalformedError } from "./errors.js";
+import { applied, type Data, readData, readProperties } from "./extras.js";
 import type { Reader } from "./reader.js";
-import type { WorldObject } from "./world.js";
+import { MAX_DATA_BYTES, type WorldObject } from "./world.js";
 
 // An update's first byte: its form, and the fields that it carries.
 const FORM = 0x03;
 const [STEP, STRIDE, WIDE] = [1, 2, 3];
 const [Z, YAW, TILT, SIZE, DATA] = [0x04, 0x08, 0x10, 0x20, 0x40];
+// In place of that byte, this says that changed properties come before it.
+const PROPERTIES_PREFIX = 0x83;
+// The kinds of extension.
+const EVENTS = 7;
 // How much of an object a rebind carries.
 const [NOTHING, STATE_AND_DATA] = [0, 2];
 
@@ -19,6 +24,10 @@ export interface SetEvents {
   update(object: WorldObject, previous: WorldObject): void;
   /** An object left the view, or was deleted. This is the last that was seen of it. */
   leave(object: WorldObject): void;
+  /** An object emitted these bytes. It is in the set, unless it left in this very frame. */
+  event(id: number, payload: Uint8Array): void;
+  /** So many events were left out, the farthest first, to keep to the budget. */
+  dropped(count: number): void;
 }
 
 interface Member {
@@ -50,7 +59,7 @@ export class ObjectSet {
     section(() => this.#rebind(frame));
     section(() => this.#enter(frame));
     section(() => this.#update(frame));
-    while (!frame.isDone) skipExtension(frame);
+    while (!frame.isDone) this.#extension(frame.varint(), frame.nested());
     return avatarVersion;
   }
 
@@ -75,8 +84,8 @@ export class ObjectSet {
     const member = take(this.#byPosition, head >>> 2);
     this.#bind(frame.varint(), member);
     if (carry === NOTHING) return;
-    const { id, version, data } = member.object;
-    const sent = readState(frame, id, carry === STATE_AND_DATA ? undefined : data);
+    const { id, version } = member.object;
+    const sent = readState(frame, id, carry === STATE_AND_DATA ? undefined : member.object);
     member.namedVersion = sent.version;
     if (sent.version !== version) this.#replace(member, sent);
   }
@@ -91,11 +100,13 @@ export class ObjectSet {
   }
 
   #update(frame: Reader): void {
-    const flags = frame.u8();
+    let flags = frame.u8();
+    const changed = flags === PROPERTIES_PREFIX ? readProperties(frame) : undefined;
+    if (changed) flags = frame.u8();
     const form = flags & FORM;
     const name = form === WIDE ? frame.varint() : ((frame.u24() << 8) | flags) >>> 6;
     const member = find(this.#byHandle, form === WIDE ? name : name >>> 6);
-    let { id, version, sizeMm, rotation, data } = member.object;
+    let { version, sizeMm, rotation } = member.object;
     let { x, y, z } = member.object.place;
     if (form === WIDE) {
       [version, x, y] = [frame.varint(), frame.varint(), frame.varint()];
@@ -113,8 +124,22 @@ export class ObjectSet {
     if (flags & YAW) rotation = { ...rotation, yaw: frame.u16() };
     if (flags & TILT) rotation = { ...rotation, pitch: frame.u16(), roll: frame.u16() };
     if (flags & SIZE) sizeMm = frame.u24();
-    if (form === WIDE && flags & DATA) data = frame.bytes();
-    this.#replace(member, { id, version, place: { x, y, z }, sizeMm, rotation, data });
+    const data = form === WIDE && flags & DATA ? readData(frame) : undefined;
+    const object = { ...member.object, ...data, version, place: { x, y, z }, sizeMm, rotation };
+    if (changed) object.properties = applied(object.properties, changed);
+    this.#replace(member, object);
+  }
+
+  /** Any other kind is from a later release. */
+  #extension(kind: number, body: Reader): void {
+    if (kind !== EVENTS) return;
+    const dropped = body.varint();
+    while (!body.isDone) {
+      const [id, payload] = [body.varint(), body.bytes()];
+      if (payload.length > MAX_DATA_BYTES) throw new MalformedError("an event is too long");
+      this.#events.event(id, payload);
+    }
+    if (dropped > 0) this.#events.dropped(dropped);
   }
 
   #bind(handle: number, member: Member): void {
@@ -131,21 +156,15 @@ export class ObjectSet {
 }
 
 /** Reads a state, and then its data unless `keptData` is given. */
-function readState(frame: Reader, id: number, keptData?: Uint8Array): WorldObject {
-  return {
+function readState(frame: Reader, id: number, keptData?: Data): WorldObject {
+  const state = {
     id,
     version: frame.varint(),
     place: { x: frame.varint(), y: frame.varint(), z: frame.varint() },
     sizeMm: frame.varint(),
     rotation: { yaw: frame.u16(), pitch: frame.u16(), roll: frame.u16() },
-    data: keptData ?? frame.bytes(),
   };
-}
-
-/** An extension is a kind, a length and that many bytes. No kind is defined yet. */
-function skipExtension(frame: Reader): void {
-  frame.varint();
-  frame.nested();
+  return { ...(keptData ?? readData(frame)), ...state };
 }
 
 function find(members: Map<number, Member>, name: number): Member {

@@ -26,6 +26,10 @@ export interface WorldObject extends Pose {
   readonly version: number;
   /** Up to 1,024 bytes that mean something only to the game. */
   readonly data: Uint8Array;
+  /** Whether a client has logged in as it. */
+  readonly isAvatar: boolean;
+  /** Its values by number, from 0 to 63. None is empty. */
+  readonly properties: ReadonlyMap<number, Uint8Array>;
 }
 
 /** What is fixed when a world is created. */
@@ -43,6 +47,8 @@ export interface World {
 /** The fields that an update sets. Fractions are rounded to whole numbers. */
 export interface Patch extends Partial<Pose> {
   readonly data?: Uint8Array;
+  /** The properties to set, by number. `null` or an empty value clears one. The rest are kept. */
+  readonly properties?: { readonly [number: number]: Uint8Array | null };
 }
 
 /** A new object or avatar. Ids are chosen by clients, from 1 to 2^53 - 1. */
@@ -57,9 +63,15 @@ export interface Condition {
   readonly expectedVersion?: number;
 }
 
+/** Who gets an event, among those who see its object. */
+export interface Reach {
+  /** Only those no farther than this. */
+  readonly radiusMm?: number;
+}
+
 /** One request to alter one object. */
-export interface Change extends Patch, Condition {
-  readonly verb: "update" | "create" | "login" | "delete";
+export interface Change extends Patch, Condition, Reach {
+  readonly verb: "update" | "create" | "login" | "delete" | "emit";
   readonly id: number;
 }
 
@@ -75,6 +87,9 @@ export interface Scan {
 }
 
 export const MAX_DATA_BYTES = 1024;
+export const MAX_PROPERTIES = 64;
+export const MAX_PROPERTY_BYTES = 4096;
+export const NO_PROPERTIES: WorldObject["properties"] = new Map();
 const MAX_HEIGHT_MM = 4_096_000;
 
 /** Whether an object may be at `place`. */

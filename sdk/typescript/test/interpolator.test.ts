@@ -6,7 +6,14 @@ import { Interpolator, type WorldObject } from "../src/index.js";
 
 function walker(x: number, yaw = 0): WorldObject {
   const pose = { place: { x, y: 0, z: 0 }, sizeMm: 1800, rotation: { yaw, pitch: 0, roll: 0 } };
-  return { id: 1, version: 1, ...pose, data: new Uint8Array() };
+  return {
+    id: 1,
+    version: 1,
+    ...pose,
+    data: new Uint8Array(),
+    isAvatar: true,
+    properties: new Map(),
+  };
 }
 
 /** An interpolator that has been shown these states of one object, at these times. */

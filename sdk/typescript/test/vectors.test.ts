@@ -24,9 +24,14 @@ const hex = (data: Uint8Array | number[]) => Buffer.from(data).toString("hex");
 const unhex = (text: string) => new Reader(bytes(...Buffer.from(text, "hex")));
 const vector = (name: string) => MESSAGES.find((it) => it.startsWith(`${name} `))!.split(" ")[1]!;
 
-function describe({ id, version, place, sizeMm, rotation, data }: WorldObject): string {
+function describe(object: WorldObject): string {
+  const { id, version, place, sizeMm, rotation, data } = object;
   const triple = (numbers: object) => `(${Object.values(numbers).join(" ")})`;
-  return `${id} v${version} ${triple(place)} ${sizeMm} ${triple(rotation)} [${hex(data)}]`;
+  return [
+    `${id} v${version} ${triple(place)} ${sizeMm} ${triple(rotation)} [${hex(data)}]`,
+    ...(object.isAvatar ? ["avatar"] : []),
+    ...[...object.properties].map(([number, value]) => `${number}=[${hex(value)}]`),
+  ].join(" ");
 }
 
 test("frames do what the vectors say", () => {
@@ -36,6 +41,8 @@ test("frames do what the vectors say", () => {
       enter: (object) => played.push(`  enter ${describe(object)}`),
       update: (object) => played.push(`  update ${describe(object)}`),
       leave: ({ id }) => played.push(`  leave ${id}`),
+      event: (id, payload) => played.push(`  event ${id} [${hex(payload)}]`),
+      dropped: (count) => played.push(`  dropped ${count}`),
     });
   let set = empty();
   for (const line of FRAMES.filter((line) => !line.startsWith(" "))) {
@@ -66,6 +73,7 @@ test("requests are encoded as the vectors say", () => {
     ticket: bytes(1, 2),
     avatar: Number.MAX_SAFE_INTEGER,
     near: POSE.place,
+    features: 0,
   };
   const encoded = {
     hello: requests.hello({ ...hello, transfer: undefined }),
@@ -76,6 +84,14 @@ test("requests are encoded as the vectors say", () => {
         { id: 1, version: 200 },
         { id: 2 ** 40, version: 1 },
       ],
+    }),
+    submit_properties_and_events: requests.submit(0, {
+      changes: [
+        requests.change(1, { verb: "update", id: 7, properties: { 0: null, 63: bytes(1) } }),
+        requests.change(2, { verb: "emit", id: 7, data: bytes(5), radiusMm: 0 }),
+      ],
+      timestamp: undefined,
+      isResent: false,
     }),
     first_watch: requests.watch({ floor: bytes(), held: [] }),
     submit: requests.submit(8, {
@@ -99,7 +115,25 @@ test("notices are decoded as the vectors say", () => {
   const greeting = { ...nothing, greeting: { ticket: bytes(1, 2) }, timestamp: bytes(3, 4) };
   assert.deepEqual(readNotice(unhex(vector("greeting"))), greeting);
 
-  const object = { id: 7, version: 2, ...POSE, data: bytes(5) };
+  const object = {
+    id: 7,
+    version: 2,
+    ...POSE,
+    data: bytes(5),
+    isAvatar: false,
+    properties: new Map(),
+  };
+  const avatar = {
+    ...object,
+    isAvatar: true,
+    properties: new Map([
+      [0, bytes(1)],
+      [63, bytes(2, 3)],
+    ]),
+  };
+  assert.deepEqual(readNotice(unhex(vector("reading_with_properties"))).readings, [
+    { number: 1, outcome: avatar },
+  ]);
   const land = { columns: 4, rows: 2, regionSideMm: 256_000 };
   const world = { name: "town", ...land, threshold: "0.02", avatarGraceMs: 30_000 };
   assert.deepEqual(readNotice(unhex(vector("everything"))), {

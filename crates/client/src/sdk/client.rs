@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use meridian_protocol::frame::Set;
 use meridian_world::{
-    Change, Edit, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Refusal, RegionId,
-    Rotation, Version, World,
+    Change, Edit, Emission, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Properties,
+    Refusal, RegionId, Rotation, Version, World,
 };
 use tokio::sync::oneshot;
 
@@ -63,7 +63,11 @@ impl Client {
         let is_too_long = change.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES);
         let submit = |State { session, moves, .. }: &mut State| {
             moves.release(change.id, session);
-            if is_too_long { Err(Refusal::DataTooLong.into()) } else { session.submit(change) }
+            if is_too_long {
+                return Err(Refusal::DataTooLong.into());
+            }
+            change.edit.properties().map_or(Ok(()), Properties::validate)?;
+            session.submit(change)
         };
         let asked = self.ask(submit, |state| &mut state.writes);
         answer(Arc::clone(&self.shared), asked)
@@ -112,6 +116,29 @@ impl Client {
         let ((caller, answer), shared) = (oneshot::channel(), Arc::clone(&self.shared));
         shared.act(|state| state.moves.push(id, patch, caller, &mut state.session));
         async move { shared.answer(answer).await }
+    }
+
+    /// Sets some of an object's properties, and clears those of them whose value is empty.
+    pub fn set_properties(
+        &self,
+        id: ObjectId,
+        values: &[(u8, &[u8])],
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.update(id, Patch::of_properties(values.iter().copied()))
+    }
+
+    /// Sends `payload` to those who see the object, and are within the radius if there is one.
+    /// It resolves to the version that the object was at.
+    pub fn emit(
+        &self,
+        id: ObjectId,
+        payload: &[u8],
+        radius_mm: Option<u32>,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.edit(
+            id,
+            Edit::Emit(Emission { payload: payload.into(), radius_mm, tenure: None }.into()),
+        )
     }
 
     /// Deletes an object.

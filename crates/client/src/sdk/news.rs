@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use meridian_protocol::frame;
-use meridian_world::{Object, ObjectId, ViewSettings};
+use meridian_world::{Blob, Object, ObjectId, ViewSettings};
 use tokio::sync::mpsc;
 
 use crate::{Error, Status};
@@ -22,6 +22,10 @@ pub enum News {
     Leave(ObjectId),
     /// The viewer has another threshold, or other layers. The news just before this came of that.
     Settings(ViewSettings),
+    /// An object in view emitted these bytes.
+    Emitted(ObjectId, Blob),
+    /// So many events were left out, the farthest first, to keep to the budget.
+    Dropped(u32),
     /// Something changed about the service.
     Status(Status),
 }
@@ -33,6 +37,8 @@ impl From<frame::Event<'_>> for News {
             frame::Event::Update(object) => Self::Update(object.clone()),
             frame::Event::Leave(id) => Self::Leave(id),
             frame::Event::Settings(settings) => Self::Settings(settings.clone()),
+            frame::Event::Emitted(id, payload) => Self::Emitted(id, payload.into()),
+            frame::Event::Dropped(count) => Self::Dropped(count),
         }
     }
 }

@@ -26,7 +26,7 @@ impl wire::Change {
                 }
             }
             _ => match edit.extras_patch() {
-                None => self,
+                None => Self { control: edit.control().map(Into::into), ..self },
                 Some(patch) => Self {
                     layer: patch.layer.map(|layer| layer.0),
                     threshold: patch.threshold.map(text),
@@ -52,6 +52,15 @@ impl wire::Change {
             control: self.control.map(TryInto::try_into).transpose()?,
             ..ExtrasPatch::default()
         })
+    }
+
+    /// The control under which it is made, if it is an event.
+    pub(crate) fn tenure(&self) -> Result<Option<Tenure>, Malformed> {
+        match self.control.map(ControlChange::try_from).transpose()? {
+            None => Ok(None),
+            Some(ControlChange::Use(tenure)) => Ok(Some(tenure)),
+            Some(_) => Err("an event may use control, but not change it".into()),
+        }
     }
 
     /// Sets the same in the `extras` of the object that it makes.

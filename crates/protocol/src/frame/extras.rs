@@ -3,16 +3,20 @@
 use meridian_world::{Control, Data, Extras, Layer, MAX_DATA_BYTES, ObjectId, Version};
 use prost::encoding::encode_varint;
 
-use super::bytes::{Problem, Reader};
+use super::{
+    bytes::{Problem, Reader},
+    properties,
+};
 
 /// The mask is above the length, in the same number.
 const LENGTH_BITS: u32 = 11;
 
 const AVATAR: u32 = 1;
 const PARENT: u32 = 2;
+const PROPERTIES: u32 = 4;
 const LAYER: u32 = 8;
 const CONTROL: u32 = 16;
-const KNOWN: u32 = AVATAR | PARENT | LAYER | CONTROL;
+const KNOWN: u32 = AVATAR | PARENT | PROPERTIES | LAYER | CONTROL;
 
 // The flags that an item of control starts with.
 const IS_CLAIMABLE: u32 = 1;
@@ -33,6 +37,7 @@ impl<'a> Outgoing<'a> {
         let extras = data.extras();
         let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
         let optional = bit(AVATAR, extras.is_avatar)
+            | bit(PROPERTIES, !extras.properties.is_empty())
             | bit(LAYER, extras.layer != Layer::PUBLIC)
             | bit(CONTROL, extras.control != Control::NONE);
         // No client can place an object without knowing its parent.
@@ -59,6 +64,9 @@ impl<'a> Outgoing<'a> {
 fn append_items(extras: &Extras, (mask, viewer): (u32, ObjectId), frame: &mut Vec<u8>) {
     if let Some(parent) = extras.parent.filter(|_| mask & PARENT != 0) {
         encode_varint(parent.0, frame);
+    }
+    if mask & PROPERTIES != 0 {
+        properties::append(extras.properties.iter(), frame);
     }
     if mask & LAYER != 0 {
         encode_varint(extras.layer.0.into(), frame);
@@ -97,6 +105,9 @@ impl<'a> Incoming<'a> {
         let mut extras = Extras::NONE;
         extras.is_avatar = mask & AVATAR != 0;
         extras.parent = (mask & PARENT != 0).then(|| reader.varint().map(ObjectId)).transpose()?;
+        if mask & PROPERTIES != 0 {
+            extras.properties.apply(&properties::read(reader)?);
+        }
         if mask & LAYER != 0 {
             extras.layer = Layer(reader.varint32()?);
         }

@@ -4,8 +4,10 @@
 //! [`Set`], or to a [`Skimmer`] if it only needs to know which objects it holds.
 
 mod bytes;
+mod events;
 mod extras;
 mod members;
+mod properties;
 mod set;
 mod settings;
 mod skimmer;
@@ -14,6 +16,7 @@ mod tests;
 mod update;
 mod writer;
 
+pub use events::{append_events, event_bytes};
 pub use set::{Event, Set};
 pub use skimmer::{Skimmed, Skimmer};
 pub use update::{Drift, Record};

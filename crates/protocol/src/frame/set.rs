@@ -7,6 +7,7 @@ use meridian_world::{Data, HashMap, Land, Object, ObjectId, Pose, Version, ViewS
 use super::{
     Handle,
     bytes::{Problem, Reader, read_place},
+    events,
     members::{Brought, Move, NO_SUCH_HANDLE, list_parents, read_moves},
     settings, update,
 };
@@ -23,6 +24,10 @@ pub enum Event<'a> {
     Leave(ObjectId),
     /// The frame was made with another threshold or other layers than the one before.
     Settings(&'a ViewSettings),
+    /// An object emitted these bytes. It is in the set, unless it left in this very frame.
+    Emitted(ObjectId, &'a [u8]),
+    /// So many more events were left out, the farthest first, to keep to the budget.
+    Dropped(u32),
 }
 
 /// The objects that a viewer has been sent. It outlives connections.
@@ -69,9 +74,11 @@ impl Set {
         }
         let mut named = std::mem::take(&mut self.is_view_new).then_some(ViewSettings::NONE);
         while !reader.0.is_empty() {
-            // A later release may define other kinds.
-            if let (settings::KIND, content) = reader.extension()? {
-                named = Some(settings::decode(content)?);
+            match reader.extension()? {
+                (settings::KIND, content) => named = Some(settings::decode(content)?),
+                (events::KIND, content) => events::read(Reader(content), &mut on_event)?,
+                // A later release may define other kinds.
+                _ => {}
             }
         }
         if let Some(settings) = named.filter(|it| *it != self.settings) {

@@ -9,6 +9,7 @@ use super::{
     Handle,
     bytes::{Pack, Problem, Reader, Short, read_place, written_place},
     extras::Incoming,
+    properties,
 };
 
 // A record's first byte: its form, and the fields that it carries.
@@ -177,7 +178,11 @@ pub(super) fn unpack<'a>(
     reader: &mut Reader,
     find: impl FnOnce(Handle) -> Option<&'a mut Object>,
 ) -> Result<&'a Object, Problem> {
-    let flags = reader.u8()?;
+    let (mut flags, mut changed) = (reader.u8()?, None);
+    if flags == properties::PREFIX {
+        changed = Some(properties::read(reader)?);
+        flags = reader.u8()?;
+    }
     let form = flags & FORM;
     let find = |handle| find(handle).ok_or("an update names a handle that is not in the set");
     let object;
@@ -201,6 +206,9 @@ pub(super) fn unpack<'a>(
     }
     if form == WIDE && flags & DATA != 0 {
         object.data = Incoming::read(reader)?.into();
+    }
+    if let Some(changed) = changed {
+        object.data.edit_extras(|extras| extras.properties.apply(&changed));
     }
     Ok(object)
 }

@@ -8,7 +8,7 @@ use super::{
     bytes::{Pack, Packer},
     extras::Outgoing,
     members::RESTATEMENT,
-    settings, update,
+    properties, settings, update,
 };
 use crate::Features;
 
@@ -164,6 +164,15 @@ impl<'a> Writer<'a> {
         self.varint(kind.into());
         self.varint(content.len() as u64);
         self.out.extend_from_slice(content);
+    }
+
+    /// Has the next update carry these properties of its object, and clear those that it lacks.
+    pub fn properties(&mut self, object: &Object, numbers: impl Iterator<Item = u8> + Clone) {
+        if self.has_extras {
+            let held = &object.data.extras().properties;
+            self.out.push(properties::PREFIX);
+            properties::append(numbers.map(|number| (number, held.get(number))), self.out);
+        }
     }
 
     #[inline]

@@ -362,6 +362,7 @@ impl Region {
         let mut group = self.take_group(root);
         for (id, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
+            record.events.trim(self.stamp);
             self.note_departure(*id, record, target);
         }
         self.outbox.post(target, Handoff::Group { group, departed: self.stamp, visit });

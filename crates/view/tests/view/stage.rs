@@ -42,6 +42,9 @@ pub struct Client {
     pub written: Written,
     pub entered: Vec<u64>,
     pub left: Vec<u64>,
+    /// All the events that it has been sent, and how many were dropped.
+    pub heard: Vec<(u64, Vec<u8>)>,
+    pub dropped: u32,
 }
 
 /// So many metres east of the middle of the land.
@@ -151,7 +154,17 @@ impl Stage {
         let viewer =
             self.view.add_viewer(ObjectId(avatar), &HeldSet::claimed(floor, set.renumber()));
         let (reached, written) = Default::default();
-        Client { viewer, set, floor, reached, written, entered: Vec::new(), left: Vec::new() }
+        Client {
+            viewer,
+            set,
+            floor,
+            reached,
+            written,
+            entered: Vec::new(),
+            left: Vec::new(),
+            heard: Vec::new(),
+            dropped: 0,
+        }
     }
 
     /// What this view hands on when it ends.
@@ -188,7 +201,7 @@ impl Stage {
     /// Checks what holds for every frame: all that it sends is current, in view and in order, each
     /// leave has a cause, and the digest is that of the set.
     fn read(&self, client: &mut Client, frame: &[u8], digest: u64) {
-        let Client { viewer, set, floor, reached, entered, left, .. } = client;
+        let Client { viewer, set, floor, reached, entered, left, heard, dropped, .. } = client;
         let avatar = &self.live[&viewer.avatar().0].1;
         let applied = set.apply(frame, |event| match event {
             Event::Settings(_) => {}
@@ -197,6 +210,8 @@ impl Stage {
                 *reached = self.least_after_leave(id.0, *reached, avatar.pose.place);
                 left.push(id.0);
             }
+            Event::Emitted(id, payload) => heard.push((id.0, payload.to_vec())),
+            Event::Dropped(count) => *dropped += count,
             Event::Enter(object) | Event::Update(object) => {
                 assert_eq!(object, &self.live[&object.id.0].1);
                 assert!(self.world.threshold.is_visible(&object.pose, avatar.pose.place));

@@ -164,7 +164,7 @@ impl History {
                 Content::Live(State::default().after(change, before + 1))
             }
             (Verb::Update, Content::Live(state)) => Content::Live(state.after(change, before + 1)),
-            (Verb::Update, _) => {
+            _ => {
                 self.suspects.push(change.clone());
                 Content::Unknown
             }

@@ -78,6 +78,7 @@ impl Player {
                 Edit::Create(pose, _) | Edit::Login(pose, _) => Some(pose),
                 Edit::Update(patch) => pose.map(|pose| patch.applied_to(pose)),
                 Edit::Delete | Edit::DeleteWithChildren => None,
+                Edit::Emit(_) => *pose,
             };
             changed.push(key);
         }

@@ -89,6 +89,7 @@ fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<
             (object.version, object.pose) = (version, patch.applied_to(object.pose));
             patch.apply_to_data(&mut object.data).ok()?;
         }
+        Edit::Emit(_) => {}
         Edit::Delete | Edit::DeleteWithChildren => drop(truth.remove(&id)),
     }
     truth.get(&id)

@@ -53,6 +53,8 @@ impl Eyes for Set {
                 Event::Update(object) => log.update(object),
                 Event::Leave(id) => log.leave(id),
                 Event::Settings(settings) => log.settings(settings),
+                Event::Emitted(id, payload) => log.heard(id, payload),
+                Event::Dropped(count) => log.dropped(count),
             }
         });
         match &applied {

@@ -1,9 +1,9 @@
 //! Was each of an object's changes answered, in order, and refused only for a true reason?
 
-use meridian_world::Refusal;
+use meridian_world::{MAX_PROPERTY_BYTES, Refusal};
 
 use super::{
-    Presence, Track,
+    Presence, State, Track,
     chain::bounded,
     guess::flaws,
     ledger::{Answer, Quits, Submission, Verb},
@@ -31,6 +31,10 @@ pub(super) fn check(
     findings.changes += changes.len() as u64;
     for (change, bounds) in bounded(changes) {
         let complaint = match change.answer {
+            Answer::Accepted(version) if change.verb == Verb::Emit => {
+                judge.measure(change, 0, findings);
+                judge.emission(change, version, bounds)
+            }
             Answer::Accepted(version) => {
                 judge.measure(change, version, findings);
                 let before = bounds[0];
@@ -120,6 +124,22 @@ impl Judge<'_> {
         }
     }
 
+    /// An event is emitted at a version that the object had between its writer's other changes.
+    fn emission(
+        &self,
+        change: &Submission,
+        version: u64,
+        bounds: [u64; 2],
+    ) -> Option<(Promise, String)> {
+        let is_met = self.versions_met(change, bounds).any(|met| met == version)
+            && !self.track.possible(version).is_empty()
+            && change.expected.is_none_or(|expected| expected == version);
+        let is_legal = flaws(self.track.id, change, self.terms).next().is_none();
+        let is_fair = is_legal && (is_met || version >= self.track.untraced_from);
+        (!is_fair)
+            .then(|| (Promise::Replayed, format!("can't have been emitted at version {version}")))
+    }
+
     fn refusal(
         &self,
         change: &Submission,
@@ -149,10 +169,18 @@ impl Judge<'_> {
                 change.expected.is_some_and(|expected| may_be(&|version, _| version != expected))
             }
             Refusal::Superseded => self.may_be_superseded(change),
+            Refusal::PropertiesTooLong => {
+                let added = change.more().properties.bytes();
+                let overflows =
+                    |state: &State| usize::from(state.property_bytes) + added > MAX_PROPERTY_BYTES;
+                added > MAX_PROPERTY_BYTES
+                    || may_be(&|version, _| self.track.possible(version).iter().any(overflows))
+            }
             Refusal::BadId
             | Refusal::OffLand
             | Refusal::BadSize
             | Refusal::DataTooLong
+            | Refusal::BadProperty
             | Refusal::BadThreshold => {
                 flaws(self.track.id, change, self.terms).any(|flaw| flaw == refusal)
             }

@@ -4,6 +4,7 @@ use meridian_world::{HashSet, ObjectId};
 
 use super::{
     End, Presence, State, Track, Truth,
+    events::Events,
     guess::{Guess, flaws},
     ledger::{Quits, Submission, Verb},
     skips::Skips,
@@ -35,6 +36,7 @@ pub(super) fn trace(
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
     let mut track = Track::new(id, skips);
+    track.events = Events::among(changes);
     if track.skips.is_in_doubt {
         findings.untraced_objects += 1;
         track.untraced_from = 1;
@@ -56,7 +58,7 @@ pub(super) fn trace(
         findings,
     };
     // Each change makes at most one version, and each login or term of control at most one more by expiring.
-    let most = 2 * changes.len() as u64;
+    let most = 2 * changes.iter().filter(|change| change.verb != Verb::Emit).count() as u64;
 
     let mut accepted: Vec<_> = changes.iter().filter_map(|c| Some((c.version()?, c))).collect();
     accepted.sort_by_key(|(version, _)| *version);
@@ -190,7 +192,7 @@ impl Chain<'_> {
                 self.track.answered_logins.push((version + 1, change.answered));
             }
             Verb::Delete => _ = self.track.deletions.insert(version + 1),
-            Verb::Create | Verb::Update => {}
+            Verb::Create | Verb::Update | Verb::Emit => {}
         }
     }
 

@@ -8,6 +8,7 @@ use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose,
 use super::{
     Presence, State,
     ledger::{Submission, Verb, Writer},
+    properties::Properties,
     rights::{Rights, SettingsTable, Tenure},
 };
 use crate::{Terms, distance::Allowance, fingerprint, spans::Time};
@@ -17,6 +18,7 @@ pub(super) struct Guess {
     /// The pose and the data's CRC, unless it is deleted or not yet made.
     body: Option<(Pose, u32)>,
     rights: Rights,
+    properties: Properties,
     /// The session that logged it in, if it is an avatar.
     pub player: Option<Writer>,
     /// When the change that led here was scheduled.
@@ -37,7 +39,9 @@ impl Guess {
         let fits = match change.verb {
             Verb::Create => self.body.is_none(),
             Verb::Login => self.body.is_none() || self.player.is_some(),
-            Verb::Update | Verb::Delete => self.body.is_some() || change.is_lone_access(),
+            Verb::Update | Verb::Delete | Verb::Emit => {
+                self.body.is_some() && !self.overflows(change) || change.is_lone_access()
+            }
         };
         let is_avatar = match change.verb {
             Verb::Create => false,
@@ -54,6 +58,16 @@ impl Guess {
             && !self.progress.iter().any(is_past)
     }
 
+    /// Whether an update would leave the properties too long.
+    fn overflows(&self, change: &Submission) -> bool {
+        let changes = &change.more().properties;
+        !changes.0.is_empty() && {
+            let mut properties = self.properties.clone();
+            properties.apply(changes);
+            properties.is_too_long()
+        }
+    }
+
     /// Has `change` make `version`.
     pub fn apply(&mut self, change: &Submission, version: u64, settings: &mut SettingsTable) {
         let is_present =
@@ -63,6 +77,10 @@ impl Guess {
             (version, change.scheduled),
             settings,
         );
+        if change.verb != Verb::Update {
+            self.properties = Properties::default();
+        }
+        self.properties.apply(&change.more().properties);
         let (old, old_crc) = self.body.filter(|_| change.verb == Verb::Update).unwrap_or_default();
         let pose = Pose {
             place: change.place.unwrap_or(old.place),
@@ -73,7 +91,7 @@ impl Guess {
         self.body = is_present.then_some((pose, data_crc));
         self.player = match change.verb {
             Verb::Login => Some(change.writer),
-            Verb::Update => self.player,
+            Verb::Update | Verb::Emit => self.player,
             Verb::Create | Verb::Delete => None,
         };
         (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
@@ -115,6 +133,7 @@ impl Guess {
         };
         let Rights { layer, tenure, settings, .. } = self.rights;
         let control = [tenure.is_claimable, tenure.holder.is_some()];
+        let data_crc = fingerprint::with_properties(*data_crc, self.properties.0.iter().copied());
         State {
             from: self.scheduled,
             layer,
@@ -122,11 +141,13 @@ impl Guess {
             place: pose.place,
             size_mm: pose.size_mm,
             fingerprint: fingerprint::with_rights(
-                fingerprint::of_parts(pose, *data_crc),
+                fingerprint::of_parts(pose, data_crc),
                 layer,
                 control,
             ),
             presence: Presence::Present,
+            is_avatar: self.player.is_some(),
+            property_bytes: self.properties.bytes() as u16,
         }
     }
 }
@@ -148,6 +169,7 @@ pub(super) fn flaws(
         (change.data.is_some_and(|[len, _]| len as usize > MAX_DATA_BYTES), Refusal::DataTooLong),
     ]
     .into_iter()
+    .chain(change.more().properties.flaws())
     .filter_map(|(is_so, flaw)| is_so.then_some(flaw))
     .chain(change.rights.as_ref().and_then(|it| it.flaw(change.verb, &terms.rule)))
 }

@@ -1,6 +1,6 @@
 //! The writers' logs, read and sorted by object.
 
-use std::fmt;
+use std::{fmt, sync::LazyLock};
 
 use meridian_world::{HashMap, ObjectId, Place, Refusal, Rotation};
 use rayon::prelude::*;
@@ -9,7 +9,7 @@ use serde::{
     de::value::{self, StrDeserializer},
 };
 
-use super::rights::Asked;
+use super::{properties::Properties, rights::Asked};
 use crate::{
     HistoryError,
     distance::{Allowance, RoundTrip},
@@ -31,6 +31,7 @@ pub(super) enum Verb {
     Login,
     Update,
     Delete,
+    Emit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,20 @@ pub(super) enum Answer {
     Refused(Refusal),
     /// It was answered twice, and differently.
     Contradictory,
+}
+
+impl Answer {
+    /// Whether it leaves open if the change took effect.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::None | Self::Contradictory | Self::Refused(Refusal::Forgotten))
+    }
+}
+
+/// What a change says of properties and events. Most say nothing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct More {
+    pub properties: Properties,
+    pub radius_mm: Option<u32>,
 }
 
 /// One change, and what became of it.
@@ -58,14 +73,21 @@ pub(super) struct Submission {
     pub data: Option<[u32; 2]>,
     pub expected: Option<u64>,
     pub rights: Option<Box<Asked>>,
+    more: Option<Box<More>>,
     pub answer: Answer,
     pub answered: Time,
 }
 
 impl Submission {
+    pub fn more(&self) -> &More {
+        static NONE: LazyLock<More> = LazyLock::new(More::default);
+        self.more.as_deref().unwrap_or(&NONE)
+    }
+
+    /// The version that it made.
     pub fn version(&self) -> Option<u64> {
         match self.answer {
-            Answer::Accepted(version) => Some(version),
+            Answer::Accepted(version) if self.verb != Verb::Emit => Some(version),
             _ => None,
         }
     }
@@ -74,19 +96,16 @@ impl Submission {
     pub fn is_lone_access(&self) -> bool {
         let is_empty =
             (self.place, self.size_mm, self.rotation, self.data) == (None, None, None, None);
-        is_empty && self.rights.as_ref().is_some_and(|it| it.has_access())
+        is_empty && self.more.is_none() && self.rights.as_ref().is_some_and(|it| it.has_access())
     }
 
     pub fn has_control(&self) -> bool {
         self.rights.as_ref().is_some_and(|it| it.has_control())
     }
 
-    /// Whether its writer never learned if it took effect.
+    /// Whether its writer never learned if it made a version.
     pub fn is_open(&self) -> bool {
-        matches!(
-            self.answer,
-            Answer::None | Answer::Contradictory | Answer::Refused(Refusal::Forgotten)
-        )
+        self.answer.is_open() && self.verb != Verb::Emit
     }
 }
 
@@ -185,6 +204,7 @@ impl Reader {
             b"create" => Verb::Create,
             b"login" => Verb::Login,
             b"delete" => Verb::Delete,
+            b"emit" => Verb::Emit,
             b"ok" => {
                 return self.answer(writer, line.number()?, at, Answer::Accepted(line.number()?));
             }
@@ -220,7 +240,7 @@ impl Reader {
         let slot = self.ledger.slot(id);
         let changes = &mut self.ledger.objects[slot].1;
         session.submissions.push(Some((slot as u32, changes.len() as u32)));
-        changes.push(Submission {
+        let change = changes.push_mut(Submission {
             writer,
             sequence,
             scheduled: at,
@@ -232,10 +252,12 @@ impl Reader {
             rotation: line.optional()?.map(|[yaw, pitch, roll]| Rotation { yaw, pitch, roll }),
             data: line.optional()?,
             expected: line.optional()?.map(|[version]| version),
-            rights: read_rights(line)?,
+            rights: None,
+            more: None,
             answer: Answer::None,
             answered: NEVER,
         });
+        (change.rights, change.more) = read_ending(line)?;
         Ok(())
     }
 
@@ -269,14 +291,23 @@ impl Reader {
     }
 }
 
-/// The words and values at the end of a change's line.
-fn read_rights(line: &mut Line) -> Result<Option<Box<Asked>>, Problem> {
-    let mut rights: Option<Box<Asked>> = None;
+/// The words at the end of a change's line.
+type Ending = (Option<Box<Asked>>, Option<Box<More>>);
+
+fn read_ending(line: &mut Line) -> Result<Ending, Problem> {
+    let (mut rights, mut more) = Ending::default();
     while !line.is_empty() {
-        let is_known = rights.get_or_insert_default().read(line.word(), line)?;
-        is_known.then_some(()).ok_or("a change ends in a word that is not known")?;
+        match line.word() {
+            b"property" => {
+                let property = [line.number()?, line.number()?, line.number()?];
+                more.get_or_insert_default().properties.0.push(property);
+            }
+            b"radius" => more.get_or_insert_default().radius_mm = Some(line.number()?),
+            word if rights.get_or_insert_default().read(word, line)? => {}
+            _ => return Err("a change ends in a word that is not known"),
+        }
     }
-    Ok(rights)
+    Ok((rights, more))
 }
 
 fn refusal(word: &[u8]) -> Result<Answer, Problem> {

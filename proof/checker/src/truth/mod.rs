@@ -2,8 +2,10 @@
 
 mod answers;
 mod chain;
+mod events;
 mod guess;
 mod ledger;
+mod properties;
 mod recovered;
 mod rights;
 mod skips;
@@ -22,6 +24,7 @@ use crate::{
     findings::Findings,
     spans::{NEVER, time},
 };
+pub(crate) use events::Emitted;
 pub use recovered::check_recovered;
 pub(crate) use rights::Settings;
 pub(crate) use track::{End, Presence, Start, State, Track};

@@ -8,6 +8,7 @@ use std::{
 use meridian_world::{Land, ObjectId, Place, RegionId};
 
 use super::{
+    events::Events,
     rights::{SettingsTable, Tenure},
     skips::Skips,
 };
@@ -40,6 +41,9 @@ pub(crate) struct State {
     pub settings: u32,
     pub fingerprint: u32,
     pub presence: Presence,
+    pub is_avatar: bool,
+    /// The length of all its properties.
+    pub property_bytes: u16,
 }
 
 impl State {
@@ -52,6 +56,8 @@ impl State {
             settings: 0,
             fingerprint: 0,
             presence,
+            is_avatar: false,
+            property_bytes: 0,
         }
     }
 
@@ -129,6 +135,7 @@ pub(crate) struct Track {
     /// Nothing is known from this version on.
     pub untraced_from: u64,
     pub end: End,
+    pub events: Events,
     /// By version, if any writer was far away. Otherwise each state's own time serves for both.
     starts: Vec<Start>,
     whole: Bounds,
@@ -150,6 +157,7 @@ impl Track {
             tenures: Vec::new(),
             untraced_from: u64::MAX,
             end: End::Unknown,
+            events: Events::default(),
             starts: Vec::new(),
             whole: Bounds::EMPTY,
             legs: Vec::new(),

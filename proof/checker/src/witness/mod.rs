@@ -2,6 +2,7 @@
 
 mod crowd;
 mod freshness;
+mod hearing;
 mod membership;
 mod pair;
 mod sights;
@@ -106,6 +107,8 @@ impl Witness<'_> {
             certain.push(known.map(|(span, _)| span).collect::<Spans>());
         }
         self.record_arrivals(arrivals, findings);
+
+        self.check_events(&pairs, findings);
 
         let crowd = census.finish(&pairs, !self.terms.overloads.is_empty());
         findings.crowded_witnesses += u64::from(!crowd.crowded.is_empty());

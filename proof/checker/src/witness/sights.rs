@@ -2,6 +2,7 @@
 
 use meridian_world::{HashMap, ObjectId};
 
+use super::hearing::{EventFrame, Hearing};
 use crate::{
     HistoryError, Promise, Terms,
     distance::RoundTrip,
@@ -21,6 +22,7 @@ pub(super) struct Sights<'a> {
     pub stopped_at: Option<Time>,
     /// When it asked for each budget.
     pub budgets: Vec<(Time, u32)>,
+    pub hearing: Hearing<'a>,
     seen: HashMap<ObjectId, Seen<'a>>,
 }
 
@@ -36,6 +38,11 @@ pub(super) struct Seen<'a> {
 impl Seen<'_> {
     pub fn held(&self) -> Option<u64> {
         self.events.last().and_then(|(_, version)| version.map(u64::from))
+    }
+
+    /// Whether it is in the set, or has only left in the frame that was read `at`.
+    fn is_held_in_frame(&self, at: Time) -> bool {
+        self.events.last().is_some_and(|&(then, version)| version.is_some() || then == at)
     }
 
     /// When it was in the set. Leaving and entering in one frame is a flicker, and leaves a gap.
@@ -66,6 +73,8 @@ impl<'a> Sights<'a> {
         let mut reader = Reader {
             sights,
             events: Vec::new(),
+            heard: Vec::new(),
+            dropped: 0,
             avatar_version: 0,
             settings: Settings::default(),
             truth,
@@ -92,12 +101,15 @@ enum Event {
 struct Sent {
     version: u64,
     fingerprint: u32,
+    is_avatar: Option<bool>,
 }
 
 struct Reader<'a, 'f> {
     sights: Sights<'a>,
     /// Those of the frame that is being read.
     events: Vec<(ObjectId, Event)>,
+    heard: Vec<(ObjectId, [u32; 2])>,
+    dropped: u32,
     avatar_version: u64,
     /// What its frames last said that they were made with.
     settings: Settings,
@@ -109,12 +121,18 @@ struct Reader<'a, 'f> {
 impl Reader<'_, '_> {
     fn take(&mut self, word: &[u8], line: &mut Line) -> Result<(), Problem> {
         let sent = |line: &mut Line| -> Result<Sent, Problem> {
-            Ok(Sent { version: line.number()?, fingerprint: line.number()? })
+            let (version, fingerprint) = (line.number()?, line.number()?);
+            let is_avatar = (line.word() == b"avatar").then(|| line.word() == b"1");
+            Ok(Sent { version, fingerprint, is_avatar })
         };
         match word {
             b"=" => self.events.push((ObjectId(line.number()?), Event::Update(sent(line)?))),
             b"+" => self.events.push((ObjectId(line.number()?), Event::Enter(sent(line)?))),
             b"-" => self.events.push((ObjectId(line.number()?), Event::Leave)),
+            b"heard" => {
+                self.heard.push((ObjectId(line.number()?), [line.number()?, line.number()?]))
+            }
+            b"dropped" => self.dropped = line.number()?,
             b"frame" => self.frame(line.time()?, line.number()?),
             b"settings" => {
                 self.settings = Settings { threshold: line.threshold()?, ..Settings::default() };
@@ -128,6 +146,7 @@ impl Reader<'_, '_> {
                     || format!("viewer {avatar} got a malformed frame: {}", line.remark());
                 self.findings.broke(Promise::Stream, at, describe);
                 self.events.clear();
+                self.heard.clear();
             }
             b"watch" => {
                 (self.sights.login_at, self.sights.avatar) =
@@ -187,6 +206,23 @@ impl Reader<'_, '_> {
                 frame.broke(Promise::WrongState, id, "was sent, but nobody made it".to_owned());
             }
         }
+        if self.heard.is_empty() && self.dropped == 0 {
+            return;
+        }
+        let mut events = EventFrame::new(at, eyes, std::mem::take(&mut self.dropped));
+        let terms = (viewer, eyes, &self.terms.rule, self.terms.run.clock_error_us as Time);
+        frame.findings.events_heard += self.heard.len() as u64;
+        for (id, payload) in self.heard.drain(..) {
+            let seen = self.sights.seen.get(&id).filter(|seen| seen.is_held_in_frame(at));
+            let verdict = match seen {
+                Some(seen) => self.sights.hearing.take(&mut events, terms, (seen.track, payload)),
+                None => Err((Promise::Stream, "outside the set")),
+            };
+            if let Err((promise, what)) = verdict {
+                frame.broke(promise, id, format!("brought an event {what}: {payload:?}"));
+            }
+        }
+        self.sights.hearing.end_frame(events);
     }
 }
 
@@ -292,10 +328,12 @@ impl Frame<'_> {
         }
     }
 
-    fn check_state(&mut self, track: &Track, Sent { version, fingerprint }: Sent) {
+    fn check_state(&mut self, track: &Track, Sent { version, fingerprint, is_avatar }: Sent) {
         let possible = track.possible(version);
         // Several unanswered changes may each have given this very state.
-        let alike = possible.iter().filter(|state| state.fingerprint == fingerprint);
+        let alike = possible.iter().filter(|state| {
+            state.fingerprint == fingerprint && is_avatar.is_none_or(|it| it == state.is_avatar)
+        });
         let Some(state) = alike.min_by_key(|state| state.from) else {
             let twin = track.states.iter().position(|state| state.fingerprint == fingerprint);
             let what = match (track.states.get(version as usize), twin) {

@@ -109,7 +109,8 @@ impl Story {
         let versions = self.versions.entry(id).or_default();
         let (id, version) = (ObjectId(id), Version(versions.len() as u64 + 1));
         let object = match edit.clone() {
-            Edit::Create(pose, data) | Edit::Login(pose, data) => {
+            Edit::Create(pose, mut data) | Edit::Login(pose, mut data) => {
+                data.edit_extras(|extras| extras.is_avatar = matches!(edit, Edit::Login(..)));
                 Some(Object { id, version, pose, data })
             }
             Edit::Update(patch) => versions.last().unwrap().1.clone().map(|mut old| {
@@ -117,6 +118,7 @@ impl Story {
                 Object { version, pose: patch.applied_to(old.pose), ..old }
             }),
             Edit::Delete | Edit::DeleteWithChildren => None,
+            Edit::Emit(_) => return Version(versions.len() as u64),
         };
         versions.push((at_ms, object));
         version

@@ -3,6 +3,7 @@
 //! It doesn't depend on how the servers behave, so a seed that once failed asks the same of every
 //! later version.
 
+mod chatter;
 pub(crate) mod faults;
 pub(crate) mod overload;
 pub(crate) mod rights;
@@ -89,6 +90,14 @@ pub enum Bug {
     ShowCameras,
     /// What a viewer brings from its last view is judged by the world's threshold, and not its own.
     KeepBroughtByWorldThreshold,
+    /// A new view sends events that the last one has sent.
+    RepeatEvents,
+    /// A new view passes over the events that came before it opened.
+    SkipEvents,
+    /// An update doesn't say which properties were cleared.
+    KeepClearedProperties,
+    /// An event is sent whichever layer its object was on when it emitted it.
+    IgnoreLayersOfEvents,
 }
 
 impl Scenario {
@@ -150,6 +159,7 @@ impl Scenario {
         if seed >= FIRST_SEED_WITH_FEATURES {
             let Self { world, roles, luck, .. } = &mut scenario;
             rights::add(&mut Dice::new(*luck ^ 1), world, OPENING..quiet, roles);
+            chatter::add(&mut Dice::new(*luck ^ 2), world, roles);
         }
         scenario
     }

@@ -179,6 +179,8 @@ impl Simulation<'_> {
                         Sight::Update(object) => sights.update(object),
                         Sight::Leave(id) => sights.leave(id),
                         Sight::Settings(settings) => sights.settings(settings),
+                        Sight::Emitted(id, payload) => sights.heard(id, payload),
+                        Sight::Dropped(count) => sights.dropped(count),
                     })?;
                     sights.frame(now, version);
                     Ok(())

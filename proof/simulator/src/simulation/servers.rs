@@ -315,6 +315,12 @@ fn plant(bug: crate::Bug, settings: &mut Settings) {
         crate::Bug::KeepBroughtByWorldThreshold => {
             settings.view.bug = Some(ViewBug::KeepBroughtByWorldThreshold)
         }
+        crate::Bug::RepeatEvents => settings.view.bug = Some(ViewBug::RepeatEvents),
+        crate::Bug::SkipEvents => settings.view.bug = Some(ViewBug::SkipEvents),
+        crate::Bug::KeepClearedProperties => {
+            settings.view.bug = Some(ViewBug::KeepClearedProperties)
+        }
+        crate::Bug::IgnoreLayersOfEvents => settings.view.bug = Some(ViewBug::IgnoreLayersOfEvents),
         crate::Bug::DropFloor => settings.bug = Some(OfNode::DropFloor),
     }
 }

@@ -3,6 +3,7 @@
 use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM};
 
 use super::{
+    chatter,
     city::{citizen, prop, standing},
     path::{Body, Gait, MAX_PHASE_MS, Path},
     site::{Fence, Site},
@@ -29,6 +30,7 @@ pub fn add(site: &mut Site) {
             add_one(site);
         }
     }
+    chatter::add_mischief(site);
 }
 
 /// An avatar with many short sessions. Each logs out, or is taken over while it is still moving.

@@ -2,6 +2,7 @@
 //!
 //! Inside this module lengths are metres, as floats. They become millimetres as keys are made.
 
+mod chatter;
 mod churn;
 mod city;
 mod crowd;
@@ -79,6 +80,9 @@ pub struct Recipe {
     /// The avatars in a concert or crowd, whatever the scale [default: 20,000 times the scale]
     #[arg(long, value_name = "N")]
     pub fans: Option<u32>,
+    /// How many avatars each chat once a second. In a concert or crowd they are fans.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub chatters: u32,
 }
 
 /// What is wrong with a recipe.
@@ -89,7 +93,7 @@ pub struct RecipeError(&'static str);
 impl Recipe {
     /// The workload at full size, with seed 1.
     pub fn new(workload: Workload) -> Self {
-        Self { workload, side: None, scale: 1.0, seed: 1, seconds: None, fans: None }
+        Self { workload, side: None, scale: 1.0, seed: 1, seconds: None, fans: None, chatters: 0 }
     }
 
     /// Makes the script.
@@ -147,5 +151,6 @@ impl Recipe {
             Workload::CrowdSpot => crowd::add_spot(site, fans),
             Workload::CrowdSeveral => crowd::add_several(site, fans),
         }
+        chatter::add_chat(site, self.chatters);
     }
 }

@@ -11,7 +11,7 @@ use rand::{
 use rand_distr::StandardNormal;
 
 use super::{REGION_M, path::Path};
-use crate::{Kind, Track};
+use crate::{Action, Kind, Track};
 
 /// A point on the ground, in metres.
 pub type Spot = [f64; 2];
@@ -72,13 +72,29 @@ impl Site {
     /// Adds a track with a new id.
     pub fn add(&mut self, kind: Kind, path: Path) {
         let id = ObjectId(self.tracks.last().map_or(1, |last| last.id.0 + 1));
-        self.tracks.push(Track { id, kind, keys: path.into_keys() });
+        self.tracks.push(Track { id, kind, keys: path.into_keys(), actions: Default::default() });
     }
 
     /// Adds another track with the id of the last.
     pub fn add_again(&mut self, kind: Kind, path: Path) {
         let id = self.tracks.last().expect("a first track was added").id;
-        self.tracks.push(Track { id, kind, keys: path.into_keys() });
+        self.tracks.push(Track { id, kind, keys: path.into_keys(), actions: Default::default() });
+    }
+
+    /// The positions of the tracks so far that are `wanted`.
+    pub fn tracks_where(&self, wanted: impl Fn(&Track) -> bool) -> Vec<usize> {
+        (0..self.tracks.len()).filter(|&at| wanted(&self.tracks[at])).collect()
+    }
+
+    pub fn track(&self, position: usize) -> &Track {
+        &self.tracks[position]
+    }
+
+    /// Gives the track at this position more to do.
+    pub fn add_actions(&mut self, position: usize, more: Vec<Action>) {
+        let mut actions = [&self.tracks[position].actions[..], &more].concat();
+        actions.sort_by_key(|action| action.t_ms);
+        self.tracks[position].actions = actions.into();
     }
 
     pub fn into_tracks(self) -> Vec<Track> {

@@ -1,0 +1,91 @@
+//! The events that have lately reached the mirror, each once and in its object's order.
+
+use std::collections::VecDeque;
+
+use meridian_world::{Emitted, EventOrder, HashMap, ObjectId, Stamp};
+
+use crate::Step;
+
+/// Beyond either of these, the oldest events go early.
+const MAX_EVENTS: usize = 1 << 16;
+const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Logged {
+    pub id: ObjectId,
+    pub event: Emitted,
+    /// The step in which it came.
+    pub came: Step,
+    /// It came by way of a handoff or a snapshot, so it is older than that.
+    pub is_repeat: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct EventLog {
+    events: VecDeque<Logged>,
+    /// How many events have been forgotten, which is the number of the first that is kept.
+    first: u64,
+    payload_bytes: usize,
+    /// The newest event of each object that has any here.
+    newest: HashMap<ObjectId, EventOrder>,
+    /// No forgotten event had a higher stamp. One that comes at or below this may be a copy.
+    forgotten: Stamp,
+}
+
+impl EventLog {
+    /// Keeps an event, unless it, or a later one of its object, may have come before.
+    pub fn push(&mut self, logged: Logged) {
+        let order = logged.event.order;
+        if order.stamp <= self.forgotten || self.newest.get(&logged.id) >= Some(&order) {
+            return;
+        }
+        self.newest.insert(logged.id, order);
+        self.payload_bytes += logged.event.payload.len();
+        self.events.push_back(logged);
+        while self.events.len() > MAX_EVENTS || self.payload_bytes > MAX_PAYLOAD_BYTES {
+            self.forget_oldest();
+        }
+    }
+
+    pub fn forget_before(&mut self, step: Step) {
+        while self.events.front().is_some_and(|oldest| oldest.came < step) {
+            self.forget_oldest();
+        }
+    }
+
+    fn forget_oldest(&mut self) {
+        let Some(Logged { id, event, .. }) = self.events.pop_front() else { return };
+        self.first += 1;
+        self.payload_bytes -= event.payload.len();
+        self.forgotten = self.forgotten.max(event.order.stamp);
+        if self.newest.get(&id) == Some(&event.order) {
+            self.newest.remove(&id);
+        }
+    }
+
+    pub fn forgotten(&self) -> Stamp {
+        self.forgotten
+    }
+
+    /// The number that the next event will get.
+    #[inline]
+    pub fn end(&self) -> u64 {
+        self.first + self.events.len() as u64
+    }
+
+    /// An event that is kept.
+    pub fn get(&self, number: u64) -> &Logged {
+        &self.events[(number - self.first) as usize]
+    }
+
+    /// The events that are kept, from this number on, each with its own.
+    pub fn since(&self, number: u64) -> impl Iterator<Item = (u64, &Logged)> {
+        let number = number.max(self.first);
+        (number..).zip(self.events.range((number - self.first) as usize..))
+    }
+
+    /// Those before this number.
+    pub fn before(&self, number: u64) -> impl Iterator<Item = &Logged> {
+        self.events.range(..number.saturating_sub(self.first) as usize)
+    }
+}

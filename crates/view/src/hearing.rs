@@ -1,0 +1,161 @@
+//! How far one viewer has come through the mirror's events, and how many it can afford.
+//!
+//! Each is considered once, in the first frame after it came, and is sent then or never.
+
+use meridian_protocol::frame::{append_events, event_bytes};
+use meridian_world::{EventOrder, ObjectId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Step,
+    event_log::{EventLog, Logged},
+};
+
+/// Events may take this much of a viewer's budget. The rest is enough for a crowd's updates.
+const SHARE_OF_BUDGET: f32 = 0.25;
+/// How many seconds of that share may be saved up.
+const SAVED_UP_S: f32 = 0.5;
+
+/// The events that a client's earlier views have sent it or passed over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heard {
+    /// All up to this stamp.
+    until: Stamp,
+    /// And for these objects, in rising order of id, all up to this one.
+    newest: Vec<(ObjectId, EventOrder)>,
+}
+
+impl Heard {
+    /// For a client of which only its floor is known.
+    pub(crate) fn below(floor: Stamp) -> Self {
+        Self { until: floor, newest: Vec::new() }
+    }
+
+    fn has(&self, &Logged { id, ref event, .. }: &Logged) -> bool {
+        let newest = self.newest.binary_search_by_key(&id, |(id, _)| *id);
+        event.order.stamp <= self.until || newest.is_ok_and(|at| event.order <= self.newest[at].1)
+    }
+}
+
+/// How far one viewer has come through the mirror's events.
+#[derive(Debug)]
+pub(crate) struct Hearing {
+    /// The number of the first event that has yet to be considered.
+    next: u64,
+    /// What events may take, as of a step. One event may overdraw it, so that none is too long.
+    credit_bytes: (f32, Step),
+    earlier: Box<Earlier>,
+}
+
+/// The events that were over before this view began.
+#[derive(Debug)]
+struct Earlier {
+    heard: Heard,
+    /// An event up to this stamp that had come here by this step was not for the client. Otherwise
+    /// the last view's mirror would have had it too, by the time of its last frame.
+    passed_by: (Stamp, Step),
+}
+
+impl Earlier {
+    fn has(&self, logged: &Logged) -> bool {
+        let (floor, step) = self.passed_by;
+        logged.came <= step && logged.event.order.stamp <= floor || self.heard.has(logged)
+    }
+}
+
+/// The events for one frame.
+#[derive(Debug, Default)]
+pub(crate) struct Audible {
+    /// Each one's squared distance, and its number in the log.
+    chosen: Vec<(u64, u64)>,
+    /// How many more there was no room for.
+    dropped: usize,
+}
+
+impl Audible {
+    /// How many are sent or dropped.
+    pub fn len(&self) -> usize {
+        self.chosen.len() + self.dropped
+    }
+
+    /// Ends a frame with them, if there are any.
+    pub fn append_to(&self, log: &EventLog, frame: &mut Vec<u8>) {
+        if self.len() > 0 {
+            let sent = self.chosen.iter().map(|&(_, number)| log.get(number));
+            append_events(sent.map(|it| (it.id, &*it.event.payload)), self.dropped, frame);
+        }
+    }
+}
+
+impl Hearing {
+    pub fn new(heard: Heard, passed_by: (Stamp, Step)) -> Self {
+        Self { next: 0, credit_bytes: (f32::MAX, 0), earlier: Earlier { heard, passed_by }.into() }
+    }
+
+    /// Considers the events that have come since the last call. `distance_to` says how far each is,
+    /// squared, if it is for this viewer.
+    #[inline]
+    pub fn listen(
+        &mut self,
+        log: &EventLog,
+        audible: &mut Audible,
+        distance_to: impl Fn(&Logged) -> Option<u64>,
+    ) {
+        audible.chosen.clear();
+        audible.dropped = 0;
+        if self.next == log.end() {
+            return;
+        }
+        for (number, logged) in log.since(std::mem::replace(&mut self.next, log.end())) {
+            let distance = distance_to(logged).filter(|_| !self.earlier.has(logged));
+            audible.chosen.extend(distance.map(|distance| (distance, number)));
+        }
+        // From here on, the log itself turns away all that the list would.
+        if self.earlier.heard.newest.iter().all(|(_, order)| order.stamp <= log.forgotten()) {
+            self.earlier.heard.newest = Vec::new();
+        }
+    }
+
+    /// Drops the farthest events, until the rest fit their share of the viewer's budget.
+    pub fn ration(
+        &mut self,
+        (now, step_ms): (Step, u32),
+        budget_bytes_per_s: f32,
+        log: &EventLog,
+        Audible { chosen, dropped }: &mut Audible,
+    ) {
+        let bytes_of = |number| {
+            let Logged { id, event, .. } = log.get(number);
+            event_bytes(*id, &event.payload)
+        };
+        let (share, (saved, then)) = (SHARE_OF_BUDGET * budget_bytes_per_s, self.credit_bytes);
+        let earned = share * (now - then) as f32 * step_ms as f32 / 1000.0;
+        let credit = (saved + earned).min(share * SAVED_UP_S);
+        let mut spent: usize = chosen.iter().map(|&(_, number)| bytes_of(number)).sum();
+        if spent as f32 > credit {
+            chosen.sort_unstable();
+            spent = 0;
+            let fitting = chosen.iter().take_while(|&&(_, number)| {
+                let fits = (spent as f32) < credit;
+                spent += if fits { bytes_of(number) } else { 0 };
+                fits
+            });
+            let kept = fitting.count();
+            *dropped = chosen.len() - kept;
+            chosen.truncate(kept);
+            chosen.sort_unstable_by_key(|&(_, number)| number);
+        }
+        self.credit_bytes = (credit - spent as f32, now);
+    }
+
+    /// What the next view must not send.
+    pub fn export(&self, log: &EventLog) -> Heard {
+        let until = self.earlier.heard.until.max(log.forgotten());
+        let here = log.before(self.next).map(|logged| (logged.id, logged.event.order));
+        let all = here.chain(self.earlier.heard.newest.iter().copied());
+        let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
+        newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
+        newest.dedup_by_key(|(id, _)| *id);
+        Heard { until, newest }
+    }
+}

@@ -1,0 +1,81 @@
+//! What a track does besides moving. docs/scripts.md describes each action.
+
+use std::fmt;
+
+use meridian_world::{
+    Edit, Emission, MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES, ObjectId, Patch,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{changes::data, folder::number};
+
+/// One change that leaves a track's movement as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Action {
+    /// When. A move that is due at the same time comes first.
+    pub t_ms: u32,
+    /// What.
+    pub act: Act,
+}
+
+/// What an [`Action`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Act {
+    /// Emits an event.
+    Emit {
+        /// The length of its payload.
+        bytes: u16,
+        /// How far it carries, if not to all who see the object.
+        radius_mm: Option<u32>,
+    },
+    /// Gives one property a new value.
+    SetProperty {
+        /// Which.
+        number: u8,
+        /// The length of the value. 0 clears it.
+        bytes: u16,
+    },
+}
+
+impl Act {
+    /// The edit that this makes to `id`. A `salt` tells it from the track's other actions.
+    pub(crate) fn edit(self, id: ObjectId, salt: u32) -> Edit {
+        let made_up = |bytes| data(id, salt, bytes).bytes().clone();
+        match self {
+            Self::Emit { bytes, radius_mm } => {
+                Edit::Emit(Emission { payload: made_up(bytes), radius_mm, tenure: None }.into())
+            }
+            Self::SetProperty { number, bytes } => {
+                Edit::Update(Patch::of_properties([(number, &*made_up(bytes))]))
+            }
+        }
+    }
+
+    /// Reads an action's name and its arguments, as [`fmt::Display`] writes them.
+    pub(crate) fn parse(fields: &[&str]) -> Result<Self, String> {
+        Ok(match *fields {
+            ["emit", bytes, ref radius @ ..] if radius.len() <= 1 => Self::Emit {
+                bytes: number("bytes", bytes, 0..=MAX_DATA_BYTES as u16)?,
+                radius_mm: radius
+                    .first()
+                    .map(|it| number("radius", it, 0..=u32::MAX))
+                    .transpose()?,
+            },
+            ["property", which, bytes] => Self::SetProperty {
+                number: number("a property's number", which, 0..=MAX_PROPERTIES - 1)?,
+                bytes: number("bytes", bytes, 0..=MAX_PROPERTY_BYTES as u16)?,
+            },
+            _ => return Err(format!("no action has the form `{}`", fields.join(","))),
+        })
+    }
+}
+
+impl fmt::Display for Act {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Emit { bytes, radius_mm: None } => write!(f, "emit,{bytes}"),
+            Self::Emit { bytes, radius_mm: Some(radius) } => write!(f, "emit,{bytes},{radius}"),
+            Self::SetProperty { number, bytes } => write!(f, "property,{number},{bytes}"),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The optional file of actions.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    path::Path,
+};
+
+use meridian_world::ObjectId;
+
+use super::{ScriptError, number};
+use crate::{Act, Action, Step, Track};
+
+const HEADER: &str = "id,t_ms,action,arguments";
+
+/// Gives `tracks` their actions, if there is such a file.
+pub(super) fn read(file: &Path, tracks: &mut [Track]) -> Result<(), ScriptError> {
+    match fs::read_to_string(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        text => parse(file, &text.map_err(ScriptError::io(file))?, tracks),
+    }
+}
+
+pub(super) fn parse(file: &Path, text: &str, tracks: &mut [Track]) -> Result<(), ScriptError> {
+    let mut lines = text.lines();
+    if lines.next().unwrap_or_default().trim_start_matches('\u{feff}').trim() != HEADER {
+        return Err(ScriptError::invalid(file, 1, format!("the header must be `{HEADER}`")));
+    }
+    let mut rows = Vec::new();
+    for (text, line) in lines.zip(2..).filter(|(text, _)| !text.trim().is_empty()) {
+        rows.push(row(text, tracks).map_err(|problem| ScriptError::invalid(file, line, problem))?);
+    }
+    rows.sort_by_key(|(track, action)| (*track, action.t_ms));
+    for own in rows.chunk_by(|one, next| one.0 == next.0) {
+        tracks[own[0].0].actions = own.iter().map(|(_, action)| *action).collect();
+    }
+    Ok(())
+}
+
+/// An action, and the position of its track.
+fn row(text: &str, tracks: &[Track]) -> Result<(usize, Action), String> {
+    let fields: Vec<&str> =
+        text.trim_end_matches([',', ' ']).split(',').map(str::trim_ascii).collect();
+    let [id, t_ms, ref act @ ..] = fields[..] else {
+        return Err(format!("a row has the form {HEADER}"));
+    };
+    let id = ObjectId(number("id", id, 1..=ObjectId::MAX.0)?);
+    let track = tracks.binary_search_by_key(&id, |track| track.id);
+    let track = track.map_err(|_| format!("id {id} is never spawned"))?;
+    let keys = &tracks[track].keys;
+    let leave = keys.last().filter(|key| key.step == Step::Leave);
+    let life = keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1);
+    let t_ms = number("t_ms, within the id's life,", t_ms, life)?;
+    Ok((track, Action { t_ms, act: Act::parse(act)? }))
+}
+
+/// Leaves no file if there are no actions, so that such a script stays in the common format.
+pub(super) fn write(file: &Path, tracks: &[Track]) -> io::Result<()> {
+    if tracks.iter().all(|track| track.actions.is_empty()) {
+        return if file.exists() { fs::remove_file(file) } else { Ok(()) };
+    }
+    let mut out = BufWriter::new(File::create(file)?);
+    writeln!(out, "{HEADER}")?;
+    for Track { id, actions, .. } in tracks {
+        actions.iter().try_for_each(|Action { t_ms, act }| writeln!(out, "{id},{t_ms},{act}"))?;
+    }
+    out.flush()
+}
