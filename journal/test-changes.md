@@ -197,7 +197,8 @@ Each was one or two seeds of 100,000 or more, and each is in `failed-once.txt`.
   recovery lost it, a read by id rightly found nothing, and a second recovery brought it back from another copy. Now a leave between the first recovery and the last may be for such a loss. This is weaker:
   `flicker` is not judged in that span. The history doesn't say what a recovery lost, so we found no narrower rule.
 
-**A second reader has yet to check it.**
+**Second reader: the first three stand, and the last was too wide.** It spared every object, even in regions that no recovery touched. An object that a later recovery restored ends with
+a version that has leapt above the one held, so now only such an object is spared. Both seeds pass.
 
 ## Wrong guesses
 

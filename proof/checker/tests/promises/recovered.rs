@@ -23,9 +23,14 @@ fn street() -> Story {
 
 #[track_caller]
 fn check(story: &Story, broken: &[Promise]) {
+    check_forced(story, 4000, broken);
+}
+
+#[track_caller]
+fn check_forced(story: &Story, first_ms: u64, broken: &[Promise]) {
     let objects = story.stored.iter().map(|(_, it)| (it.id, it.clone())).collect();
     let report =
-        meridian_checker::check_recovered(&story.history(), &(ms(4000)..=ms(4000)), &objects)
+        meridian_checker::check_recovered(&story.history(), &(ms(first_ms)..=ms(4000)), &objects)
             .unwrap();
     assert_eq!(report.broken().collect::<Vec<_>>(), broken, "{report}");
 }
@@ -83,4 +88,17 @@ fn later_changes_keep_their_order_and_are_not_forgotten() {
     let of_cart = story.entries.iter().rposition(|it| it.change.id == ObjectId(CART)).unwrap();
     story.entries.swap(of_cart - 1, of_cart);
     check(&story, &[Replayed]);
+}
+
+#[test]
+fn between_two_recoveries_only_what_the_second_restores_may_leave_for_no_cause() {
+    for (version, broken) in [(1, &[Flicker][..]), (LEAP + 1, &[])] {
+        let mut story = street().serve();
+        let (_, lamp) = story.stored.iter_mut().find(|(_, it)| it.id == ObjectId(LAMP)).unwrap();
+        lamp.version = Version(version);
+        let lamp = lamp.clone();
+        story.frame(3000).events = vec![Event::Leave(lamp.id)];
+        story.frame(4500).events = vec![Event::Enter(lamp)];
+        check_forced(&story, 2000, broken);
+    }
 }

@@ -72,9 +72,10 @@ impl Writes<'_> {
         // A version from before the recovery may have been lost, and any earlier one restored.
         let is_safe = self.placement(id, held).is_some_and(|it| it.scheduled >= self.forced_at);
         let is_later = |it: &Submission| it.is_open() || it.version() > Some(held);
+        // What one recovery has lost, a later one may restore from another copy. Its version then leaps.
+        let is_restored = self.stored.get(&id).is_some_and(|it| it.version.0 >> 32 > held >> 32);
         let is_lost = !is_safe
-            // What one recovery has lost, a later one may restore from another copy.
-            && ((self.first_forced_at..self.forced_at).contains(&at)
+            && (is_restored && (self.first_forced_at..self.forced_at).contains(&at)
                 || !self.stored.contains_key(&id)
                 || self.of(id).any(|it| it.verb == Verb::Create && is_later(it)));
         let size_mm = self.of(id).filter_map(|it| it.size_mm).min().unwrap_or(0);
