@@ -203,9 +203,10 @@ impl<O: Outlet> Front<O> {
             // A crowd's sets may be taking the network from its region's log. That shows in no step.
             let is_choking = self.sent_bytes_a_step > HEAVY_STEP_BYTES
                 && balancer.crowded_regions().any(|region| gateway.is_slow(now, region));
+            let (has_line, is_full) = views.arrival_pressure();
             balancer.set_pressure(
-                overload.is_behind(),
-                is_choking || overload.level() >= OverloadLevel::RefusingLogins,
+                has_line || overload.is_behind(),
+                is_full || is_choking || overload.level() >= OverloadLevel::RefusingLogins,
             );
             instructions.push(Instruction::Announce(balancer.presence().clone()));
         }

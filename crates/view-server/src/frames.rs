@@ -49,6 +49,7 @@ struct Job {
     buffer: Vec<u8>,
     relayed: Vec<Relayed>,
     missing: Vec<ObjectId>,
+    first_sets: Vec<usize>,
     bytes: u64,
 }
 
@@ -58,6 +59,8 @@ pub(crate) struct Written {
     pub relayed: Vec<Relayed>,
     pub bytes: u64,
     pub holdbacks: u64,
+    /// How many objects were named in the first turn of each view that has just begun.
+    pub first_sets: Vec<usize>,
 }
 
 impl FrameWriter {
@@ -88,6 +91,7 @@ impl FrameWriter {
         let mut written = Written::default();
         for job in jobs.iter_mut() {
             written.relayed.append(&mut job.relayed);
+            written.first_sets.append(&mut job.first_sets);
             written.bytes += std::mem::take(&mut job.bytes);
             for (region, floor) in job.scratch.drain_awaited() {
                 written.holdbacks += 1;
@@ -126,12 +130,13 @@ impl Job {
             }
             due.get(at + 1).into_iter().for_each(|next| next.view.viewer().prefetch());
             let Due { view, sink, is_fed } = &mut due[at];
-            let session = view.session();
+            let (session, is_new) = (view.session(), view.frames() == 0);
             let memory = (&mut self.scratch, &mut self.frame);
-            view.write_frames(mirror, memory, |header, frame| match sink {
+            let named = view.write_frames(mirror, memory, |header, frame| match sink {
                 Some(sink) => sink.send(header, frame, &mut self.buffer),
                 None => self.relayed.push((session, header, Bytes::copy_from_slice(frame))),
             });
+            self.first_sets.extend((is_new && named > 0).then_some(named));
             self.missing.extend(self.scratch.drain_missing().filter(|_| *is_fed));
             self.bytes += self.frame.len() as u64;
         }

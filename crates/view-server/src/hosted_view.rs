@@ -41,6 +41,8 @@ pub(crate) struct HostedView {
     /// When the session last polled, and how many frames had been written by then.
     polled: (Moment, u64),
     opened_at: Moment,
+    /// Whether the client held nothing when the view opened.
+    is_login: bool,
     steps_per_tick: u32,
     /// The size of the last frame, which predicts the work of the next.
     frame_bytes: usize,
@@ -89,6 +91,7 @@ impl HostedView {
             credit: 0,
             polled: (now, 0),
             opened_at: now,
+            is_login: held.objects.is_empty(),
             steps_per_tick: 1,
             frame_bytes: FIRST_FRAME_BYTES,
             work: NEWCOMER_WORK,
@@ -119,6 +122,11 @@ impl HostedView {
 
     pub fn place(&self) -> Place {
         self.place
+    }
+
+    /// Orders those that wait for their first frames. A set that is growing old comes before a login.
+    pub fn place_in_line(&self) -> impl Ord + use<> {
+        (self.is_login, self.opened_at)
     }
 
     /// Whether the same session's new connection may take it over.
@@ -191,20 +199,24 @@ impl HostedView {
 
     /// Writes the next frames in `out`, and has each sent. There is seldom more than one, and none
     /// if there is nothing to say. The mirror has shown nothing above `horizon`.
+    ///
+    /// Returns how many objects they name.
     pub fn write_frames(
         &mut self,
         (view, horizon): (&View, Stamp),
         (scratch, out): (&mut Scratch, &mut Vec<u8>),
         mut send: impl FnMut(FrameHeader, &[u8]),
-    ) {
+    ) -> usize {
         out.clear();
-        self.frame_bytes = view.write_frame(&mut self.viewer, scratch, out).bytes;
+        let written = view.write_frame(&mut self.viewer, scratch, out);
+        self.frame_bytes = written.bytes;
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
             send(FrameHeader { number, floor, digest, is_throttled }, &out[frame]);
             self.frames += 1;
         }
+        written.enters + written.updates + written.leaves
     }
 
     /// Counts its work, and has it leave if it belongs elsewhere. A move between two frames costs
@@ -230,17 +242,17 @@ impl HostedView {
         let burden = effort.for_crowds(self.work);
         let lot = (self.writer.0 ^ now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 16;
         let verdict = balancer.judge(self.place, lot);
+        let may_go = !self.is_leaving() && (self.frames == 0 || *spare_moves > 0);
         let to = if let Verdict::Belongs(region) = verdict {
             balancer.count(Some(region), burden);
-            let may_go = now - self.opened_at > SETTLING_IN && !self.is_leaving();
+            let may_go = may_go && now - self.opened_at > SETTLING_IN;
             may_go.then(|| balancer.shed_viewer(region, burden, lot)).flatten()
         } else {
             state.coverage.keep(now, self.place);
             let Verdict::Elsewhere(server) = verdict else { return };
-            let may_go = !self.is_leaving() && *spare_moves > 0;
-            *spare_moves -= usize::from(may_go);
             may_go.then_some(server)
         };
+        *spare_moves -= usize::from(to.is_some() && self.frames > 0);
         self.leaving = self.leaving.or(to.map(|server| Departure { to: Some(server) }));
     }
 

@@ -13,13 +13,14 @@ use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World
 
 use crate::{
     FrameSink,
+    arrivals::Arrivals,
     frames::{Due, FrameWriter},
     hosted_view::{Footing, HostedView},
     mirror_state::MirrorState,
     view_table::{Name, ViewTable, name_of},
 };
 
-/// The most views that set out in one step because they belong elsewhere, while they could stay.
+/// The most views that set out in one step while they could stay.
 const MOVES_PER_STEP: usize = 10;
 /// So many views are fetched at a time.
 const LOOKAHEAD: usize = 16;
@@ -66,6 +67,7 @@ pub struct ViewServer {
     state: MirrorState,
     views: ViewTable,
     writer: FrameWriter,
+    arrivals: Arrivals,
     /// Whether any view may have lost its footing since the last step.
     has_coverage_changed: bool,
     outbox: VecDeque<((ServerId, ViewId), FromView)>,
@@ -88,6 +90,7 @@ impl ViewServer {
             state,
             views: ViewTable::default(),
             writer: FrameWriter::default(),
+            arrivals: Arrivals::default(),
             has_coverage_changed: false,
             outbox: VecDeque::new(),
             counters: ViewCounters::default(),
@@ -223,7 +226,7 @@ impl ViewServer {
         let delivered = state.mirror.delivered_revision();
         let is_concerned = |view: &&mut HostedView| checks_all || state.view.is_due(view.viewer());
         let mut concerned: Vec<_> = self.views.iter_mut().filter(is_concerned).collect();
-        let (mut due, mut ending) = (Vec::new(), Vec::new());
+        let (mut due, mut new, mut ending) = (Vec::new(), Vec::new(), Vec::new());
         for views in concerned.chunks_mut(LOOKAHEAD) {
             views.iter().for_each(|view| state.view.expect_place_of(view.viewer()));
             for view in views {
@@ -242,12 +245,16 @@ impl ViewServer {
                 if !matches!(sink, Some(None)) {
                     let is_fed = view.viewer().has_arrived()
                         || state.coverage.revision_covering(view.place()) <= delivered;
-                    due.push(Due { view, sink: sink.flatten(), is_fed });
+                    let line = if view.frames() == 0 { &mut new } else { &mut due };
+                    line.push(Due { view, sink: sink.flatten(), is_fed });
                 }
             }
         }
+        self.arrivals.admit(&mut new, |due| due.view.place_in_line());
+        due.append(&mut new);
         self.counters.turns += due.len() as u64;
         let written = self.writer.write(state, &mut due, effort, workers);
+        self.arrivals.note_sets(written.first_sets.into_iter());
         drop(due);
         for (session, header, frame) in written.relayed {
             self.counters.relayed_frame_bytes += frame.len() as u64;
@@ -264,6 +271,12 @@ impl ViewServer {
         let ending = view.ending(&self.state.view, footing);
         self.outbox.push_back((view.session(), FromView::Ended(Box::new(ending))));
         self.state.view.remove_viewer(view.into_viewer());
+    }
+
+    /// Whether new views are waiting for their first frames, and whether so many are that no
+    /// logins should join them.
+    pub fn arrival_pressure(&self) -> (bool, bool) {
+        (self.arrivals.has_line(), self.arrivals.is_full())
     }
 
     /// What has been done so far, and how things stand.
