@@ -17,11 +17,6 @@ const INSIDE: Duration = Duration::from_millis(75);
 
 /// The steps from one frame to the next, for a viewer at this `round_trip`.
 pub(crate) fn steps_per_tick(config: &Config, round_trip: Duration) -> u32 {
-    if meridian_view::is_on_trial("tick=100") {
-        return 5;
-    } else if meridian_view::is_on_trial("tick=60") {
-        return 3;
-    }
     // The change may come from the farthest writer, wherever the viewer is.
     let outside = FARTHEST_ROUND_TRIP / 2 + round_trip.min(FARTHEST_ROUND_TRIP) / 2;
     let wait = DEADLINE - INSIDE - outside;

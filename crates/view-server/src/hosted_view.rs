@@ -210,10 +210,6 @@ impl HostedView {
         out.clear();
         let written = view.write_frame(&mut self.viewer, scratch, out);
         self.frame_bytes = written.bytes;
-        if self.frames == 0 && written.bytes > 0 && meridian_view::is_on_trial("log") {
-            let (kept, left) = (written.updates, written.leaves);
-            eprintln!("first-frame {kept} {left} {} {}", written.enters, written.bytes);
-        }
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());

@@ -221,7 +221,6 @@ impl Admission {
     ) {
         self.is_holding_back = false;
         let entered = look.entered_slots();
-        let resends = !self.brought.is_empty() && crate::is_on_trial("resend");
         if !entered.is_empty() && !self.brought.is_empty() {
             claims.note(&self.brought, gate.objects);
         }
@@ -235,8 +234,7 @@ impl Admission {
                 eye.forget(slot);
                 self.is_holding_back = true;
             } else if let Some(brought) = brought {
-                let carry = if resends { Carry::StateAndData } else { lack(brought.known, entry) };
-                moves.rebinds.push((brought.position, key, carry));
+                moves.rebinds.push((brought.position, key, lack(brought.known, entry)));
                 brought.is_rebound = true;
             } else {
                 moves.enters.push(key);

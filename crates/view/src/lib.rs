@@ -25,7 +25,6 @@ mod ration;
 mod readings;
 mod records;
 mod stagger;
-mod trial;
 mod view;
 mod viewer;
 
@@ -38,7 +37,6 @@ pub use meridian_feed::{Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};
 pub use meridian_protocol::Features;
 pub use readings::Reading;
-pub use trial::is_on_trial;
 pub use view::View;
 pub use viewer::Viewer;
 
