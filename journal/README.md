@@ -37,7 +37,11 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
 | [Three seconds](three-seconds.md) | A deaf leader is ignored, and a crowd is hurried after a failure. | argued; the choice is measured |
-| [Players who are far away](distance.md) | Nothing yet. It records how distance breaks the deadlines, and how sets flicker. | measured |
+| [Players who are far away](distance.md) | How distance broke the deadlines, what separate sessions and views gained, and what still misses. | measured |
+| [The held set](held-set.md) | A view that moves is told what the client holds, and doesn't send it again. | measured |
+| [Socket moves](socket-moves.md) | The socket follows the view where it can, since relaying costs a fifth more. | measured |
+| [The tick](tick.md) | Each viewer's tick is fitted to its round trip. | measured |
+| [Arrivals](arrivals.md) | New views wait in line, so that a crowd's logins don't stall its server. | argued; the choice is measured |
 | **Running a cluster** | | |
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |

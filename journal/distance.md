@@ -80,3 +80,38 @@ simulator, which gave every seed one server and no faults, and opened connection
 - **All that a new session submits** counts from then, and not only its avatar's moves, since nothing can leave before the connection is open.
 - **Jitter earns no time.** The checkers are told the round trip without it, so a player of `internet` at 120 ms has the plain 250 ms, with up to 125 ms of network.
 - **Lags are not reduced** by the extra time that a distant client gets. So under `internet` a sight lag of over 250 ms need not be a violation.
+
+## Afterwards
+
+With sessions apart from views, at 1876b7e. The command is the same, on a fresh seed for each run, once each, on a quiet EPYC with 32 cores. Every run was valid,
+and none had a `stale` or a `flicker`.
+
+| workload | links | seed | `late` | `leaked` | grazing misses | sight lag, p99.9 | slowest teleport | cores | mirrors |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `city --servers 16` | `local` | 636596748 | 0 | 0 | 1 | 134 | 71 | 9.1 | 24,958; 39,975 |
+| | 120 | 3437869546 | 0 | 0 | 701 | 216 | 201 | 12.0 | 29,336; 48,286 |
+| | `internet` | 1750352524 | 2 | 1 | 542 | 289 | 260 | 11.6 | 27,630; 49,478 |
+| `border --servers 4` | 120 | 2816087498 | 0 | 0 | 4,405 | 220 | 220 | 3.8 | 32,588; 46,251 |
+| | `internet` | 207938249 | 1 | 0 | 1,238 | 285 | 177 | 3.5 | 31,372; 39,274 |
+| `churn --scale 0.5 --servers 4` | 120 | 3757607561 | 0 | 0 | 8,162 | 216 | 476 | 1.7 | 11,961; 13,520 |
+| | `internet` | 783651885 | 8 | 1 | 2,235 | 287 | 496 | 1.8 | 11,677; 12,432 |
+
+A teleport no longer waits for a connection. The checker counted no violation for `churn`'s slowest ones, and we did not look at which of its allowances applied.
+Three choices were measured on the way: [the held set](held-set.md), [moving the socket](socket-moves.md) and [the tick](tick.md). The first crowd on the new design
+[collapsed](arrivals.md).
+
+## What still misses
+
+Under `internet` a few pairs stay wrong for over 500 ms, and the promise counts each as `late` or `leaked`. The longer deadline of a distant client doesn't help,
+since such a miss lasts as long as the pair keeps to the edge of sight. We read the first example of each kind in each run, and found two cases.
+
+- **Two things move side by side at the edge of sight.** Each changes ten times a second. By the schedule, A always moves just before B, and every pair of places that
+  this gives is in sight. But A is farther from the datacentre, so its move arrives after B's. For part of each 100 ms the cluster has B's new place and A's old one, and those are out of sight.
+  A tick of 100 ms can fall in that part every time. A tick of 60 or 80 ms can't, unless that part is nearly the whole.
+- **A player rides with cargo that a service moves.** A player 200 ms away is 100 ms behind the service, which is one whole change. So the cluster has the wrong pair nearly all the time, and no tick helps.
+  A 13 cm object was missing from its rider's set for 22 s.
+
+In both, each frame is exact for the accepted versions that it names. To pair places by the time that they were *sent*, a view would have to keep each object's recent versions and
+show the world as it was when the slowest writer's changes left. That is up to 100 ms ago, for every viewer. A viewer at 120 ms has about 30 ms to spare, and the promise says that a distant
+client must not make others later. Holding back only that client's own view would cost it 100 ms, and it is allowed only 40 more. So we did not build it.
+A rider and cargo whose places are given relative to their vehicle would not have the second case.
