@@ -45,3 +45,31 @@ versions from the clock would need no state, but every version on the wire would
 **Many receipts on one object.** Up to 16 lie in a list, and more in a tree. That makes a change cheap, but receipts travel with their object, so a player could still
 make each border crossing weigh megabytes. Dropping the oldest, as before, gives a false `FORGOTTEN` to whoever wrote them. So only players' receipts are capped, at
 twice a player's window, and only players lose by it.
+
+## Measurements
+
+The goal: once the retry limit has passed after ten million objects were created and deleted, memory and disk are within twice the empty world's. **Disk meets it. Memory misses it, at 2.8 times.**
+
+`cargo run --example turnover -- target/debug/meridian` creates and deletes them on three servers, 100,000 alive at once. This is one run at 1876b7e, in the optimised
+development profile, on a busy machine. The ranges cover the three servers.
+
+| when | memory of each, MB | disk of each, MB |
+| --- | --- | --- |
+| empty | 21 | 2.1 |
+| the last deletion, after 302 s | 4,976 to 5,836 | 1,047 to 1,099 |
+| 9 minutes later | 4,889 to 4,949 | 1,049 to 1,102 |
+| 12 minutes later | 163 to 252 | 76 to 113 |
+| 13 and 15 minutes later | **59 to 61** | **2.1 to 2.8** |
+
+Object 1 was deleted at version 2, and was then created again at version 3. Until it is collected, a deleted id costs each of its copies about 500 bytes of memory.
+
+**What stays.** About 17 MB is the program's own file. We counted the bytes in use with a wrapper round the allocator, and found 11 to 12 MB. After one million objects it is 4 to 5.
+The difference is about 16 more blocks of 0.5 to 1 MB, on a land of 16 regions. So it is probably a queue of each region's that never shrinks, but we didn't find which. The other 27 MB or so
+are free, and the allocator keeps them. It has runs of up to 4 MB, so we think that a few survivors hold on to pages that the burst had filled. Neither of these was enough, and neither was kept:
+
+| tried, with ten million | memory at the end, MB |
+| --- | --- |
+| The worker threads give memory back too, as the main ones do | 53 to 57 |
+| That, and mimalloc built with `MI_ENABLE_LARGE_PAGES=0`. Collection ran ten times as often, to save time, so the peak was lower | 47 to 49 |
+
+With one million objects, and collection ten times as often, the servers ended at 32 to 47 MB.
