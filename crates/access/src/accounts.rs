@@ -49,6 +49,7 @@ pub struct Accounts {
     accounts: HashMap<AccountId, Account>,
     totals: Totals,
     next_report: Moment,
+    stretch: f32,
 }
 
 #[derive(Default)]
@@ -68,7 +69,13 @@ impl Accounts {
             accounts: HashMap::default(),
             totals: Totals::default(),
             next_report: Moment(0),
+            stretch: 1.0,
         }
+    }
+
+    /// Says how many times slower than real time `now` is running. Rates are in real time.
+    pub fn set_stretch(&mut self, stretch: f32) {
+        self.stretch = stretch;
     }
 
     /// Judges a Hello. Call it for each one whose token is good, before any other work.
@@ -193,8 +200,9 @@ impl Accounts {
 
     fn charge(&mut self, now: Moment, who: &Identity, messages: usize) -> Result<(), Denial> {
         let Some(rate) = self.caps.messages_per_s.filter(|_| messages > 0) else { return Ok(()) };
+        let stretch = self.stretch;
         let Some(account) = self.open(who) else { return Ok(()) };
-        let cost = Duration::from_secs(messages as u64) / rate.get();
+        let cost = (Duration::from_secs(messages as u64) / rate.get()).div_f64(stretch.into());
         let room = CLOSE_AT.saturating_sub(account.paid_until - now);
         let charged = cost.min(room);
         account.paid_until = account.paid_until.max(now) + charged;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use meridian_node::FrontCounters;
+use meridian_node::{FrontCounters, Health};
 use meridian_world::Timings;
 use prometheus_client::{
     collector::Collector,
@@ -73,6 +73,9 @@ impl Page<'_> {
         self.gauge("viewers", "Views that run here", views.views)?;
         self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", views.throttled)?;
         self.gauge("overload_level", "1 rations, 2 refuses logins, 3 pushes back", front.overload as usize)?;
+        self.gauge("load_percent", "What a step takes of its time, in the slowest of front, host and disk", front.load.0.into())?;
+        self.gauge("timeout_stretch_percent", "How long timeouts take, which is over 100 while most servers are overloaded", (100.0 * front.stretch) as usize)?;
+        self.gauge("slow", "1 while it has given its work away for being far slower than its peers", (front.health == Health::Slow).into())?;
         self.gauge("requests_waiting", "Changes and reads that await a region", gateway.waiting)?;
         self.gauge("objects_mirrored", "Objects in its mirror", front.mirrored_objects)?;
         self.counter("changes", "Legal changes taken from clients", sessions.changes)?;

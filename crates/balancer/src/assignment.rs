@@ -40,7 +40,9 @@ impl Assignment {
         let earlier = |region| map.servers_of(region).iter().take_while(move |&&it| it != me);
         let said = |region| earlier(region).filter_map(|server| peers.get(server));
         self.regions.retain(|&region| {
-            !said(region).any(|it| it.health == Health::Healthy && it.ready.contains(&region))
+            let has_it = |it: &Presence| it.health == Health::Healthy && it.ready.contains(&region);
+            // A slow server couldn't keep up with its feeds, so it gives way to later servers too.
+            !(said(region).any(has_it) || health == Health::Slow && peers.values().any(has_it))
         });
 
         // A server on probation may not have heard from everyone yet, so it stands in for nobody.

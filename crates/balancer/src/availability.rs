@@ -17,6 +17,7 @@ pub(crate) struct Availability {
     me: ServerId,
     is_cut_off: bool,
     is_draining: bool,
+    is_slow: bool,
     /// The last step at which it wasn't cut off.
     present_at: Option<Moment>,
     rests_until: Moment,
@@ -30,6 +31,7 @@ impl Availability {
             me,
             is_cut_off: true,
             is_draining: false,
+            is_slow: false,
             present_at: None,
             rests_until: Moment(0),
             available_since: None,
@@ -48,6 +50,10 @@ impl Availability {
         self.is_draining = !serves(map, self.me);
     }
 
+    pub fn set_slow(&mut self, is_slow: bool) {
+        self.is_slow = is_slow;
+    }
+
     /// Call it at every step. Reviews are too far apart: under overload they would pass for absences.
     pub fn note_step(&mut self, now: Moment) {
         if !self.is_cut_off
@@ -56,9 +62,11 @@ impl Availability {
         {
             self.rests_until = now + LONGEST_REST.min(absence / 2);
         }
-        let is_available = !(self.is_cut_off || self.is_draining) && now >= self.rests_until;
+        let is_available =
+            !(self.is_cut_off || self.is_draining || self.is_slow) && now >= self.rests_until;
         self.available_since = is_available.then(|| self.available_since.unwrap_or(now));
         self.health = match self.available_since {
+            None if self.is_slow => Health::Slow,
             None => Health::Unavailable,
             Some(then) if now - then < PROBATION => Health::OnProbation,
             Some(_) => Health::Healthy,

@@ -3,9 +3,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use meridian_mesh::{Health, Presence, Work};
+use meridian_mesh::{Health, Load, Presence, Work};
 use meridian_placement::Map;
 use meridian_world::{Moment, Place, RegionId, ServerId};
 
@@ -17,6 +17,8 @@ use crate::{
     routes::Routes,
 };
 
+/// After the whole cluster was overloaded, its measures of work take this long to come down.
+const SETTLING: Duration = Duration::from_secs(3);
 /// The most other servers that a client is told of.
 const MAX_FALLBACKS: usize = 8;
 
@@ -33,6 +35,8 @@ pub struct Balancer {
     assignment: Assignment,
     routes: Routes,
     crowds: Crowds,
+    /// Until then, the work that servers report says more about a backlog than about crowds.
+    settles_at: Moment,
 }
 
 /// Whether a view should stay on this server.
@@ -59,6 +63,7 @@ impl Balancer {
             availability,
             assignment: Assignment::new(me),
             routes: Routes::new(&map, std::iter::empty()),
+            settles_at: Moment(0),
             crowds: Crowds::new(me, comfort),
             map,
         }
@@ -83,8 +88,14 @@ impl Balancer {
         self.routes = Routes::new(&self.map, peers.chain([(self.me, &self.own)]));
     }
 
-    /// A step of the front begins.
-    pub fn note_step(&mut self, now: Moment) {
+    /// Whether this server has been found to be far slower than its peers.
+    pub fn set_slow(&mut self, is_slow: bool) {
+        self.availability.set_slow(is_slow);
+    }
+
+    /// A step of the front begins, with this machine at `load`.
+    pub fn note_step(&mut self, now: Moment, load: Load, refuses_logins: bool) {
+        (self.own.load, self.own.refuses_logins) = (load, refuses_logins);
         self.availability.note_step(now);
     }
 
@@ -95,23 +106,25 @@ impl Balancer {
         self.assignment.review((&self.map, health), &self.peers, is_served);
         let healthy = self.peers.iter().filter(|(_, said)| said.health == Health::Healthy);
         let healthy: Vec<_> = healthy.map(|(server, said)| (*server, said)).collect();
-        self.crowds.review(now, &healthy, chosen, &is_mirrored);
+        let Presence { load, refuses_logins, .. } = self.own;
+        let loads = self.peers.values().map(|said| said.load).chain([load]);
+        if Load::median(loads) >= Load::OVERLOADED {
+            self.settles_at = now + SETTLING;
+        }
+        let has_room = load < Load::BEHIND && now >= self.settles_at;
+        self.crowds.review(now, (&healthy, has_room), chosen, &is_mirrored);
         if health < Health::Healthy {
             self.crowds.withdraw();
         }
         let (ready, loading) = self.assignment.regions().partition(|&region| is_mirrored(region));
-        self.own = Presence { health, ready, loading, ..self.crowds.presence() };
+        self.own =
+            Presence { health, load, refuses_logins, ready, loading, ..self.crowds.presence() };
         self.refresh();
     }
 
     /// What to tell the other servers.
     pub fn presence(&self) -> &Presence {
         &self.own
-    }
-
-    /// Says how overloaded this server is, until the next review.
-    pub fn set_pressure(&mut self, is_behind: bool, refuses_logins: bool) {
-        (self.own.is_behind, self.own.refuses_logins) = (is_behind, refuses_logins);
     }
 
     /// All that this server is to mirror.
@@ -151,9 +164,17 @@ impl Balancer {
         if server == self.me { Some(&self.own) } else { self.peers.get(&server) }
     }
 
-    /// Whether `server`'s views are running, as far as this one can tell.
+    /// Whether `server`'s views are running well, as far as this one can tell.
     pub fn is_running(&self, server: ServerId) -> bool {
-        server == self.me || self.peers.get(&server).is_some_and(|it| it.health > Health::Stalled)
+        server == self.me || self.peers.get(&server).is_some_and(|it| it.health > Health::Slow)
+    }
+
+    /// Whether a view at `place` on `server` should be given up without waiting for that server.
+    /// A slow view is better than none, so one stays for as long as no other server offers room.
+    pub fn has_failed(&self, server: ServerId, place: Option<Place>) -> bool {
+        let chosen =
+            place.and_then(|it| self.routes.chosen()[self.map.world.land.region_at(it).index()]);
+        !self.is_running(server) && chosen != Some(server)
     }
 
     /// For each region, the usual server for its views.
@@ -184,6 +205,11 @@ impl Balancer {
         self.availability.is_cut_off()
     }
 
+    /// Whether this server's clients should all leave at once, without waiting for it.
+    pub fn is_unfit(&self) -> bool {
+        self.is_cut_off() || self.health() == Health::Slow
+    }
+
     /// Whether the map wants this server's clients to go elsewhere.
     pub fn is_draining(&self) -> bool {
         self.availability.is_draining()
@@ -194,7 +220,7 @@ impl Balancer {
         self.availability.is_back_since(now, then)
     }
 
-    /// Where the clients of this server might go if it is cut off or draining.
+    /// Where the clients of this server might go if it is unfit or draining.
     pub fn refuges(&self) -> Vec<ServerId> {
         let domain = |server: &ServerId| self.map.members.get(server).map(|member| &member.domain);
         // Those out of reach, but for any of this failure domain, which likely share its trouble.
@@ -231,7 +257,7 @@ impl Balancer {
 
     /// A less loaded server for a client that only writes, if it should go.
     pub fn shed_writer(&mut self, now: Moment, work: Work, lot: u64) -> Option<ServerId> {
-        self.crowds.shed_writer(now, work, lot)
+        (now >= self.settles_at).then(|| self.crowds.shed_writer(now, work, lot)).flatten()
     }
 
     /// This server's regions that have too many viewers for one server.

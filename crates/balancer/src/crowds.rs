@@ -13,7 +13,7 @@ mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_mesh::{Presence, Work};
+use meridian_mesh::{Load, Presence, Work};
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::team::Team;
@@ -131,10 +131,11 @@ impl Crowds {
     }
 
     /// `peers` are the other servers that take viewers, and `usual` each region's usual server.
+    /// A server takes up an invitation only while it `has_room`.
     pub fn review(
         &mut self,
         now: Moment,
-        peers: &[(ServerId, &Presence)],
+        (peers, has_room): (&[(ServerId, &Presence)], bool),
         usual: &[Option<ServerId>],
         is_mirrored: impl Fn(RegionId) -> bool,
     ) {
@@ -143,7 +144,7 @@ impl Crowds {
         let fed: usize = own.map(|(_, team)| team.0.len().saturating_sub(SMALL_TEAM)).sum();
         self.feeding = fed as Work * percent(FEEDING_OF_COMFORT, self.comfort);
         let invitations = peers.iter().flat_map(|(_, said)| &said.invitations);
-        for &(region, _) in invitations.filter(|(_, guest)| *guest == self.me) {
+        for &(region, _) in invitations.filter(|(_, guest)| has_room && *guest == self.me) {
             let help = Help { is_ready: false, needed_at: now, team_size: 0 };
             self.helping.entry(region).or_insert(help).needed_at = now;
         }
@@ -164,8 +165,9 @@ impl Crowds {
         let mut servers: Vec<_> = peers.iter().copied().chain([(self.me, &mine)]).collect();
         servers.sort_unstable_by_key(|(server, _)| *server);
         self.form_teams(&servers, usual);
-        self.everyone = Team(servers.iter().map(|(server, said)| (*server, said.load)).collect());
-        self.behind = peers.iter().filter(|(_, it)| it.is_behind).map(|(id, _)| *id).collect();
+        self.everyone = Team(servers.iter().map(|(server, said)| (*server, said.work)).collect());
+        self.behind =
+            peers.iter().filter(|(_, it)| it.load >= Load::BEHIND).map(|(id, _)| *id).collect();
         self.invite(&servers, usual);
         self.retire(now);
         self.shed = 0;
@@ -176,10 +178,10 @@ impl Crowds {
         for &(helper, said) in servers {
             for &region in &said.helping {
                 let first = servers.iter().filter(|(id, _)| Some(*id) == usual[region.index()]);
-                let first = || Team(first.map(|(server, said)| (*server, said.load)).collect());
+                let first = || Team(first.map(|(server, said)| (*server, said.work)).collect());
                 let team = self.teams.entry(region).or_insert_with(first);
                 if !team.has(helper) {
-                    team.0.push((helper, said.load));
+                    team.0.push((helper, said.work));
                 }
             }
         }
@@ -215,7 +217,7 @@ impl Crowds {
             };
             // Or each review would invite others, and each would cost the owner a snapshot and a feed.
             let coming = servers.iter().filter(|(_, said)| said.preparing.contains(&region));
-            team.0.extend(coming.map(|(server, said)| (*server, said.load)));
+            team.0.extend(coming.map(|(server, said)| (*server, said.work)));
             for &(outsider, load) in &lightest_first {
                 if !team.has(outsider) && team.mean() > bearable && team.0.len() < MAX_TEAM {
                     team.0.push((outsider, load));
@@ -253,7 +255,7 @@ impl Crowds {
     pub fn presence(&self) -> Presence {
         let (helping, preparing) = self.helped_regions().partition(|&it| self.is_helping(it));
         let (load, invitations) = (self.load(), self.invitations.clone());
-        Presence { load, helping, preparing, invitations, ..Presence::default() }
+        Presence { work: load, helping, preparing, invitations, ..Presence::default() }
     }
 
     /// The regions that must be mirrored for the sake of helping.

@@ -10,7 +10,6 @@ mod assignment;
 mod availability;
 mod balancer;
 mod crowds;
-mod effort;
 mod margins;
 mod overload;
 mod routes;
@@ -18,6 +17,5 @@ mod team;
 
 pub use balancer::{Balancer, Verdict};
 pub use crowds::CrowdCounters;
-pub use effort::Effort;
 pub use margins::Margins;
 pub use overload::{Overload, OverloadLevel};

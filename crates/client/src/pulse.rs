@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
+use meridian_protocol::CLIENT_SILENCE;
 use meridian_world::Moment;
 
-/// A server speaks every 250 ms. After this long without a word, others are tried.
-const SILENCE: Duration = Duration::from_millis(1500);
 const LONGEST_BENEFIT: Duration = Duration::from_secs(60);
 
 /// When one connection was heard from.
@@ -15,6 +14,8 @@ pub(crate) struct Pulse {
     heard: Moment,
     /// For this long after its Greeting, it isn't taken for silent.
     benefit: Duration,
+    /// After this long without a word, others are tried.
+    max_silence: Duration,
 }
 
 impl Pulse {
@@ -24,17 +25,25 @@ impl Pulse {
     /// the next server would be asked for the same. So each connection that falls silent straight
     /// after its Greeting doubles the time that the next one gets.
     pub fn new(now: Moment, old: Option<Self>) -> Self {
-        let stalled = old.filter(|old| old.deadline() <= now && old.heard - old.greeted < SILENCE);
-        let benefit = stalled.map_or(SILENCE, |old| LONGEST_BENEFIT.min(2 * old.benefit));
-        Self { greeted: now, heard: now, benefit }
+        let stalled =
+            old.filter(|old| old.deadline() <= now && old.heard - old.greeted < CLIENT_SILENCE);
+        let benefit = stalled.map_or(CLIENT_SILENCE, |old| LONGEST_BENEFIT.min(2 * old.benefit));
+        Self { greeted: now, heard: now, benefit, max_silence: CLIENT_SILENCE }
     }
 
     pub fn hear(&mut self, now: Moment) {
         self.heard = now;
     }
 
+    /// Takes a notice's `max_silence_ms`, which is 0 unless it has changed.
+    pub fn allow_silence(&mut self, ms: u32) {
+        if ms > 0 {
+            self.max_silence = Duration::from_millis(ms.into());
+        }
+    }
+
     /// When it will count as silent, unless it speaks.
     pub fn deadline(&self) -> Moment {
-        (self.heard + SILENCE).max(self.greeted + self.benefit)
+        (self.heard + self.max_silence).max(self.greeted + self.benefit)
     }
 }

@@ -10,15 +10,15 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Publisher, ToPublisher};
-use meridian_mesh::{Health, Mesh, Presence};
+use meridian_mesh::{Health, Mesh, Outlier, Presence};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{ForceError, KeptCopy, Replicas, Saved, Stored, Write};
-use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, Timings, Workers};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, Workers};
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, ToFront, ToHost, follower::Unapplied,
-    ownership::Ownership, succession::Successions,
+    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, follower::Unapplied,
+    lateness::Lateness, ownership::Ownership, succession::Successions,
 };
 
 /// How often timeouts are looked at.
@@ -58,7 +58,11 @@ pub struct Config {
 pub struct Host {
     settings: Config,
     map: Arc<Map>,
+    /// What `timeouts` reads. Slots and ticks go by the steady clock, and all else by this.
     now: Moment,
+    timeouts: TimeoutClock,
+    lateness: Lateness,
+    outlier: Outlier,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
     clock: Stamp,
     mesh: Mesh<Message>,
@@ -128,6 +132,9 @@ impl Host {
             settings: settings.clone(),
             map: map.clone(),
             now,
+            timeouts: TimeoutClock::new(now),
+            lateness: Lateness::new(now, TICK),
+            outlier: Outlier::default(),
             clock: Stamp(0),
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
@@ -173,7 +180,7 @@ impl Host {
 
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
-        self.now = now;
+        self.now = self.timeouts.advance(now);
         self.mesh.set_members(&map.members.keys().copied().collect());
         self.replicas.set_servers(map.members.keys().copied());
         for region in map.world.land.regions() {
@@ -184,7 +191,7 @@ impl Host {
 
     /// A packet has come from another server.
     pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
-        self.now = now;
+        self.now = self.timeouts.advance(now);
         let Some((from, clock, messages)) = self.mesh.handle_packet(from, &packet) else { return };
         self.clock = self.clock.max(clock);
         for message in messages {
@@ -199,20 +206,24 @@ impl Host {
 
     /// This write and all earlier ones are safely on disk.
     pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
-        self.now = now;
+        self.now = self.timeouts.advance(now);
+        self.lateness.note_saved(now);
         self.replicas.handle_saved(saved);
     }
 
     /// This server's front has something to say.
     pub fn handle_front(&mut self, now: Moment, ToHost { clock, instruction }: ToHost) {
-        self.now = now;
+        self.now = self.timeouts.advance(now);
         self.clock = self.clock.max(clock);
         match instruction {
             Instruction::Send(to, message) => self.send(to, Message::Host(message)),
             Instruction::ShareUsage(to, usage) => {
                 self.send(to, Message::Front(ForFront::Usage(usage)))
             }
-            Instruction::Announce(presence) => (self.presence, self.announced_at) = (presence, now),
+            Instruction::Announce(presence, load) => {
+                self.lateness.note_front(now, load);
+                (self.presence, self.announced_at) = (presence, self.now)
+            }
             Instruction::Owners { owners, are_new } => {
                 for (region, owner) in owners {
                     if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
@@ -224,10 +235,15 @@ impl Host {
         }
     }
 
+    /// How much CPU time the whole process has `used`. Say so several times a second.
+    pub fn handle_cpu_time(&mut self, now: Moment, used: Duration) {
+        self.lateness.note_cpu_time(now, used);
+    }
+
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
         if self.applied_bytes >= MAX_APPLIED_BYTES {
-            return self.now;
+            return self.timeouts.real_now();
         }
         let next_slot = self.has_waiting.then_some(self.next_slot);
         next_slot.into_iter().chain(self.next_write).fold(self.next_tick, Moment::min)
@@ -235,7 +251,7 @@ impl Host {
 
     /// Does what is due. The wall clock may be wrong, and may jump.
     pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
-        self.now = now;
+        self.now = self.timeouts.advance(now);
         self.clock = self.clock.max(wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
@@ -256,7 +272,7 @@ impl Host {
 
     /// Whether input should be handled the moment it comes, rather than a few packets at a time.
     pub fn is_hurried(&self) -> bool {
-        self.now < self.hurried_until
+        self.timeouts.real_now() < self.hurried_until
     }
 
     /// The next packet to send.
@@ -271,10 +287,11 @@ impl Host {
             return None;
         }
         // The disk can be at work while entries are applied.
-        self.replicas.poll_write().or_else(|| {
+        let write = self.replicas.poll_write().or_else(|| {
             self.catch_up();
             self.replicas.poll_write()
-        })
+        });
+        write.inspect(|_| self.lateness.note_write(self.timeouts.real_now()))
     }
 
     /// The next thing to tell this server's front.
@@ -320,11 +337,14 @@ impl Host {
     }
 
     fn hurry(&mut self) {
-        self.hurried_until = self.now + HURRY;
-        (self.next_slot, self.next_write) = (self.now, None);
+        let now = self.timeouts.real_now();
+        (self.hurried_until, self.next_slot, self.next_write) = (now + HURRY, now, None);
     }
 
     fn tick(&mut self) {
+        let real_now = self.timeouts.real_now();
+        self.lateness.note_tick(real_now);
+        self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.replicas.handle_timeout(self.now);
         self.catch_up();
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
@@ -332,7 +352,7 @@ impl Host {
         let mut with_handoffs = Vec::new();
         for (id, ownership) in &mut self.owned {
             let region = &self.regions[id];
-            ownership.do_chores(self.now, region);
+            ownership.do_chores((self.now, real_now), region);
             self.has_waiting |= ownership.slot.is_some();
             with_handoffs.extend(region.targets().next().map(|_| *id));
         }
@@ -347,7 +367,22 @@ impl Host {
         if self.now - self.announced_at > FRONT_SILENCE {
             self.presence = Presence::default();
         }
-        self.mesh.beat(self.presence.clone());
+        let load = self.lateness.load(self.timeouts.real_now());
+        let was_slow = self.outlier.is_slow();
+        self.outlier.review(self.now, (load, self.lateness.is_starved()), self.mesh.loads());
+        let is_slow = self.outlier.is_slow();
+        match (was_slow, is_slow) {
+            (false, true) => tracing::warn!(
+                load_percent = load.0,
+                "this server is waiting for its CPU or its disk far longer than its peers, so they are taking its work"
+            ),
+            (true, false) => {
+                tracing::info!("this server is no longer slow, and takes its work back")
+            }
+            _ => {}
+        }
+        let health = if is_slow { Health::Slow } else { self.presence.health };
+        self.mesh.beat(Presence { health, load, ..self.presence.clone() });
         let peers: Vec<_> =
             self.mesh.reachable().map(|(id, hop, said)| (id, hop, said.clone())).collect();
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
@@ -359,9 +394,14 @@ impl Host {
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
         self.replicas.set_unready(unready.map(|(id, ..)| *id));
-        self.replicas.set_deaf(self.mesh.deaf());
+        let slow = || peers.iter().filter(|(.., it)| it.health == Health::Slow).map(|(id, ..)| *id);
+        self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
+        // A slow leader hands its regions over, but may be too slow even for that.
+        self.replicas.set_deaf(self.mesh.deaf().chain(slow().filter(|_| !is_slow)));
         self.publisher.keep_alive();
-        self.to_front.push_back(ToFront { clock: self.clock, news: News::Peers(peers) });
+        let (host_load, median_load) = (self.lateness.own_load(), self.mesh.median_load(load));
+        let news = News::Peers(Peers { reachable: peers, host_load, median_load, is_slow });
+        self.to_front.push_back(ToFront { clock: self.clock, news });
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
 

@@ -9,9 +9,10 @@
 mod courier;
 mod follower;
 mod host;
+mod lateness;
 mod message;
 mod ownership;
 mod succession;
 
 pub use host::{Config, Host, HostCounters};
-pub use message::{ForFront, ForHost, Instruction, Message, News, ToFront, ToHost};
+pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};

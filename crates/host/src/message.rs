@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use meridian_access::Usage;
 use meridian_feed::{Delivery, ToPublisher};
-use meridian_mesh::{Payload, Presence};
+use meridian_mesh::{Load, Payload, Presence};
 use meridian_region::{Answer, Command};
 use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,8 @@ pub enum Instruction {
         /// Each has just begun to feed, perhaps after winning back a region that it had lost.
         are_new: bool,
     },
-    Announce(Presence),
+    /// With the load of the front alone.
+    Announce(Presence, Load),
 }
 
 /// From a server's host to its front. Any one may be dropped.
@@ -105,8 +106,20 @@ impl ToFront {
 pub enum News {
     /// With its sender, and the sender's clock when it left.
     Message(ServerId, Stamp, ForFront),
-    /// Every other server that can be reached, with the first hop toward it.
-    Peers(Vec<(ServerId, ServerId, Presence)>),
+    Peers(Peers),
     /// An envelope to or from this server has lately been lost.
     Loss(ServerId),
+}
+
+/// How the cluster stands, as of a heartbeat.
+#[derive(Debug)]
+pub struct Peers {
+    /// Every other server that can be reached, with the first hop toward it.
+    pub reachable: Vec<(ServerId, ServerId, Presence)>,
+    /// The load of this server's host and disk.
+    pub host_load: Load,
+    /// The median of all the servers' loads.
+    pub median_load: Load,
+    /// Whether this server is so much slower than the others that they are taking its work.
+    pub is_slow: bool,
 }

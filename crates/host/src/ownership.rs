@@ -30,7 +30,7 @@ pub(crate) struct Ownership {
     pub lineage: u64,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
-    /// For each entry that is not yet committed. Replication bounds those.
+    /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
     /// What the region has cost since it was owned here, counted in changes.
@@ -38,11 +38,17 @@ pub(crate) struct Ownership {
     report_at: Moment,
     sweep_at: Moment,
     sweep_interval: Duration,
+    /// By the steady clock, since the retry limit is promised in real time.
     collect_at: Moment,
 }
 
 impl Ownership {
-    pub fn new(now: Moment, region: RegionId, world: &World, was_handed_over: bool) -> Self {
+    pub fn new(
+        (now, real_now): (Moment, Moment),
+        region: RegionId,
+        world: &World,
+        was_handed_over: bool,
+    ) -> Self {
         // A collection looks at every record, so one server's regions take turns.
         let turn = COLLECTION_INTERVAL * region.0 / world.land.region_count() as u32;
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
@@ -58,7 +64,7 @@ impl Ownership {
             report_at: now + REPORT_INTERVAL,
             sweep_at: now + sweep_interval,
             sweep_interval,
-            collect_at: now + COLLECTION_INTERVAL + turn,
+            collect_at: real_now + COLLECTION_INTERVAL + turn,
         }
     }
 
@@ -86,19 +92,20 @@ impl Ownership {
     }
 
     /// Adds the commands that time alone calls for.
-    pub fn do_chores(&mut self, now: Moment, region: &Region) {
+    pub fn do_chores(&mut self, (now, real_now): (Moment, Moment), region: &Region) {
         if now >= self.report_at {
             self.report_at = now + REPORT_INTERVAL;
             if region.wants_report() {
                 self.enqueue(&Command::Report.encode());
             }
         }
-        if now >= self.collect_at && self.enqueue(&Command::Collect.encode()) {
-            self.collect_at = now + COLLECTION_INTERVAL;
+        if real_now >= self.collect_at && self.enqueue(&Command::Collect.encode()) {
+            self.collect_at = real_now + COLLECTION_INTERVAL;
         }
         if now >= self.sweep_at {
             self.sweep_at = now + self.sweep_interval;
-            let is_backed_up = self.proposed_at.front().is_some_and(|&it| now - it > BACKED_UP);
+            let is_backed_up =
+                self.proposed_at.front().is_some_and(|&it| real_now - it > BACKED_UP);
             if region.wants_sweep() && !is_backed_up {
                 self.enqueue(&Command::Sweep.encode());
             }

@@ -3,9 +3,13 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod duplicates;
+mod load;
 mod mesh;
+mod outlier;
 mod presence;
 
 pub use duplicates::{Arrival, DuplicateFilter};
+pub use load::{Load, LoadMeter};
 pub use mesh::{Envelope, Mail, Mesh, Packet, Payload, beat_interval};
+pub use outlier::Outlier;
 pub use presence::{Health, Presence, Work};

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use meridian_world::{ServerId, Stamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Arrival, DuplicateFilter, Presence};
+use crate::{Arrival, DuplicateFilter, Load, Presence};
 
 /// A link this quiet is bypassed, well before Raft would call an election over it.
 const LINK_SILENCE: Duration = Duration::from_millis(300);
@@ -189,6 +189,16 @@ impl<M: Payload> Mesh<M> {
     pub fn reachable(&self) -> impl Iterator<Item = (ServerId, ServerId, &Presence)> {
         let heard = self.peers.iter().filter(|(_, peer)| peer.credit > 0);
         heard.filter_map(|(&id, peer)| Some((id, self.path(id)?, &peer.beat.presence)))
+    }
+
+    /// The loads of the servers that are heard.
+    pub fn loads(&self) -> impl Iterator<Item = Load> {
+        self.peers.values().filter(|peer| peer.credit > 0).map(|peer| peer.beat.presence.load)
+    }
+
+    /// The median of those and of this server's `own`.
+    pub fn median_load(&self, own: Load) -> Load {
+        Load::median(self.loads().chain([own]))
     }
 
     /// The servers that are heard, but that no path leads to.

@@ -3,6 +3,8 @@
 use meridian_world::{Land, RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::Load;
+
 /// What serving viewers costs in 100 ms: their frames' bytes, and an allowance for each write.
 pub type Work = u64;
 
@@ -12,6 +14,8 @@ pub enum Health {
     /// Its front has said nothing for too long, so its views are not running.
     #[default]
     Stalled,
+    /// It is far slower than its peers, so its clients, views and regions are to go to them.
+    Slow,
     /// It is draining, cut off from most of the cluster, or catching up after a long absence.
     Unavailable,
     /// It has only just become available, and takes viewers only if nobody else can.
@@ -25,12 +29,12 @@ pub enum Health {
 pub struct Presence {
     /// How fit it is.
     pub health: Health,
-    /// Whether its steps are late, whatever its load.
-    pub is_behind: bool,
+    /// The work of all its viewers and writers.
+    pub work: Work,
+    /// How well its machine keeps up with that work.
+    pub load: Load,
     /// Whether it is too overloaded for new players.
     pub refuses_logins: bool,
-    /// The work of all its viewers and writers.
-    pub load: Work,
     /// The regions that it serves as their primary or standby, and has mirrored in full.
     pub ready: Vec<RegionId>,
     /// Those that it serves, and has yet to mirror in full.
@@ -44,10 +48,10 @@ pub struct Presence {
 }
 
 impl Presence {
-    /// Whether its regions are on the land, and its load can be added up without overflow.
+    /// Whether its regions are on the land, and its work can be added up without overflow.
     pub fn is_sound(&self, land: &Land) -> bool {
         let listed = [&self.ready, &self.loading, &self.helping, &self.preparing];
         let invited = self.invitations.iter().map(|(region, _)| region);
-        self.load < 1 << 44 && listed.into_iter().flatten().chain(invited).all(|&it| land.has(it))
+        self.work < 1 << 44 && listed.into_iter().flatten().chain(invited).all(|&it| land.has(it))
     }
 }

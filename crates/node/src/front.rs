@@ -12,8 +12,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use meridian_balancer::{Balancer, OverloadLevel};
 use meridian_gateway::{ConnectionId, Order};
-use meridian_host::{ForFront, ForHost, Instruction, News, ToFront, ToHost};
-use meridian_mesh::{Health, Presence, beat_interval};
+use meridian_host::{ForFront, ForHost, Instruction, News, Peers, ToFront, ToHost};
+use meridian_mesh::{Health, Load, beat_interval};
 use meridian_placement::Map;
 use meridian_session::{Outlet, Sessions};
 use meridian_view_server::ViewServer;
@@ -26,8 +26,6 @@ use crate::Settings;
 /// Each session, each view and the balancer are reviewed once in this many steps.
 const STEPS_PER_REVIEW: usize = 5;
 const STEPS_PER_TIDY: usize = 100;
-/// At most this many missed steps are made up for at once.
-const MAX_MISSED_STEPS: u32 = 100;
 /// Either takes over a millisecond. With less of one, a second thread isn't worth waking.
 const HEAVY_FEED_BYTES: usize = 64 << 10;
 const MANY_READS: usize = 400;
@@ -38,7 +36,9 @@ const HEAVY_STEP_BYTES: u64 = 1 << 20;
 pub struct Front<O> {
     parts: Parts<O>,
     steps: usize,
+    /// By the steady clock.
     next_step: Moment,
+    host_load: Load,
     /// The size of all of a step's frames, smoothed.
     sent_bytes_a_step: u64,
     feed_lag: Timings,
@@ -52,6 +52,7 @@ impl<O: Outlet> Front<O> {
             parts: Parts::new(settings, map, now),
             steps: 0,
             next_step: now.next_beat(settings.view.step_length(), Duration::ZERO),
+            host_load: Load::default(),
             sent_bytes_a_step: 0,
             feed_lag: Timings::default(),
             to_host: VecDeque::new(),
@@ -60,6 +61,7 @@ impl<O: Outlet> Front<O> {
 
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
+        let now = self.parts.timeouts.advance(now);
         self.parts.balancer.set_map(map.clone());
         if std::mem::replace(&mut self.parts.map, map).members != self.parts.map.members {
             self.parts.with_sessions(now, |sessions, cx| sessions.handle_new_members(cx));
@@ -68,6 +70,7 @@ impl<O: Outlet> Front<O> {
 
     /// This server's host has something to say.
     pub fn handle_host(&mut self, now: Moment, ToFront { clock, news }: ToFront) {
+        let now = self.parts.timeouts.advance(now);
         let parts = &mut self.parts;
         parts.clock = parts.clock.max(clock);
         match news {
@@ -91,8 +94,15 @@ impl<O: Outlet> Front<O> {
         }
     }
 
-    /// Each peer comes with the first hop toward it.
-    fn handle_peers(&mut self, now: Moment, peers: Vec<(ServerId, ServerId, Presence)>) {
+    fn handle_peers(
+        &mut self,
+        now: Moment,
+        Peers { reachable: peers, host_load, median_load, is_slow }: Peers,
+    ) {
+        self.host_load = host_load;
+        self.parts.balancer.set_slow(is_slow);
+        self.parts.timeouts.set_stretch(median_load.stretch());
+        self.parts.sessions.set_stretch(median_load.stretch());
         let is_fed_by_all = self.is_fed_by_all();
         let Parts { me, views, balancer, gateway, relay, overload, .. } = &mut self.parts;
         let servers: Vec<_> = peers.iter().map(|(server, ..)| *server).chain([*me]).collect();
@@ -115,6 +125,7 @@ impl<O: Outlet> Front<O> {
 
     /// A packet has come from another server's front.
     pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
+        let now = self.parts.timeouts.advance(now);
         self.parts.handle_packet(now, from, packet);
     }
 
@@ -125,26 +136,31 @@ impl<O: Outlet> Front<O> {
 
     /// A client's WebSocket is open.
     pub fn handle_connect(&mut self, now: Moment, outlet: O) -> ConnectionId {
+        let now = self.parts.timeouts.advance(now);
         self.parts.with_sessions(now, |sessions, cx| sessions.handle_connect(cx, outlet))
     }
 
     /// A client has sent a message. If it is bad, the connection ends with the reason.
     pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
+        let now = self.parts.timeouts.advance(now);
         self.parts.with_sessions(now, |sessions, cx| sessions.handle_message(cx, id, message));
         self.parts.deliver(now);
     }
 
     /// A client has gone. Its avatar stays for the grace period.
     pub fn handle_disconnect(&mut self, now: Moment, id: ConnectionId) -> Option<O> {
+        let now = self.parts.timeouts.advance(now);
         let outlet =
             self.parts.with_sessions(now, |sessions, cx| sessions.handle_disconnect(cx, id));
         self.parts.deliver(now);
         outlet
     }
 
-    /// How long the last step took, with the reading before it.
-    pub fn handle_step_time(&mut self, took: Duration) {
-        self.parts.effort.note_step(took);
+    /// How long the last step took, with the reading before it, and for how much of that its thread
+    /// had a CPU.
+    pub fn handle_step_time(&mut self, took: Duration, worked: Duration) {
+        self.parts.overload.note_step_time(took);
+        self.parts.threading.note_step(took, worked);
     }
 
     /// When to call [`Front::step`] next.
@@ -153,15 +169,18 @@ impl<O: Outlet> Front<O> {
     }
 
     /// Takes in the feeds, and sends the frames that are due to their viewers.
-    pub fn step(&mut self, now: Moment, workers: &impl Workers) {
-        let Parts { views, balancer, clock, .. } = &mut self.parts;
-        balancer.note_step(now);
+    pub fn step(&mut self, real_now: Moment, workers: &impl Workers) {
+        let now = self.parts.timeouts.advance(real_now);
+        let load = self.measure_load(now);
+        let Parts { views, balancer, clock, overload, .. } = &mut self.parts;
+        let slowdown = f32::from(overload.load().0) / 100.0;
+        views.view_mut().set_overload(overload.is_overloaded().then_some(slowdown));
         views.note_step(now, *clock, balancer.health());
         views.take_feeds(now);
-        self.forward(now);
+        self.forward(real_now);
         self.steps += 1;
-        let missed = self.keep_time(now);
-        self.review_cluster(now);
+        let missed = self.keep_time(real_now);
+        self.review_cluster(now, load);
         self.parts.make_rounds(now, (self.steps, STEPS_PER_REVIEW), missed);
         let sent = self.parts.write_frames(now, workers);
         self.sent_bytes_a_step = (15 * self.sent_bytes_a_step + sent) / 16;
@@ -172,25 +191,49 @@ impl<O: Outlet> Front<O> {
         self.ask_feeds(now);
     }
 
+    /// Returns the front's own load.
+    fn measure_load(&mut self, now: Moment) -> Load {
+        let Parts { timeouts, overload, gateway, balancer, views, .. } = &mut self.parts;
+        // A crowd's sets may be taking the network from its region's log. That shows in no step.
+        let is_log_starved = self.sent_bytes_a_step > HEAVY_STEP_BYTES
+            && balancer.crowded_regions().any(|region| gateway.is_slow(now, region));
+        overload.note_step(timeouts.real_now(), Sessions::<O>::has_backlog(gateway));
+        let (has_line, is_line_full) = views.arrival_pressure();
+        let refuses_logins =
+            is_log_starved || is_line_full || overload.level() >= OverloadLevel::RefusingLogins;
+        // A step that left new views waiting had more to do than fitted in it.
+        let load = overload.load().max(if has_line { Load::BEHIND } else { Load(0) });
+        balancer.note_step(now, load.max(self.host_load), refuses_logins);
+        load
+    }
+
+    /// Whether a step that began `now` would be a whole tick late.
+    ///
+    /// Such a step does no more than one step's work: it serves one share of the viewers, and reads
+    /// one share of the clients. So however short of CPU a server is, its steps stay small, and
+    /// what has piled up for a client meanwhile is dealt with all together, which is cheaper.
+    fn is_far_behind(&self, now: Moment) -> bool {
+        now - self.next_step >= self.parts.config.step_length() * self.parts.config.steps_per_tick
+    }
+
     /// Plans the next step, and returns how many were missed.
     ///
-    /// Steps are the view's clock. After a hiccup the missed ones are counted, and all the viewers
-    /// who were due in them are served at once. Under overload that would make every step a long one,
-    /// with nothing read meanwhile. So then the view's clock runs slow instead.
+    /// Steps are the view's clock. After a hiccup, all the viewers who were due meanwhile are served
+    /// at once. A server that is far behind lets the time go, but for half a tick that it makes up
+    /// next if it can.
     fn keep_time(&mut self, now: Moment) -> usize {
-        let Parts { config, overload, gateway, views, .. } = &mut self.parts;
-        let (step, was_overloaded) = (config.step_length(), overload.is_overloaded());
-        overload.note_step(now, Sessions::<O>::has_backlog(gateway));
+        let (step, is_far_behind) = (self.parts.config.step_length(), self.is_far_behind(now));
         let missed = ((now - self.next_step).as_micros() / step.as_micros()) as u32;
-        self.next_step = self.next_step + step * (1 + missed);
-        let counted = if was_overloaded { 0 } else { missed.min(MAX_MISSED_STEPS) };
-        (0..counted).for_each(|_| views.view_mut().step(&mut []));
+        let (made_up, put_off) =
+            if is_far_behind { (0, 1 + self.parts.config.steps_per_tick / 2) } else { (missed, 0) };
+        self.next_step = self.next_step + step * (1 + missed - put_off);
+        (0..made_up).for_each(|_| self.parts.views.view_mut().step(&mut []));
         missed as usize
     }
 
     /// Decides what to mirror, and tells the host and the other servers how this one stands.
-    fn review_cluster(&mut self, now: Moment) {
-        let Parts { me, views, balancer, gateway, sessions, overload, .. } = &mut self.parts;
+    fn review_cluster(&mut self, now: Moment, load: Load) {
+        let Parts { me, views, balancer, gateway, sessions, .. } = &mut self.parts;
         // A server that has just woken must not repeat the offer that it made before its pause.
         let is_review_due =
             self.steps % STEPS_PER_REVIEW == 1 || balancer.health() < balancer.presence().health;
@@ -199,16 +242,8 @@ impl<O: Outlet> Front<O> {
         }
         let mut instructions = Vec::new();
         // The host would take a slow front for a stuck one, and have its viewers served elsewhere.
-        if is_review_due || overload.is_behind() {
-            // A crowd's sets may be taking the network from its region's log. That shows in no step.
-            let is_choking = self.sent_bytes_a_step > HEAVY_STEP_BYTES
-                && balancer.crowded_regions().any(|region| gateway.is_slow(now, region));
-            let (has_line, is_full) = views.arrival_pressure();
-            balancer.set_pressure(
-                has_line || overload.is_behind(),
-                is_full || is_choking || overload.level() >= OverloadLevel::RefusingLogins,
-            );
-            instructions.push(Instruction::Announce(balancer.presence().clone()));
+        if is_review_due || load >= Load::BEHIND {
+            instructions.push(Instruction::Announce(balancer.presence().clone(), load));
         }
         let usage = sessions.accounts_mut().poll_usage(now, balancer.peers().chain([*me]));
         instructions
@@ -225,6 +260,7 @@ impl<O: Outlet> Front<O> {
     /// finds to have new owners. A shell that calls this and [`Front::poll_host`] first lets the
     /// changes be committed during the step.
     pub fn forward(&mut self, now: Moment) {
+        let now = self.parts.timeouts.advance(now);
         let owners = self.parts.views.drain_new_owners();
         if !owners.is_empty() {
             owners
@@ -266,6 +302,7 @@ impl<O: Outlet> Front<O> {
 
     /// The next thing to tell this server's host.
     pub fn poll_host(&mut self, now: Moment) -> Option<ToHost> {
+        let now = self.parts.timeouts.advance(now);
         // A view that has opened since the last step has its feeds ready a step sooner for this.
         if self.parts.views.has_questions() {
             self.ask_feeds(now);
@@ -292,9 +329,11 @@ impl<O: Outlet> Front<O> {
     }
 
     /// Whether to read from this client. Not reading is how writers are pushed back.
-    pub fn wants_input(&self, id: ConnectionId) -> bool {
-        let Parts { sessions, gateway, overload, .. } = &self.parts;
-        sessions.wants_input(self.next_step, id, gateway, overload.level())
+    pub fn wants_input(&self, now: Moment, id: ConnectionId) -> bool {
+        let Parts { sessions, gateway, overload, timeouts, .. } = &self.parts;
+        let has_its_turn = || (id.index() + self.steps).is_multiple_of(STEPS_PER_REVIEW);
+        (!self.is_far_behind(now) || has_its_turn() || sessions.is_stranger(id))
+            && sessions.wants_input(timeouts.now(), id, gateway, overload.level())
     }
 
     /// A hint that these clients have sent something. All that is kept for each is cold, and this
@@ -313,9 +352,9 @@ impl<O: Outlet> Front<O> {
         ids: &[ConnectionId],
         mut read: impl FnMut(&mut O) + Send,
     ) {
-        let Parts { views, sessions, effort, .. } = &mut self.parts;
-        let [bytes, reads] =
-            [views.queued_feed_bytes(), ids.len()].map(|it| effort.for_threads(it));
+        let now = self.parts.timeouts.advance(now);
+        let Parts { views, sessions, threading, .. } = &mut self.parts;
+        let [bytes, reads] = [views.queued_feed_bytes(), ids.len()].map(|it| threading.weigh(it));
         if bytes < HEAVY_FEED_BYTES || reads < MANY_READS {
             return;
         }
@@ -380,6 +419,9 @@ impl<O: Outlet> Front<O> {
             gateway: gateway.counters(),
             crowds: balancer.crowd_counters(),
             overload: overload.level(),
+            load: balancer.presence().load,
+            health: balancer.health(),
+            stretch: self.parts.timeouts.stretch(),
             mirrored_objects: views.mirror().object_count(),
             feed_gaps: views.mirror().gaps(),
             feed_lag: self.feed_lag,

@@ -23,6 +23,7 @@ pub use front::{Front, FrontCounters};
 pub use meridian_balancer::OverloadLevel;
 pub use meridian_gateway::ConnectionId;
 pub use meridian_host::{Host, HostCounters, ToFront, ToHost};
+pub use meridian_mesh::Health;
 pub use meridian_session::Outlet;
 pub use meridian_world::{Inline, Workers};
 pub use settings::Settings;

@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub servers: Vec<ServerId>,
     /// Servers that are given no lead that can stay where it is.
     pub unready: Vec<ServerId>,
+    /// Servers that are far slower than the rest, perhaps including this one.
+    pub slow: Vec<ServerId>,
     /// Servers that are heard, but that no answer reaches.
     pub deaf: Vec<ServerId>,
     /// Each new leader's server sends snapshots to mirrors.
@@ -39,6 +41,7 @@ impl Context {
             now: Moment(0),
             servers: Vec::new(),
             unready: Vec::new(),
+            slow: Vec::new(),
             deaf: Vec::new(),
             transfers: Quota::default(),
             enrolments: Quota::default(),
@@ -54,6 +57,11 @@ impl Context {
 
     pub fn up_to(&mut self, limit: Duration) -> Duration {
         limit.mul_f64(self.rng.random())
+    }
+
+    /// Whether any other server would make a better leader.
+    pub fn is_unfit_to_lead(&self) -> bool {
+        self.is_disk_behind() || self.slow.contains(&self.config.me)
     }
 
     pub fn is_disk_behind(&self) -> bool {

@@ -136,6 +136,12 @@ impl Replicas {
         self.context.unready = servers.into_iter().collect();
     }
 
+    /// Names the servers that are far slower than the rest. If this is one, it hands over all that
+    /// it leads to those that aren't.
+    pub fn set_slow(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.context.slow = servers.into_iter().collect();
+    }
+
     /// Names the servers that are heard, but can't be answered. A leader there can commit nothing,
     /// so its followers don't wait for it to find that out.
     pub fn set_deaf(&mut self, servers: impl IntoIterator<Item = ServerId>) {

@@ -223,7 +223,7 @@ impl Clients {
     fn read(&mut self, now: Moment, front: &mut Front<Client>, key: usize) {
         for turn in 0.. {
             let is_wanted = match self.slots.get(key) {
-                Some(&Slot::Served { id, .. }) => turn < READS_A_TURN && front.wants_input(id),
+                Some(&Slot::Served { id, .. }) => turn < READS_A_TURN && front.wants_input(now, id),
                 _ => turn == 0,
             };
             let Some(socket) = socket_of(&self.slots, &mut self.doorway, front, key) else { break };

@@ -7,6 +7,7 @@ use std::{
 
 use meridian_world::{Moment, Stamp};
 use mio::{Events, Poll};
+use rustix::time::{ClockId, clock_gettime};
 
 /// The steady clock that a server's threads share.
 ///
@@ -31,6 +32,16 @@ impl Clock {
 /// What this machine believes the time to be. It may be wrong, and may jump.
 pub fn wall_clock() -> Stamp {
     Stamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+}
+
+/// For how long the calling thread has had a CPU.
+pub fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// The same for all the threads together.
+pub fn process_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Sleeps until `poll` has events, a signal comes, or `timeout` passes.

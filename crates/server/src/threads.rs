@@ -22,7 +22,7 @@ use mio::{Events, Poll, Token, Waker};
 
 use crate::{
     clients::{Client, Clients},
-    clock::{Clock, wait, wall_clock},
+    clock::{Clock, process_time, thread_time, wait, wall_clock},
     memory,
     peers::Peers,
     pool::Pool,
@@ -34,6 +34,9 @@ pub const WAKER: Token = Token(usize::MAX - 1);
 /// Even when steps follow each other with no rest, arrivals get this share of the time. A client
 /// that can't get in loses its avatar in the end.
 const STEP_TIME_OVER_DOOR_TIME: u32 = 2;
+
+/// Asking has the kernel go through all the threads.
+const CPU_READING_INTERVAL: Duration = Duration::from_millis(100);
 
 const CANNOT_SAVE: &str = "the server has stopped, since it can't save changes";
 
@@ -152,7 +155,7 @@ pub struct HostThread {
 impl HostThread {
     pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
         shared.host_thread.get_or_init(thread::current);
-        let mut events = Events::with_capacity(1024);
+        let (mut events, mut next_cpu_reading) = (Events::with_capacity(1024), Moment(0));
         while !shared.is_stopping.load(Relaxed) {
             let idle = self.host.next_timeout() - shared.clock.now();
             let timeout = if self.peers.has_unread() { Duration::ZERO } else { idle };
@@ -162,6 +165,10 @@ impl HostThread {
             if shared.refresh(&mut map) {
                 self.peers.handle_map(&map);
                 self.host.handle_map(now, map.clone());
+            }
+            if now >= next_cpu_reading {
+                next_cpu_reading = now + CPU_READING_INTERVAL;
+                self.host.handle_cpu_time(now, process_time());
             }
             // Input comes before timeouts, so that a peer isn't blamed for this thread's own delay.
             self.take_input(now);
@@ -241,11 +248,12 @@ impl FrontThread {
                     self.peers.handle_map(&map);
                     self.front.handle_map(now, map.clone());
                 }
+                let worked_before = thread_time();
                 self.step(shared, &pool)?;
                 shared.end_round(now, |rounds| &mut rounds.step);
                 self.calls.try_iter().for_each(|call| call(&mut self.front));
                 let ended = shared.clock.now();
-                self.front.handle_step_time(ended - now);
+                self.front.handle_step_time(ended - now, thread_time() - worked_before);
                 door_open_until = ended + (ended - now) / STEP_TIME_OVER_DOOR_TIME;
             }
         }

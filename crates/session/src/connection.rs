@@ -162,11 +162,17 @@ impl<O: Outlet> Connection<O> {
     }
 
     /// Sends what has waited long enough for a frame, or a sign of life.
-    pub(crate) fn end_step(&mut self, (now, me): (Moment, ServerId), buffer: &mut Vec<u8>) {
+    pub(crate) fn end_step(
+        &mut self,
+        (now, me): (Moment, ServerId),
+        patience: u32,
+        buffer: &mut Vec<u8>,
+    ) {
         if let Stage::Session(session) = &self.stage {
             // A relayed frame comes just after the step in which it was written.
             let is_relayed = self.view().is_some_and(|(server, _)| server != me);
             let tick = session.viewing().map_or(0, |viewing| viewing.steps_per_tick());
+            self.line.ask_for_patience(now, patience);
             self.line.end_step(now, tick + u32::from(is_relayed), buffer);
         }
     }

@@ -32,8 +32,10 @@ pub struct Config {
 
 /// The other parts of the server, lent for one call.
 pub struct Context<'a> {
-    /// The steady clock.
+    /// The clock for timeouts, which runs slow while the cluster is overloaded.
     pub now: Moment,
+    /// The steady clock, by which tokens expire.
+    pub real_now: Moment,
     /// The highest stamp heard of. A stamp that a client brings raises it.
     pub clock: &'a mut Stamp,
     /// The wall clock, which matters only to tokens and caps. It may jump.

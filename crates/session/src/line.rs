@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_protocol::{join_notice, wire::Notice};
+use meridian_protocol::{CLIENT_SILENCE, join_notice, wire::Notice};
 use meridian_view::prefetch;
 use meridian_world::Moment;
 
@@ -29,6 +29,8 @@ pub(crate) struct Line<O> {
     pub notice: Notice,
     spoke_at: Moment,
     silent_steps: u32,
+    /// How many times the usual silence the client was last told to put up with.
+    patience: u32,
     backed_up_since: Option<Moment>,
     /// The client has been sent its last message.
     is_muted: bool,
@@ -41,6 +43,7 @@ impl<O> Line<O> {
             notice: Notice::default(),
             spoke_at: now,
             silent_steps: 0,
+            patience: 1,
             backed_up_since: None,
             is_muted: false,
         }
@@ -90,6 +93,18 @@ impl<O: Outlet> Line<O> {
     pub fn speak_last(&mut self, now: Moment) {
         self.speak(now);
         self.is_muted = true;
+    }
+
+    /// Has the client put up with so many `times` the usual silence. If that is more than before,
+    /// it must hear so before the silence begins.
+    pub fn ask_for_patience(&mut self, now: Moment, times: u32) {
+        let before = std::mem::replace(&mut self.patience, times);
+        if times != before {
+            self.notice.max_silence_ms = times * CLIENT_SILENCE.as_millis() as u32;
+        }
+        if times > before {
+            self.speak(now);
+        }
     }
 
     /// A step has ended. Sends the notice if the frame that it would have ridden with is overdue, or

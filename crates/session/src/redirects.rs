@@ -75,7 +75,7 @@ impl Redirects {
         shared: &mut Shared,
     ) -> Option<Redirect> {
         let lot = shared.fresh_number() >> 16;
-        if cx.balancer.is_cut_off() {
+        if cx.balancer.is_unfit() {
             return self.leave(cx.balancer.refuges(), lot, cx);
         } else if shared.spare_redirects == 0 {
             return None;

@@ -238,7 +238,7 @@ impl Session {
 
     fn renew(&mut self, token: &str, cx: &Context, shared: &mut Shared) -> Result<(), Farewell> {
         let avatar = self.viewing().map(|viewing| viewing.avatar.id());
-        let who = shared.authenticator.authenticate((cx.now, cx.wall_clock), token, avatar)?;
+        let who = shared.authenticator.authenticate((cx.real_now, cx.wall_clock), token, avatar)?;
         if who.fingerprint() != self.who.fingerprint() {
             return Err(Farewell::new(
                 Reason::BadTicket,
@@ -454,7 +454,7 @@ impl Session {
             let problem = "the client reads too slowly; lower its budget, and connect again";
             return Err(Farewell::new(Reason::TooSlow, problem));
         }
-        self.who.check_expiry(cx.now)?;
+        self.who.check_expiry(cx.real_now)?;
         if mem::replace(&mut self.is_pushed_back, is_pushed_back) != is_pushed_back {
             line.notice.pushed_back = Some(is_pushed_back);
         }
@@ -488,6 +488,9 @@ impl Session {
             self.redirects.review(self.viewing.as_ref().map(Viewing::link), work, cx, shared)
         {
             line.notice.redirect = Some(redirect);
+            if cx.balancer.is_unfit() {
+                line.speak(cx.now);
+            }
             shared.counters.redirects += 1;
         }
         Ok(())

@@ -42,6 +42,8 @@ pub struct Sessions<O> {
     /// to in every step.
     unplaced: BTreeSet<ConnectionId>,
     closed: Vec<O>,
+    /// How many times the usual silence clients are to put up with.
+    patience: u32,
 }
 
 impl<O: Outlet> Sessions<O> {
@@ -54,6 +56,7 @@ impl<O: Outlet> Sessions<O> {
             strangers: BTreeSet::new(),
             unplaced: BTreeSet::new(),
             closed: Vec::new(),
+            patience: 1,
         }
     }
 
@@ -158,12 +161,21 @@ impl<O: Outlet> Sessions<O> {
         }
     }
 
+    /// The clock for timeouts now runs so many times slower than real time. Signs of life go by
+    /// that clock, so clients are told to put up with longer silences.
+    pub fn set_stretch(&mut self, stretch: f32) {
+        self.shared.accounts.set_stretch(stretch);
+        // In few steps, and down only at the end, since each costs a message to every client.
+        let needed = (stretch.ceil() as u32).next_power_of_two();
+        self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
+    }
+
     /// Sends what has waited long enough for a frame, and signs of life.
     pub fn end_step(&mut self, now: Moment) {
         let mut buffer = Vec::new();
-        self.table
-            .iter_mut()
-            .for_each(|connection| connection.end_step((now, self.shared.me), &mut buffer));
+        self.table.iter_mut().for_each(|connection| {
+            connection.end_step((now, self.shared.me), self.patience, &mut buffer)
+        });
     }
 
     /// Whether to read from this client. Not reading is how writers are pushed back.

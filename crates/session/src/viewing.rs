@@ -219,7 +219,7 @@ impl Viewing {
             _ => {}
         }
         let Some(at) = self.link.address() else { return Ok(()) };
-        if !cx.balancer.is_running(at.0) {
+        if cx.balancer.has_failed(at.0, self.avatar.place()) {
             return self.abandon(cx.now, shared);
         }
         self.count_displacement(cx, shared);

@@ -3,12 +3,11 @@
 use std::{ops::RangeInclusive, sync::Mutex};
 
 use bytes::Bytes;
-use meridian_balancer::Effort;
 use meridian_relay::{FrameHeader, ViewId};
 use meridian_view::{Scratch, View, prefetch};
 use meridian_world::{ObjectId, ServerId, Stamp, Workers};
 
-use crate::{hosted_view::HostedView, mirror_state::MirrorState};
+use crate::{Threading, hosted_view::HostedView, mirror_state::MirrorState};
 
 /// About 8 ms. Other threads cost a fifth more, in wake-ups and cold caches, so up to this much is
 /// done alone.
@@ -69,13 +68,13 @@ impl FrameWriter {
         &mut self,
         state: &mut MirrorState,
         due: &mut [Due<S>],
-        effort: &Effort,
+        threading: &Threading,
         workers: &impl Workers,
     ) -> Written {
         state.view.step(&mut Vec::from_iter(due.iter_mut().map(|due| due.view.viewer_mut())));
         due.sort_by_cached_key(|due| due.view.viewer().neighbourhood());
         let job_count =
-            match effort.for_threads(due.iter().map(|due| due.view.next_frame_work()).sum()) {
+            match threading.weigh(due.iter().map(|due| due.view.next_frame_work()).sum()) {
                 ..LONE_WORK_BYTES => 1,
                 work => work.div_ceil(THREAD_WORK_BYTES).min(workers.count()),
             };

@@ -19,8 +19,6 @@ const FIRST_FRAME_BYTES: usize = 64 << 10;
 const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
 /// What a viewer is taken to cost until its frames say otherwise.
 const NEWCOMER_WORK: Work = 16 << 10;
-/// Enough for a crowded viewer's nearest objects.
-const OVERLOADED_BUDGET_BYTES_PER_S: u32 = 40_000;
 /// A view that has just arrived is not shed again.
 const SETTLING_IN: Duration = Duration::from_secs(1);
 /// A view whose session has said nothing for this long is forgotten. It has long had no credit.
@@ -150,10 +148,7 @@ impl HostedView {
         self.steps_per_tick = terms.steps_per_tick.clamp(1, config.steps_per_tick);
         self.viewer.set_features(terms.features);
         self.viewer.set_steps_per_tick(self.steps_per_tick);
-        self.viewer.set_budget(match terms.budget_bytes_per_s {
-            0 | OVERLOADED_BUDGET_BYTES_PER_S.. if is_overloaded => OVERLOADED_BUDGET_BYTES_PER_S,
-            asked => asked,
-        });
+        self.viewer.set_budget(terms.budget_bytes_per_s);
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
     }
 
@@ -228,25 +223,24 @@ impl HostedView {
         state: &mut MirrorState,
         spare_moves: &mut usize,
     ) {
-        let Conditions { now, config, effort, .. } = *conditions;
+        let Conditions { now, config, .. } = *conditions;
         let frames_a_tick =
             |work: Work| work * Work::from(config.steps_per_tick) / Work::from(self.steps_per_tick);
         let mut work = frames_a_tick(
             (WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(self.frame_bytes)) as Work,
         );
         if self.is_rationed {
-            // A cut budget must not make an overloaded server look like one with room to spare.
+            // Lighter frames must not make an overloaded server look like one with room to spare.
             work = work.max(self.work);
         }
         self.work = (7 * self.work + work) / 8;
-        let burden = effort.for_crowds(self.work);
         let lot = (self.writer.0 ^ now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 16;
         let verdict = balancer.judge(self.place, lot);
         let may_go = !self.is_leaving() && (self.frames == 0 || *spare_moves > 0);
         let to = if let Verdict::Belongs(region) = verdict {
-            balancer.count(Some(region), burden);
+            balancer.count(Some(region), self.work);
             let may_go = may_go && now - self.opened_at > SETTLING_IN;
-            may_go.then(|| balancer.shed_viewer(region, burden, lot)).flatten()
+            may_go.then(|| balancer.shed_viewer(region, self.work, lot)).flatten()
         } else {
             state.coverage.keep(now, self.place);
             let Verdict::Elsewhere(server) = verdict else { return };

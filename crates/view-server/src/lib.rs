@@ -13,7 +13,9 @@ mod hosted_view;
 mod lookups;
 mod mirror_state;
 mod server;
+mod threading;
 mod view_table;
 
 pub use frames::FrameSink;
 pub use server::{Conditions, ViewCounters, ViewServer};
+pub use threading::Threading;

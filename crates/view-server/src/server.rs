@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use meridian_balancer::{Balancer, Effort};
+use meridian_balancer::Balancer;
 use meridian_feed::{Delivery, Mirror, ToPublisher};
 use meridian_gateway::ConnectionId;
 use meridian_mesh::Health;
@@ -12,7 +12,7 @@ use meridian_view::{Config, DigestKey, Key, View, Viewer};
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World};
 
 use crate::{
-    FrameSink,
+    FrameSink, Threading,
     arrivals::Arrivals,
     frames::{Due, FrameWriter},
     hosted_view::{Footing, HostedView},
@@ -32,9 +32,7 @@ pub struct Conditions<'a> {
     pub now: Moment,
     /// How viewers are served.
     pub config: &'a Config,
-    /// What work comes to on this machine.
-    pub effort: &'a Effort,
-    /// Whether budgets are cut.
+    /// Whether distant objects are being slowed.
     pub is_overloaded: bool,
 }
 
@@ -216,7 +214,7 @@ impl ViewServer {
     /// Returns the size of the frames.
     pub fn write_frames<S: FrameSink>(
         &mut self,
-        effort: &Effort,
+        threading: &Threading,
         workers: &impl Workers,
         mut sink_of: impl FnMut(ConnectionId) -> Option<S>,
     ) -> u64 {
@@ -253,7 +251,7 @@ impl ViewServer {
         self.arrivals.admit(&mut new, |due| due.view.place_in_line());
         due.append(&mut new);
         self.counters.turns += due.len() as u64;
-        let written = self.writer.write(state, &mut due, effort, workers);
+        let written = self.writer.write(state, &mut due, threading, workers);
         self.arrivals.note_sets(written.first_sets.into_iter());
         drop(due);
         for (session, header, frame) in written.relayed {

@@ -30,6 +30,13 @@ const CHANGING_PER_LAP: f32 = 15_000.0;
 /// How much faster the hand goes while changes may have spent their time on the way.
 const HASTE: f32 = 2.5;
 
+/// On an overloaded server a crowd's hand goes this many times as slowly.
+const OVERLOADED_LAPS: f32 = 5.0;
+/// Other viewers then get their distant objects this often, in real time, if they are owed so many
+/// that choosing among them is worth the work.
+const OVERLOADED_LAP_MS: f32 = 1_500.0;
+const WORTH_CHOOSING: usize = 2 * *NEAREST.end();
+
 /// Of the 250 ms that a lower budget stretches, the part that an update may spend waiting.
 const WAIT_MS: f32 = 150.0;
 const LARGEST_EVERY_MS: u32 = 400;
@@ -52,13 +59,16 @@ pub(crate) struct Share {
     pub pick_largest: bool,
 }
 
-/// What failures elsewhere mean for rations: changes that were held up have less time left.
+/// What trouble means for rations. After a failure, changes that were held up have less time left.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Delays {
     /// Until this step, the hand goes faster.
     pub haste_until: Step,
     /// At this step, a hand that a low budget has slowed goes all the way round.
     pub catch_up_at: Step,
+    /// While this server is overloaded, how many times as long as usual its steps take. Distant
+    /// objects are slowed further, and the nearest never are.
+    pub overload: Option<f32>,
 }
 
 #[derive(Debug)]
@@ -153,9 +163,10 @@ impl Ration {
         self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
         let is_crowded = self.is_crowded(since, changed, stretch);
+        let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
         let is_affordable =
             stretch <= 1.0 || self.credit_bytes >= owed as f32 * TYPICAL_UPDATE_BYTES;
-        if owed == 0 || (is_affordable && !is_crowded) {
+        if owed == 0 || (is_affordable && !is_crowded && !is_eased) {
             self.paid = now;
             return None;
         }
@@ -164,7 +175,12 @@ impl Ration {
         // A turn that falls between two frames waits for the second, hence the tick less.
         let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
-        let lap_ms = if is_crowded { self.crowded_lap_ms() * stretch.max(1.0) } else { wait_ms };
+        let lap_ms = match (is_crowded, delays.overload) {
+            (true, None) => self.crowded_lap_ms() * stretch.max(1.0),
+            (true, Some(_)) => self.crowded_lap_ms() * stretch.max(OVERLOADED_LAPS),
+            (false, None) => wait_ms,
+            (false, Some(slowdown)) => wait_ms.max(OVERLOADED_LAP_MS / slowdown.max(1.0)),
+        };
         let overdue = now.saturating_sub(self.config.steps_in((lap_ms + tick_ms) as u32));
         let must_catch_up = stretch > 1.0 && (since + 1..=now).contains(&delays.catch_up_at);
         let overdue = if must_catch_up { now } else { overdue };
@@ -181,7 +197,7 @@ impl Ration {
         };
         let is_stinted = stretch > 1.0 && !has_credit;
         let nearest = every(if is_stinted { wait_ms as u32 } else { 0 }, &mut rota.nearest);
-        let largest = has_credit && every(LARGEST_EVERY_MS, &mut rota.largest);
+        let largest = has_credit && !is_eased && every(LARGEST_EVERY_MS, &mut rota.largest);
         let pick_largest = largest && every(PICK_LARGEST_EVERY_MS, &mut rota.picked_largest);
         Some(Share { first_lot, lots, nearest, largest, pick_largest })
     }

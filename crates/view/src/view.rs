@@ -153,6 +153,12 @@ impl View {
         self.delays.haste_until = self.now + self.config.steps_in(LATE_CHANGES_MS);
     }
 
+    /// While the server is overloaded, viewers that see many changes get the distant ones less often.
+    /// `slowdown` is how many times as long as usual its steps take, or `None` if all is well.
+    pub fn set_overload(&mut self, slowdown: Option<f32>) {
+        self.delays.overload = slowdown;
+    }
+
     /// Some region can't be heard. A low budget lets an update wait for many seconds, which one that
     /// has waited out an outage doesn't have. So soon after the last such call, all that is owed is sent.
     pub fn note_outage(&mut self) {

@@ -40,7 +40,7 @@ pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
 pub use place::{Area, Place};
 pub use properties::{MAX_PROPERTIES, MAX_PROPERTY_BYTES, Properties};
 pub use rule::{Sight, Threshold, ThresholdError};
-pub use time::{Moment, Stamp};
+pub use time::{Moment, Stamp, TimeoutClock};
 pub use timings::Timings;
 pub use transform::{Offset, Transform};
 pub use viewpoint::{ViewSettings, Viewpoint};

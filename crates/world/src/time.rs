@@ -37,6 +37,52 @@ impl Sub for Moment {
     }
 }
 
+/// A clock for timeouts, which can be made to run slower than the steady clock.
+///
+/// While a whole cluster is short of CPU everything in it takes longer, and none of that is a
+/// failure. Stretching all timeouts alike keeps them in the same order as before.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeoutClock {
+    now: Moment,
+    real_now: Moment,
+    stretch: f32,
+}
+
+impl TimeoutClock {
+    /// A clock that reads `now`, and keeps real time.
+    pub fn new(now: Moment) -> Self {
+        Self { now, real_now: now, stretch: 1.0 }
+    }
+
+    /// Moves on to what the steady clock reads, and returns this clock's own reading.
+    pub fn advance(&mut self, real_now: Moment) -> Moment {
+        let elapsed_us = (real_now - self.real_now).as_micros() as f64 / f64::from(self.stretch);
+        self.real_now = self.real_now.max(real_now);
+        self.now.0 += elapsed_us.round() as u64;
+        self.now
+    }
+
+    /// Its last reading.
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    /// What the steady clock read last.
+    pub fn real_now(&self) -> Moment {
+        self.real_now
+    }
+
+    /// How many times as long as usual a timeout now takes.
+    pub fn stretch(&self) -> f32 {
+        self.stretch
+    }
+
+    /// Sets that, to 1 or more.
+    pub fn set_stretch(&mut self, stretch: f32) {
+        self.stretch = stretch.max(1.0);
+    }
+}
+
 number! {
     /// A reading of the cluster's hybrid logical clock: about microseconds since 1970.
     ///

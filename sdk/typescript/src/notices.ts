@@ -26,6 +26,7 @@ export interface Notice {
   stoppedRegions?: number[];
   servers: string[];
   pushedBack?: boolean;
+  maxSilenceMs?: number;
   timestamp?: Uint8Array;
   renumber?: boolean;
   ping?: number;
@@ -79,6 +80,7 @@ export function readNotice(message: Reader): Notice {
     9: (field) => (notice.throttled = field.varint() !== 0),
     10: (field) => (notice.stoppedRegions = field.varints()),
     11: (field) => notice.servers.push(field.string()),
+    32: (field) => (notice.maxSilenceMs = field.varint()),
     12: (field) => (notice.pushedBack = field.varint() !== 0),
     13: (field) => (notice.timestamp = field.bytes()),
     14: (field) => (notice.renumber = field.varint() !== 0),

@@ -8,6 +8,7 @@ export class Pulse {
   #heard = this.#greeted;
   /** For this long after its Greeting, a connection isn't taken for silent. */
   #benefitMs = SILENCE_MS;
+  #maxSilenceMs = SILENCE_MS;
   #isSilent = false;
   #onSilence: () => void;
   #timer?: ReturnType<typeof setTimeout>;
@@ -30,11 +31,13 @@ export class Pulse {
     this.hear();
   }
 
-  hear(): void {
+  /** Notes a message, which may say how long a silence to put up with from now on. */
+  hear(maxSilenceMs = this.#maxSilenceMs): void {
     this.stop();
+    this.#maxSilenceMs = maxSilenceMs;
     [this.#heard, this.#isSilent] = [performance.now(), false];
     const benefitLeftMs = this.#greeted + this.#benefitMs - this.#heard;
-    this.#timer = setTimeout(this.#onSilence, Math.max(SILENCE_MS, benefitLeftMs));
+    this.#timer = setTimeout(this.#onSilence, Math.max(maxSilenceMs, benefitLeftMs));
   }
 
   stop(): void {

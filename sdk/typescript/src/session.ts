@@ -180,7 +180,7 @@ export class Session {
   #take(current: Current, notice: Notice, frame: Reader): void {
     const { connection, pulse, sender } = current;
     const wasSilent = this.#dialer.isSearching;
-    pulse.hear();
+    pulse.hear(notice.maxSilenceMs);
     if (wasSilent) this.#dialer.stop();
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);

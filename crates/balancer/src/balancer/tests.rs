@@ -70,7 +70,7 @@ impl Cluster {
                 let mirrored: Vec<_> = server.mirrored_regions().collect();
                 let is_fed = !self.starved.contains(&server.me.0);
                 server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
-                server.note_step(self.now);
+                server.note_step(self.now, Load::default(), false);
                 server.review(self.now, |region| is_fed && mirrored.contains(&region));
             }
         }

@@ -53,14 +53,14 @@ impl Cluster {
             for crowds in &mut self.servers {
                 let peers = usual.iter().flatten().copied().zip(&self.said);
                 let peers: Vec<_> = peers.filter(|(id, _)| *id != crowds.me).collect();
-                crowds.review(self.now, &peers, &usual, |_| true);
+                crowds.review(self.now, (&peers, true), &usual, |_| true);
             }
             self.said = self.servers.iter().map(|crowds| crowds.presence()).collect();
         }
     }
 
     fn heaviest(&self) -> Work {
-        self.said.iter().map(|said| said.load).max().unwrap()
+        self.said.iter().map(|said| said.work).max().unwrap()
     }
 }
 
@@ -83,7 +83,7 @@ fn check(crowds: &[(u32, u64)]) {
     let ordinary = cluster.viewers.drain(..8 * 300).collect();
     cluster.viewers = ordinary;
     cluster.run(400);
-    assert!(cluster.said.iter().all(|said| said.helping.is_empty() && said.load == 300));
+    assert!(cluster.said.iter().all(|said| said.helping.is_empty() && said.work == 300));
 }
 
 #[test]
@@ -102,10 +102,10 @@ fn small_writers_go_quickly_only_from_a_server_far_above_the_mean() {
     let shed_in_700_ms = |others_load| {
         let (mut crowds, other) = (
             Crowds::new(ServerId(0), COMFORT),
-            Presence { load: others_load, ..Presence::default() },
+            Presence { work: others_load, ..Presence::default() },
         );
         crowds.count(None, 100 * COMFORT);
-        crowds.review(Moment(0), &[(ServerId(1), &other)], &[], |_| true);
+        crowds.review(Moment(0), (&[(ServerId(1), &other)], true), &[], |_| true);
         (0..700).filter_map(|ms| crowds.shed_writer(Moment(ms * 1000), COMFORT, 5)).count()
     };
     assert_eq!((shed_in_700_ms(0), shed_in_700_ms(96 * COMFORT)), (25, 1));
@@ -114,12 +114,12 @@ fn small_writers_go_quickly_only_from_a_server_far_above_the_mean() {
 #[test]
 fn a_server_that_is_behind_is_neither_invited_nor_sent_anyone() {
     let (mut crowds, helping) = (Crowds::new(ServerId(0), COMFORT), vec![RegionId(0)]);
-    let outsider = Presence { is_behind: true, ..Presence::default() };
+    let outsider = Presence { load: Load::BEHIND, ..Presence::default() };
     let helper = Presence { helping, ..outsider.clone() };
     crowds.count(Some(RegionId(0)), 9 * COMFORT);
     crowds.count(None, 9 * COMFORT);
     let peers = [(ServerId(1), &helper), (ServerId(2), &outsider)];
-    crowds.review(Moment(0), &peers, &[Some(ServerId(0))], |_| true);
+    crowds.review(Moment(0), (&peers, true), &[Some(ServerId(0))], |_| true);
     assert_eq!(crowds.presence().invitations, []);
     assert_eq!(crowds.shed_viewer(RegionId(0), 1, 5), None);
     assert_eq!(crowds.shed_writer(Moment(0), COMFORT, 5), None);
@@ -129,11 +129,11 @@ fn a_server_that_is_behind_is_neither_invited_nor_sent_anyone() {
 fn help_that_is_on_its_way_counts() {
     let mut crowds = Crowds::new(ServerId(0), COMFORT);
     let (idle, preparing) = (Presence::default(), vec![RegionId(0)]);
-    let coming = Presence { load: 300, preparing, ..Presence::default() };
+    let coming = Presence { work: 300, preparing, ..Presence::default() };
     crowds.count(Some(RegionId(0)), 3 * COMFORT / 2);
     crowds.review(
         Moment(0),
-        &[(ServerId(1), &coming), (ServerId(2), &idle)],
+        (&[(ServerId(1), &coming), (ServerId(2), &idle)], true),
         &[Some(ServerId(0))],
         |_| true,
     );
@@ -148,7 +148,7 @@ fn a_guest_for_whom_a_team_has_no_room_stays_away() {
         let said = Presence { invitations, preparing, ..Presence::default() };
         let peers: Vec<_> = (1..=others as u32).map(|id| (ServerId(id), &said)).collect();
         let mut crowds = Crowds::new(me, COMFORT);
-        crowds.review(Moment(0), &peers, &[Some(ServerId(0))], |_| false);
+        crowds.review(Moment(0), (&peers, true), &[Some(ServerId(0))], |_| false);
         assert_eq!(crowds.helped_regions().count() == 1, comes);
     }
 }
@@ -156,12 +156,12 @@ fn a_guest_for_whom_a_team_has_no_room_stays_away() {
 #[test]
 fn a_server_that_is_heavy_for_one_team_sheds_nobody_within_another() {
     let (mut crowds, [crowded, quiet]) = (Crowds::new(ServerId(0), COMFORT), [0, 1].map(RegionId));
-    let helper = |region, load| Presence { load, helping: vec![region], ..Presence::default() };
+    let helper = |region, work| Presence { work, helping: vec![region], ..Presence::default() };
     let (equal, light) = (helper(crowded, 2900), helper(quiet, 300));
     crowds.count(Some(crowded), 2990);
     crowds.count(Some(quiet), 10);
     let peers = [(ServerId(1), &equal), (ServerId(2), &light)];
-    crowds.review(Moment(0), &peers, &[Some(ServerId(0)); 2], |_| true);
+    crowds.review(Moment(0), (&peers, true), &[Some(ServerId(0)); 2], |_| true);
     assert_eq!(crowds.shed_viewer(crowded, 1, 5), None);
     assert_eq!(crowds.shed_viewer(quiet, 1, 5), Some(ServerId(2)));
 }
@@ -187,7 +187,7 @@ fn a_member_that_has_lost_most_of_its_share_is_filled_again() {
     });
     cluster.run(1000);
     let mean = cluster.viewers.len() as Work / 8;
-    assert!(cluster.said[5].load >= percent(80, mean), "{:?}", cluster.said);
+    assert!(cluster.said[5].work >= percent(80, mean), "{:?}", cluster.said);
 }
 
 #[test]

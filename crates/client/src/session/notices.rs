@@ -190,6 +190,7 @@ impl<S: Holder> Session<S> {
             let regions = notice.stopped_regions.into_iter().map(RegionId).collect();
             self.tell(Status::RegionsStopped(regions));
         }
+        self.current.iter_mut().for_each(|it| it.pulse.allow_silence(notice.max_silence_ms));
         self.take_flags(notice.throttled, notice.pushed_back);
         Ok(())
     }

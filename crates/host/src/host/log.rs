@@ -23,7 +23,7 @@ impl Host {
             match self.replicas.propose(region, Entry::encode(self.clock, commands).into()) {
                 Ok(()) => {
                     ownership.slot = None;
-                    ownership.proposed_at.push_back(self.now);
+                    ownership.proposed_at.push_back(self.timeouts.real_now());
                 }
                 Err(_) => self.has_waiting = true,
             }
@@ -31,13 +31,14 @@ impl Host {
     }
 
     pub(super) fn enqueue(&mut self, region: RegionId, command: &[u8], is_inherited: bool) {
+        let now = self.timeouts.real_now();
         let is_taken = match self.owned.get_mut(&region) {
             Some(ownership) => {
-                if !mem::replace(&mut self.has_waiting, true) && self.now >= self.hurried_until {
+                if !mem::replace(&mut self.has_waiting, true) && now >= self.hurried_until {
                     // Other servers' commands are on their way too. One that has only just missed
                     // its slot still gets it.
                     let slot = self.settings.slot;
-                    let late_until = self.now.next_beat(slot, SLOT_PHASE + Self::HOP);
+                    let late_until = now.next_beat(slot, SLOT_PHASE + Self::HOP);
                     let closes = Moment(late_until.0.saturating_sub(Self::HOP.as_micros() as u64));
                     self.next_slot = self.next_slot.max(closes);
                 }
@@ -61,7 +62,8 @@ impl Host {
             return self.tell_owner(next, ForHost::Rush(next, command, (id, version)));
         }
         self.enqueue(region, &command, false);
-        self.next_slot = self.next_slot.min(self.now.next_beat(HURRIED_SLOT, Duration::ZERO));
+        self.next_slot =
+            self.next_slot.min(self.timeouts.real_now().next_beat(HURRIED_SLOT, Duration::ZERO));
     }
 
     pub(super) fn handle_replication(&mut self, event: Event) {
@@ -92,8 +94,12 @@ impl Host {
             Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
                 self.bring_up_to_date(region);
-                let mut ownership =
-                    Ownership::new(self.now, region, &self.map.world, was_handed_over);
+                let mut ownership = Ownership::new(
+                    (self.now, self.timeouts.real_now()),
+                    region,
+                    &self.map.world,
+                    was_handed_over,
+                );
                 if lineage > self.regions[&region].lineage() {
                     ownership.begin_with_recovery(lineage);
                 }
@@ -156,7 +162,7 @@ impl Host {
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         let ownership = self.owned.get_mut(&id).expect("only an owner applies at once");
         if let Some(then) = ownership.proposed_at.pop_front() {
-            self.counters.commit_time.record(self.now - then);
+            self.counters.commit_time.record(self.timeouts.real_now() - then);
         }
         let (before, was_open) = (region.stamp(), mem::replace(&mut ownership.is_open, true));
         let mut consequences = Consequences {

@@ -2,6 +2,7 @@
 
 use meridian_balancer::{CrowdCounters, OverloadLevel};
 use meridian_gateway::GatewayCounters;
+use meridian_mesh::{Health, Load};
 use meridian_session::SessionCounters;
 use meridian_view_server::ViewCounters;
 use meridian_world::Timings;
@@ -19,6 +20,12 @@ pub struct FrontCounters {
     pub crowds: CrowdCounters,
     /// What is giving way now.
     pub overload: OverloadLevel,
+    /// How well its machine keeps up.
+    pub load: Load,
+    /// How fit it is to take viewers.
+    pub health: Health,
+    /// How many times as long as usual its timeouts take.
+    pub stretch: f32,
     /// Objects mirrored now.
     pub mirrored_objects: usize,
     /// Feeds that lost something, and started again.

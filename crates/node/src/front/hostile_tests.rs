@@ -142,5 +142,5 @@ fn what_a_player_spends_on_one_server_is_held_against_it_on_another() {
         say(&mut town, quiet, Kind::SetBudget(wire::SetBudget::default()));
         town.step();
     }
-    assert!(!town.fronts[1].wants_input(quiet.1));
+    assert!(!town.fronts[1].wants_input(town.now, quiet.1));
 }

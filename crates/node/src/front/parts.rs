@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meridian_balancer::{Balancer, Effort, Overload};
+use meridian_balancer::{Balancer, Overload};
 use meridian_gateway::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
+use meridian_mesh::Health;
 use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FrameHeader, Message, Received, Relay, ToView, ViewId};
 use meridian_session::{Connection, Context, Outlet, Sessions, Signer};
-use meridian_view_server::{Conditions, FrameSink, ViewServer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World};
+use meridian_view_server::{Conditions, FrameSink, Threading, ViewServer};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, Workers, World};
 
 use crate::Settings;
 
@@ -18,6 +19,8 @@ pub(super) struct Parts<O> {
     pub me: ServerId,
     pub map: Arc<Map>,
     pub config: meridian_view::Config,
+    /// Every `now` that the parts are given is a reading of this.
+    pub timeouts: TimeoutClock,
     /// The highest stamp heard of.
     pub clock: Stamp,
     pub wall_clock: Stamp,
@@ -27,7 +30,7 @@ pub(super) struct Parts<O> {
     pub balancer: Balancer,
     pub relay: Relay,
     pub overload: Overload,
-    pub effort: Effort,
+    pub threading: Threading,
     signer: Signer,
 }
 
@@ -51,6 +54,7 @@ impl<O: Outlet> Parts<O> {
         Self {
             me,
             config,
+            timeouts: TimeoutClock::new(now),
             clock: Stamp(0),
             wall_clock: Stamp(0),
             sessions: Sessions::new(of_sessions, world),
@@ -58,8 +62,8 @@ impl<O: Outlet> Parts<O> {
             views: ViewServer::new(me, world, config, (signer.digest_key(), seed), now),
             balancer: Balancer::new(me, map.clone(), settings.comfortable_load_bytes),
             relay: Relay::new(me, seed, world.land),
-            overload: Overload::new(config.step_length(), config.steps_per_tick),
-            effort: Effort::new(config.step_length()),
+            overload: Overload::new(config.step_length()),
+            threading: Threading::new(config.step_length()),
             signer,
             map,
         }
@@ -73,6 +77,7 @@ impl<O: Outlet> Parts<O> {
     ) -> T {
         let mut context = Context {
             now,
+            real_now: self.timeouts.real_now(),
             clock: &mut self.clock,
             wall_clock: self.wall_clock,
             map: &self.map,
@@ -100,8 +105,7 @@ impl<O: Outlet> Parts<O> {
         act: impl FnOnce(&mut ViewServer, &Conditions, &mut Balancer),
     ) {
         let is_overloaded = self.overload.is_overloaded();
-        let conditions =
-            Conditions { now, config: &self.config, effort: &self.effort, is_overloaded };
+        let conditions = Conditions { now, config: &self.config, is_overloaded };
         act(&mut self.views, &conditions, &mut self.balancer);
     }
 
@@ -152,7 +156,9 @@ impl<O: Outlet> Parts<O> {
 
     /// Reviews one `share` of the sessions and of the views.
     pub fn make_rounds(&mut self, now: Moment, share: (usize, usize), missed_steps: usize) {
-        self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, share, missed_steps));
+        // A slow server sends all its clients away in one step, since each step is a long one.
+        let of_sessions = if self.balancer.health() == Health::Slow { (0, 1) } else { share };
+        self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, of_sessions, missed_steps));
         self.deliver(now);
         self.with_views(now, |views, conditions, balancer| {
             views.review(conditions, balancer, share)
@@ -164,7 +170,7 @@ impl<O: Outlet> Parts<O> {
         let (mut lend, sender) = (self.sessions.lend(), (now, self.me, &self.signer));
         let sink_of =
             move |id| lend(id).filter(|it| !it.is_backed_up()).map(|it| LocalSink(it, sender));
-        let bytes = self.views.write_frames(&self.effort, workers, sink_of);
+        let bytes = self.views.write_frames(&self.threading, workers, sink_of);
         self.deliver(now);
         self.sessions.end_step(now);
         bytes

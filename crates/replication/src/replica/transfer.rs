@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_world::Moment;
+use meridian_world::{Moment, ServerId};
 use raft::{
     StateRole,
     eraftpb::{self, MessageType},
@@ -51,7 +51,7 @@ impl Replica {
             (Transfer::Resting { until }, _) if cx.now < until => return,
             (_, None) => Transfer::Resting { until: cx.now },
             (Transfer::Intended { .. }, Some(successor)) => self.begin_transfer(cx, successor),
-            (_, Some(successor)) if cx.is_disk_behind() => self.begin_transfer(cx, successor),
+            (_, Some(successor)) if cx.is_unfit_to_lead() => self.begin_transfer(cx, successor),
             (_, Some(successor)) if cx.transfers.take() => {
                 Transfer::Intended { successor, after: self.log().last().index }
             }
@@ -107,13 +107,16 @@ impl Replica {
     fn successor(&self, cx: &Context) -> Option<ReplicaId> {
         let LeaderState { peers, wanted_at, .. } =
             self.leader_state.as_ref().filter(|_| !self.is_changing_voters())?;
-        let can_stay = cx.now - *wanted_at < WAIT_FOR_FIRST_CHOICE && !cx.is_disk_behind();
+        let can_stay = cx.now - *wanted_at < WAIT_FOR_FIRST_CHOICE && !cx.is_unfit_to_lead();
         let choices = match self.placement.first() {
             Some(first) if can_stay => usize::from(!cx.unready.contains(first)),
             _ => self.placement.len(),
         };
         let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
-        self.placement.iter().take(choices).find_map(|server| {
+        // Two slow servers must not pass a region to and fro.
+        let is_better =
+            |server: &&ServerId| !(cx.slow.contains(&cx.config.me) && cx.slow.contains(server));
+        self.placement.iter().take(choices).filter(is_better).find_map(|server| {
             peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
         })
     }

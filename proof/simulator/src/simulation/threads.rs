@@ -178,7 +178,9 @@ impl Simulation<'_> {
     fn begin_host_turn(&mut self, server: usize) {
         let (map, offset_us) = (self.map.clone(), self.servers[server].clock_offset_us);
         let wall_clock = Stamp(self.agenda.now.0.saturating_add_signed(offset_us));
+        let used = self.servers[server].cpu.used();
         let (process, now) = self.timed(server);
+        process.host.handle_cpu_time(now, used);
         let Process { host, saving, threads: Some(Threads { host: thread, .. }), .. } = process
         else {
             return;
@@ -238,7 +240,7 @@ impl Simulation<'_> {
                 Stage::Writing(time)
             }
             Stage::Writing(time) => {
-                self.timed(server).0.front.handle_step_time(now - time.began);
+                self.timed(server).0.front.handle_step_time(now - time.began, time.worked);
                 Stage::Idle
             }
             Stage::Idle if self.serve_door(server) => Stage::AtTheDoor,
@@ -296,9 +298,9 @@ impl Simulation<'_> {
         let mut has_read = false;
         for (pipe, mut segments) in mem::take(&mut self.threads(server).front.sockets) {
             let (id, is_avatar) = (self.pipes.at_server(pipe), self.is_avatars(pipe));
-            let front = &self.timed(server).0.front;
+            let (Process { front, .. }, now) = self.timed(server);
             let is_new = id.is_none_or(|id| front.sessions().is_stranger(id));
-            if (only_new_clients && !is_new) || id.is_some_and(|id| !front.wants_input(id)) {
+            if (only_new_clients && !is_new) || id.is_some_and(|id| !front.wants_input(now, id)) {
                 self.threads(server).front.sockets.insert(pipe, segments);
                 continue;
             }

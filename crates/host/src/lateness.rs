@@ -1,0 +1,95 @@
+//! A machine's load, as its host sees it: that of the host itself, of its disk, and of its front.
+
+use std::time::Duration;
+
+use meridian_mesh::{Load, LoadMeter};
+use meridian_world::Moment;
+
+/// A front that keeps up says how it stands this often.
+const FRONT_SPEAKS_EVERY: Duration = Duration::from_millis(100);
+/// A thread that is behind would use a whole core if it could. So a process that is behind, and
+/// uses less than this, is being kept waiting.
+const STARVED_BELOW_CORES: f32 = 0.5;
+
+/// All its moments are the steady clock's.
+pub(crate) struct Lateness {
+    tick: Duration,
+    last_tick: Moment,
+    host: LoadMeter,
+    disk: LoadMeter,
+    /// When the write that is under way began.
+    saving_since: Option<Moment>,
+    last_save: Duration,
+    /// What the front last said, and when.
+    front: (Load, Moment),
+    /// How much CPU time the process had used, and when.
+    cpu_time: Option<(Duration, Moment)>,
+    /// How many cores it has been using of late.
+    cores: f32,
+}
+
+impl Lateness {
+    /// For a host that should look at its timeouts once a `tick`.
+    pub fn new(now: Moment, tick: Duration) -> Self {
+        Self {
+            tick,
+            last_tick: now,
+            host: LoadMeter::new(tick),
+            disk: LoadMeter::new(tick),
+            saving_since: None,
+            last_save: Duration::ZERO,
+            front: (Load(0), now),
+            cpu_time: None,
+            cores: 1.0,
+        }
+    }
+
+    pub fn note_write(&mut self, now: Moment) {
+        self.saving_since.get_or_insert(now);
+    }
+
+    pub fn note_saved(&mut self, now: Moment) {
+        self.last_save = self.saving_since.take().map_or(self.last_save, |then| now - then);
+    }
+
+    pub fn note_tick(&mut self, now: Moment) {
+        let stride = now - std::mem::replace(&mut self.last_tick, now);
+        self.host.record(stride, stride.saturating_sub(self.tick));
+        // A change waits for the write that is under way, and then for its own.
+        let wait = self.saving_since.map(|then| (now - then) + self.last_save);
+        self.disk.record(stride, wait.unwrap_or_default());
+    }
+
+    pub fn note_front(&mut self, now: Moment, load: Load) {
+        self.front = (load, now);
+    }
+
+    pub fn note_cpu_time(&mut self, now: Moment, used: Duration) {
+        if let Some((before, then)) = self.cpu_time.replace((used, now)) {
+            // Each moment's use fades as a meter's does.
+            let kept = (-(now - then).div_duration_f32(LoadMeter::MEMORY)).exp();
+            let cores = used
+                .saturating_sub(before)
+                .div_duration_f32((now - then).max(Duration::from_micros(1)));
+            self.cores = kept * self.cores + (1.0 - kept) * cores;
+        }
+    }
+
+    /// The load of the host and its disk.
+    pub fn own_load(&self) -> Load {
+        self.host.load().max(self.disk.load())
+    }
+
+    /// The load of the machine, which is that of its slowest part.
+    pub fn load(&self, now: Moment) -> Load {
+        // The front can't tell anyone of a slow step until that has ended.
+        let (said, then) = self.front;
+        let so_far = Load::of((now - then).saturating_sub(FRONT_SPEAKS_EVERY), self.tick);
+        self.own_load().max(said).max(so_far)
+    }
+
+    /// Whether a high load is from waiting for a CPU or for the disk, and not from work.
+    pub fn is_starved(&self) -> bool {
+        self.cores < STARVED_BELOW_CORES || self.disk.load() >= Load::OVERLOADED
+    }
+}

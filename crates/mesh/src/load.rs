@@ -1,0 +1,109 @@
+//! The one measure of overload: how long a server takes over a step, against how long it has.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The time that a round of work takes, in percent of a step. A machine's load is that of its
+/// slowest part: its front, its host or its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Load(pub u16);
+
+impl Load {
+    /// From here on, a server has no room for more work.
+    pub const BEHIND: Self = Self(150);
+    /// From here on, it misses its deadlines.
+    pub const OVERLOADED: Self = Self(250);
+    /// A step takes as long as a whole tick should.
+    pub const FAR_BEHIND: Self = Self(500);
+    /// No more is measured, so that a meter soon comes down again.
+    pub const MAX: Self = Self(2000);
+
+    /// The load of a round that `took` so long, and should have fitted in a `step`.
+    pub fn of(took: Duration, step: Duration) -> Self {
+        Self((100.0 * took.div_duration_f32(step)) as u16).min(Self::MAX)
+    }
+
+    /// The median of `loads`, or the lower of two. Half the servers can be slow without raising it.
+    pub fn median(loads: impl Iterator<Item = Self>) -> Self {
+        let mut loads: Vec<_> = loads.collect();
+        let middle = loads.len().saturating_sub(1) / 2;
+        if loads.is_empty() { Self(0) } else { *loads.select_nth_unstable(middle).1 }
+    }
+
+    /// How many times as long as usual timeouts take, in a cluster whose median load this is.
+    pub fn stretch(self) -> f32 {
+        (f32::from(self.min(Self::MAX).0) / f32::from(Self::OVERLOADED.0)).max(1.0)
+    }
+}
+
+/// Smooths the times of one thread's rounds into a [`Load`].
+#[derive(Clone, Copy, Debug)]
+pub struct LoadMeter {
+    step: Duration,
+    last_round: Duration,
+    percent: f32,
+}
+
+impl LoadMeter {
+    /// A meter takes about this long to follow a change.
+    pub const MEMORY: Duration = Duration::from_millis(500);
+
+    /// For rounds that should each fit in a `step`.
+    pub fn new(step: Duration) -> Self {
+        Self { step, last_round: Duration::ZERO, percent: 0.0 }
+    }
+
+    /// Counts a round that began `stride` after the last one, and `took` so long.
+    pub fn record(&mut self, stride: Duration, took: Duration) {
+        // One slow round is a pause, not load. It takes two in a row.
+        let took = took.min(std::mem::replace(&mut self.last_round, took));
+        let weight = stride.min(took.max(self.step)).div_duration_f32(Self::MEMORY).min(0.5);
+        self.percent += weight * (f32::from(Load::of(took, self.step).0) - self.percent);
+    }
+
+    /// The load of late.
+    pub fn load(&self) -> Load {
+        Load(self.percent as u16)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The load after runs of rounds, as (count, milliseconds each).
+    fn after(runs: &[(u64, u64)]) -> Load {
+        let step = Duration::from_millis(20);
+        let mut meter = LoadMeter::new(step);
+        for took in runs.iter().flat_map(|&(count, ms)| (0..count).map(move |_| ms)) {
+            let took = Duration::from_millis(took);
+            meter.record(took.max(step), took);
+        }
+        meter.load()
+    }
+
+    #[test]
+    fn a_pause_is_not_load() {
+        assert!(after(&[(100, 10), (1, 60_000), (1, 10)]) <= Load(50));
+    }
+
+    #[test]
+    fn two_slow_rounds_are() {
+        assert!(after(&[(100, 10), (2, 300)]) > Load::FAR_BEHIND);
+    }
+
+    #[test]
+    fn the_worst_load_is_forgotten_within_two_seconds() {
+        assert!(after(&[(100, 5000), (100, 12)]) < Load::BEHIND);
+    }
+
+    #[test]
+    fn timeouts_stretch_only_once_most_servers_are_overloaded() {
+        let stretch = |loads: &[u16]| Load::median(loads.iter().map(|&it| Load(it))).stretch();
+        assert_eq!(stretch(&[]), 1.0);
+        assert_eq!(stretch(&[40, 2000, 60, 2000]), 1.0);
+        assert_eq!(stretch(&[40, 1000, 2000]), 4.0);
+        assert_eq!(stretch(&[u16::MAX]), 8.0);
+    }
+}
