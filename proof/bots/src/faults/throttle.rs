@@ -29,15 +29,18 @@ impl Throttle {
         let narrow = usual.first(cores.ceil() as usize);
         pids.iter().for_each(|&pid| narrow.confine(pid));
         let running = PERIOD.mul_f64((cores / narrow.count() as f64).min(1.0));
-        let targets: Vec<_> = pids.iter().filter_map(|&pid| Pid::from_raw(pid as i32)).collect();
+        let mut targets: Vec<_> =
+            pids.iter().filter_map(|&pid| Pid::from_raw(pid as i32)).collect();
         let (sender, dropped) = mpsc::sync_channel(0);
         let timer = thread::spawn(move || {
             let wait = |time| dropped.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
-            let signal = |signal| targets.iter().for_each(|&pid| _ = kill_process(pid, signal));
             while running < PERIOD && wait(running) {
+                let signal = |signal| targets.iter().for_each(|&pid| _ = kill_process(pid, signal));
                 signal(Signal::STOP);
                 wait(PERIOD - running);
                 signal(Signal::CONT);
+                // In a fixed order, the scheduler gives the first of them almost nothing.
+                targets.rotate_left(1);
             }
         });
         Self { pids, usual, timer: Some((sender, timer)) }
