@@ -181,7 +181,7 @@ impl Run {
             veto: None,
             group: None,
         };
-        let requests = vec![Request { writer: WriterId(1), operation }];
+        let requests = vec![Request::new(WriterId(1), operation)];
         let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };
         self.commit(at, &Command::Serve(batch).encode());
     }

@@ -38,7 +38,7 @@ const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// What the gateway needs from the rest of the front.
 pub trait Clients {
     /// Passes on `answer`, or with `None` a refusal because the region has stopped. Returns how
-    /// many changes had been answered on the connection before.
+    /// many changes had been answered on the connection before the last that `pending` stands for.
     fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64;
     /// A change of this client waits for a region that has stopped.
     fn warn(&mut self, to: ConnectionId, stopped: RegionId);
@@ -239,7 +239,7 @@ impl Gateway {
         };
         let (track, writer) = self.writers.with_writer(key);
         if track.queue.is_empty() {
-            if let (Some(_), Subject::Object(id)) = (track.chased, subject) {
+            if let (true, Subject::Object(id)) = (track.is_contested, subject) {
                 track.chase(seen_in(id));
             }
             self.ready.entry(track.region).or_default().push(key);
@@ -247,10 +247,10 @@ impl Gateway {
         if pending.parent().is_some() && self.attaching.last() != Some(&key) {
             self.attaching.push(key);
         }
-        track.push(pending, writer);
+        let added = usize::from(track.push(pending, writer));
         track.used_at = now;
-        writer.waiting += 1;
-        self.waiting += 1;
+        writer.waiting += added;
+        self.waiting += added;
     }
 
     /// The commands to send now.
@@ -461,10 +461,9 @@ impl Gateway {
                 }
                 break;
             }
-            if let Answer::Changed(outcome, region) = answer {
+            if let Some((outcome, region)) = answer.outcome() {
                 track.region = region;
-                track.chased =
-                    track.chased.map(|chased| outcome.map_or(chased, |made| made.max(chased)));
+                track.chased = track.chased.max(outcome.unwrap_or_default());
             }
             let pending =
                 track.queue.pop().expect("a flight has no more operations than its track");

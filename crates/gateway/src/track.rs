@@ -4,7 +4,7 @@
 //! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
-use meridian_region::{Answer, Batch, Lead, Operation, Request};
+use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
 use smallvec::SmallVec;
 
@@ -33,12 +33,21 @@ pub struct Pending {
     born: Stamp,
     /// A copy went to a region and was never heard of again, so it may have taken effect.
     pub is_in_doubt: bool,
+    /// The earlier moves that it stands for. Each needs its own answer.
+    pub replaced: Option<Box<Replaced>>,
+    /// Once it has been in a batch, it stays as it is.
+    was_sent: bool,
 }
 
 impl Pending {
     /// `is_in_doubt` says whether it has been sent on another connection.
     pub fn new(operation: Operation, number: u64, is_in_doubt: bool) -> Self {
-        Self { operation, number, born: Stamp(0), is_in_doubt }
+        Self { operation, number, born: Stamp(0), is_in_doubt, replaced: None, was_sent: false }
+    }
+
+    /// The lowest number that it stands for.
+    fn first_number(&self) -> u64 {
+        self.replaced.as_ref().map_or(self.number, |replaced| replaced.first())
     }
 
     /// The parent that it names, and what is known of where that is.
@@ -58,8 +67,9 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
-    /// Another writer moves the object too: the newest version that the mirror was followed to.
-    pub chased: Option<Version>,
+    /// Whether another writer moves the object too, and the newest version that it was followed to.
+    pub is_contested: bool,
+    pub chased: Version,
     pub queue: SmallVec<[Pending; 1]>,
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
     /// Both rise. An answer is left out once a later one is to an earlier change.
@@ -73,7 +83,8 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
-            chased: None,
+            is_contested: false,
+            chased: Version(0),
             queue: SmallVec::new(),
             unread: SmallVec::new(),
             used_at: now,
@@ -84,15 +95,30 @@ impl Track {
     /// The mirror is a short cut. Each version is tried once, since the mirror may be old.
     pub fn chase(&mut self, sighting: Option<Sighting>) {
         if let Some((region, version)) =
-            sighting.filter(|(_, version)| Some(*version) > self.chased)
+            sighting.filter(|(_, version)| !self.is_contested || *version > self.chased)
         {
-            (self.region, self.chased) = (region, Some(version));
+            (self.region, self.is_contested, self.chased) = (region, true, version);
         }
     }
 
     /// Queues an operation under the timestamp that its client last named, be it new or resent.
-    pub fn push(&mut self, pending: Pending, writer: &Writer) {
-        self.queue.push(Pending { born: writer.timestamp(), ..pending });
+    /// Returns whether the queue has grown: a move may take the place of one that hasn't been sent.
+    pub fn push(&mut self, mut pending: Pending, writer: &Writer) -> bool {
+        pending.born = writer.timestamp();
+        let is_alike = |last: &&mut Pending| {
+            !last.was_sent && (last.born, last.is_in_doubt) == (pending.born, pending.is_in_doubt)
+        };
+        if let Some(last) = self.queue.last_mut().filter(is_alike) {
+            match Replaced::merge(&mut last.replaced, &mut last.operation, pending.operation) {
+                Ok(()) => {
+                    last.number = pending.number;
+                    return false;
+                }
+                Err(operation) => pending.operation = operation,
+            }
+        }
+        self.queue.push(pending);
+        true
     }
 
     /// Appends the front of the queue to a batch, and returns how much of it.
@@ -104,22 +130,23 @@ impl Track {
         clock: Stamp,
     ) -> usize {
         if let Some(parent) = self.sought() {
-            requests.push(Request { writer: writer.id, operation: Operation::Read(parent) });
+            requests.push(Request::new(writer.id, Operation::Read(parent)));
             return 1;
         }
         self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
         let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
-        let run = &self.queue[..self.queue.len().min(most)];
-        requests.extend(run.iter().map(|pending| {
+        let count = self.queue.len().min(most);
+        requests.extend(self.queue[..count].iter_mut().map(|pending| {
+            pending.was_sent = true;
             let mut operation = pending.operation.clone();
             if let Operation::Change { sequence, retry_depth, age_ms, .. } = &mut operation {
-                oldest_retry = oldest_retry.min(*sequence);
+                oldest_retry = oldest_retry.min(pending.first_number());
                 *retry_depth = *sequence - oldest_retry;
                 *age_ms = Batch::age_ms(clock, pending.born);
             }
-            Request { writer: writer.id, operation }
+            Request { writer: writer.id, operation, replaced: pending.replaced.clone() }
         }));
-        run.len()
+        count
     }
 
     /// The parent that its first change waits for. Meanwhile it carries only a read of that.
@@ -154,7 +181,7 @@ impl Track {
         clients: &mut impl Clients,
     ) {
         let sequence =
-            matches!(pending.operation, Operation::Change { .. }).then_some(pending.number);
+            matches!(pending.operation, Operation::Change { .. }).then(|| pending.first_number());
         let ordinal = clients.reply(writer.connection, pending, answer);
         if let Some(sequence) = sequence {
             self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));

@@ -7,7 +7,7 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HolderCheck, Pace, Shipment,
+    HolderCheck, Merged, Pace, Replaced, Shipment,
     format::{MARK, Stored},
     handoff::MAX_HANDOFFS,
 };
@@ -129,7 +129,7 @@ impl Command {
     fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Serve(batch) | Self::Pursue { batch, .. } => {
-                batch.requests.iter().all(|request| request.operation.fits(land))
+                batch.requests.iter().all(|request| request.fits(land))
             }
             Self::Admit(shipment) => shipment.fits(land),
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
@@ -180,6 +180,24 @@ pub struct Request {
     pub writer: WriterId,
     /// For what.
     pub operation: Operation,
+    /// The writer's earlier moves that this one stands for, if it is a move.
+    pub replaced: Option<Box<Replaced>>,
+}
+
+impl Request {
+    /// A request that stands for nothing but itself.
+    pub fn new(writer: WriterId, operation: Operation) -> Self {
+        Self { writer, operation, replaced: None }
+    }
+
+    fn fits(&self, land: &Land) -> bool {
+        let is_in_order = match (&self.replaced, &self.operation) {
+            (None, _) => true,
+            (Some(replaced), Operation::Change { sequence, .. }) => replaced.is_before(*sequence),
+            (Some(_), _) => false,
+        };
+        is_in_order && self.operation.fits(land)
+    }
 }
 
 /// What a writer can want of a region.
@@ -280,6 +298,8 @@ impl Operation {
 pub enum Answer {
     /// The change's one and only outcome, and the region that has the object now.
     Changed(Outcome, RegionId),
+    /// The same for a move that stands for earlier ones. Their outcomes come first.
+    Merged(Box<Merged>),
     /// Where the avatar is, or why it is no longer this writer's.
     Touched(Result<Place, Refusal>),
     /// The answer to a touch by a writer that has made no change to the id. Its login may yet come.
@@ -317,12 +337,22 @@ impl From<Object> for Found {
 }
 
 impl Answer {
+    /// For the answer to a change, its outcome and the region that has the object now.
+    pub fn outcome(&self) -> Option<(Outcome, RegionId)> {
+        match self {
+            Self::Changed(outcome, region) => Some((*outcome, *region)),
+            Self::Merged(merged) => Some((merged.outcome, merged.region)),
+            _ => None,
+        }
+    }
+
     /// Whether every region and place that a gateway would go by is on `land`.
     pub fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)
             }
+            Self::Merged(merged) => land.has(merged.region),
             Self::Touched(Ok(place)) => land.contains(*place),
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,

@@ -21,6 +21,7 @@ mod group;
 mod handoff;
 mod holder_check;
 mod horizon;
+mod merged;
 mod packing;
 mod placement;
 mod receipts;
@@ -41,6 +42,7 @@ pub use gait::Pace;
 pub use handoff::{Admission, Shipment};
 pub use holder_check::HolderCheck;
 pub use horizon::{COLLECTION_INTERVAL, RETRY_LIMIT};
+pub use merged::{Merged, Replaced};
 pub use receipts::MAX_PLAYER_RECEIPTS;
 #[cfg(feature = "planted-bugs")]
 pub use region::Bug;

@@ -12,7 +12,7 @@ use serde::{
     ser::SerializeSeq,
 };
 
-use crate::{Operation, Request, WriterId};
+use crate::{Operation, Replaced, Request, WriterId};
 
 /// A peer's word for how many requests follow is believed only this far.
 const MAX_RESERVED: usize = 8192;
@@ -23,6 +23,8 @@ enum Item<'a> {
     Writer(WriterId),
     Move(Move),
     Other(Box<Cow<'a, Operation>>),
+    /// What the request before it stands for.
+    Replaced(Box<Cow<'a, Replaced>>),
 }
 
 /// An update of the place, and perhaps the rest of the pose, with no conditions.
@@ -84,12 +86,16 @@ impl Move {
 
 pub fn serialize<S: Serializer>(requests: &[Request], serializer: S) -> Result<S::Ok, S::Error> {
     let runs = || requests.chunk_by(|one, next| one.writer == next.writer);
-    let mut items = serializer.serialize_seq(Some(runs().count() + requests.len()))?;
+    let merged = requests.iter().filter(|request| request.replaced.is_some()).count();
+    let mut items = serializer.serialize_seq(Some(runs().count() + requests.len() + merged))?;
     for run in runs() {
         items.serialize_element(&Item::Writer(run[0].writer))?;
-        for Request { operation, .. } in run {
+        for Request { operation, replaced, .. } in run {
             let in_full = || Item::Other(Box::new(Cow::Borrowed(operation)));
             items.serialize_element(&Move::of(operation).map_or_else(in_full, Item::Move))?;
+            if let Some(replaced) = replaced {
+                items.serialize_element(&Item::Replaced(Box::new(Cow::Borrowed(replaced))))?;
+            }
         }
     }
     items.end()
@@ -115,10 +121,15 @@ impl<'de> Visitor<'de> for Unpacker {
             match (item, named) {
                 (Item::Writer(writer), _) => named = Some(writer),
                 (Item::Move(it), Some(writer)) => {
-                    requests.push(Request { writer, operation: it.into_operation() })
+                    requests.push(Request::new(writer, it.into_operation()))
                 }
                 (Item::Other(it), Some(writer)) => {
-                    requests.push(Request { writer, operation: it.into_owned() })
+                    requests.push(Request::new(writer, it.into_owned()))
+                }
+                (Item::Replaced(it), Some(_)) => {
+                    let last =
+                        requests.last_mut().ok_or_else(|| Error::custom("nothing replaces it"))?;
+                    last.replaced = Some(Box::new(it.into_owned()));
                 }
                 (_, None) => return Err(Error::custom("a request has no writer")),
             }
@@ -166,7 +177,7 @@ mod tests {
         ];
         let requests = operations.into_iter().zip([1, 1, 1, 2, 1, 1, 1, 3]);
         let requests =
-            requests.map(|(operation, id)| Request { writer: WriterId(id), operation }).collect();
+            requests.map(|(operation, id)| Request::new(WriterId(id), operation)).collect();
         let command =
             Command::Serve(Batch { gateway: ServerId(0), number: 1, sent: Stamp(2), requests });
         assert_eq!(postcard::from_bytes(&command.encode()), Ok(command));

@@ -8,7 +8,7 @@ use meridian_world::{Outcome, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use self::table::{Key, Table};
-use crate::{WriterId, format1};
+use crate::{Replaced, Request, WriterId, format1};
 
 /// Receipts travel with their object, so a player must not be able to make them weigh much. This is
 /// twice what one session of a player may leave unread.
@@ -30,35 +30,59 @@ pub(crate) struct Receipts {
     player_receipts: u16,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Each record has room for two, so the outcome is kept in parts, which pack better.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     writer: WriterId,
     sequence: u64,
-    outcome: Outcome,
+    version: Version,
+    refusal: Option<Refusal>,
     stamp: Stamp,
     /// It also stands for this many changes before it, which made the versions before its own.
     /// So an avatar's backlog of a thousand moves leaves one receipt.
-    streak: u64,
+    streak: u32,
+    /// Or else it stands, in the same way, for the moves that were merged with it.
+    replaced: Option<Box<Replaced>>,
 }
 
 impl Receipt {
     pub fn new(writer: WriterId, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
-        Self { writer, sequence, outcome, stamp, streak: 0 }
+        let (version, refusal) = (outcome.unwrap_or_default(), outcome.err());
+        Self { writer, sequence, version, refusal, stamp, streak: 0, replaced: None }
+    }
+
+    /// The receipt for `request`, and for all that it stands for.
+    #[inline]
+    pub fn of(request: &Request, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
+        Self {
+            replaced: request.replaced.clone(),
+            ..Self::new(request.writer, sequence, outcome, stamp)
+        }
     }
 
     fn key(&self) -> Key {
         (self.writer, self.sequence)
     }
 
+    fn outcome(&self) -> Outcome {
+        self.refusal.map_or(Ok(self.version), Err)
+    }
+
     /// The outcome of its writer's change `sequence`, if it stands for that one.
     fn outcome_of(&self, sequence: u64) -> Option<Outcome> {
-        let back = self.sequence.checked_sub(sequence).filter(|&back| back <= self.streak)?;
-        Some(self.outcome.map(|version| Version(version.0.saturating_sub(back))))
+        let back = match (&self.replaced, self.sequence.checked_sub(sequence)?) {
+            (Some(all), 1..) => (all.len() - all.sequences().position(|it| it == sequence)?) as u64,
+            (_, back) => (back <= self.streak.into()).then_some(back)?,
+        };
+        Some(self.outcome().map(|version| Version(version.0.saturating_sub(back))))
     }
 
     fn is_followed_by(&self, next: &Self) -> bool {
-        self.sequence.checked_add(1) == Some(next.sequence)
-            && self.outcome.is_ok_and(|version| Ok(version.next()) == next.outcome)
+        self.replaced.is_none()
+            && next.replaced.is_none()
+            && self.streak < u32::MAX
+            && self.sequence.checked_add(1) == Some(next.sequence)
+            && self.outcome().is_ok_and(|version| Ok(version.next()) == next.outcome())
     }
 }
 
@@ -102,15 +126,16 @@ impl Receipts {
         }
         let last = self.kept.newest_of(writer).filter(|last| last.is_followed_by(&receipt));
         if let Some(&mut Receipt { sequence, streak, .. }) = last {
-            receipt.streak = streak.saturating_add(1);
+            receipt.streak = streak + 1;
             self.kept.remove(writer, sequence..=sequence);
         }
+        let stamp = receipt.stamp;
         self.kept.insert(receipt);
         if writer.is_player() {
             let count = usize::from(self.player_receipts) + self.kept.len();
             self.player_receipts = count.saturating_sub(count_before) as u16;
             if usize::from(self.player_receipts) > MAX_PLAYER_RECEIPTS {
-                self.forget_players(receipt.stamp);
+                self.forget_players(stamp);
             }
         }
     }
@@ -122,7 +147,10 @@ impl Receipts {
 
     /// Has each accepted change count as having made a higher version.
     pub fn raise(&mut self, raise: impl Fn(Version) -> Version) {
-        let raised = |it: &Receipt| Receipt { outcome: it.outcome.map(&raise), ..*it };
+        let raised = |it: &Receipt| Receipt {
+            version: it.outcome().map_or(it.version, &raise),
+            ..it.clone()
+        };
         self.kept = self.kept.iter().map(raised).collect();
     }
 
@@ -160,7 +188,7 @@ fn count_players(kept: &Table) -> u16 {
 impl From<format1::Receipts> for Receipts {
     fn from(old: format1::Receipts) -> Self {
         let kept = Table::from_iter(old.kept.into_iter().map(|it| Receipt {
-            streak: it.streak,
+            streak: it.streak.try_into().unwrap_or(u32::MAX),
             ..Receipt::new(it.writer, it.sequence, it.outcome, it.stamp)
         }));
         let (forgotten, player_receipts) =

@@ -152,7 +152,7 @@ impl Record {
 
     /// Checks all that a change needs of its writer and of this record, wherever it leaves the object.
     #[inline]
-    pub fn admits(&self, &Request { writer, ref operation }: &Request) -> Result<(), Refusal> {
+    pub fn admits(&self, &Request { writer, ref operation, .. }: &Request) -> Result<(), Refusal> {
         let Operation::Change { ref change, as_avatar, veto, .. } = *operation else {
             return Ok(());
         };
@@ -190,7 +190,7 @@ impl Record {
         collected: Version,
         in_group: Option<(Option<Place>, Placement)>,
     ) -> Outcome {
-        let Request { writer, ref operation } = *request;
+        let Request { writer, ref operation, .. } = *request;
         let Operation::Change { ref change, as_avatar, ref pace, .. } = *operation else {
             unreachable!("only a change is made")
         };
@@ -236,6 +236,8 @@ impl Record {
         if let Some(revocations) = revocations {
             self.revocations = revocations;
         }
+        // Each move that it stands for has a version too, which nobody will ever be sent.
+        self.version.0 += request.replaced.as_ref().map_or(0, |replaced| replaced.len() as u64);
         let version = self.take_version();
         change.edit.control().into_iter().for_each(|control| self.change_control(control));
         Ok(version)

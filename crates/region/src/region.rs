@@ -7,6 +7,7 @@ mod snapshot;
 mod strays;
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     hint::black_box,
 };
@@ -20,8 +21,8 @@ use serde::Deserialize;
 use self::groups::Before;
 pub use self::snapshot::SnapshotPart;
 use crate::{
-    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, HolderCheck, Operation,
-    Request, Shipment, Transition, WriterId,
+    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, HolderCheck, Merged,
+    Operation, Replaced, Request, Shipment, Transition, WriterId,
     census::{Census, News},
     format::Stored,
     format1,
@@ -146,7 +147,12 @@ impl Region {
                 if !E::HEARD && matches!(request.operation, Operation::Scan) {
                     continue;
                 }
-                let id = request.operation.object();
+                let (mut recalled, mut request) = (Vec::new(), Cow::Borrowed(request));
+                if request.replaced.is_some() {
+                    recalled = self.recall_replaced(&request, batch.sent);
+                    Replaced::drop_first(&mut request, recalled.len());
+                }
+                let (id, request) = (request.operation.object(), &*request);
                 let answer = match seeking.filter(|(child, _)| *child == (request.writer, id)) {
                     Some((_, parent)) => Some(Answer::Seek(parent)),
                     None => self.answer(request, batch.sent, &mut unsettled, effects),
@@ -160,7 +166,7 @@ impl Region {
                     answer
                 });
                 if E::HEARD {
-                    answers.push(answer);
+                    answers.push(Merged::answer(recalled, request, answer));
                 }
             }
         }
@@ -188,6 +194,22 @@ impl Region {
         }
     }
 
+    /// The outcomes of those moves that `request` stands for which another copy has had made. They
+    /// are always the first few.
+    fn recall_replaced(&mut self, request: &Request, sent: Stamp) -> Vec<Outcome> {
+        let Operation::Change { ref change, age_ms, .. } = request.operation else {
+            return Vec::new();
+        };
+        let Some(Record { receipts, .. }) = self.records.get_mut(&change.id) else {
+            return Vec::new();
+        };
+        receipts.refuse_before(self.horizon.stamp());
+        let sequences = request.replaced.iter().flat_map(|replaced| replaced.sequences());
+        sequences
+            .map_while(|it| receipts.recall(request.writer, it, Batch::born(sent, age_ms)))
+            .collect()
+    }
+
     /// Returns `None`, having done nothing, for a new change that concerns a group.
     fn answer(
         &mut self,
@@ -196,7 +218,7 @@ impl Region {
         unsettled: &mut Option<Unsettled>,
         effects: &mut impl Effects,
     ) -> Option<Answer> {
-        let Request { writer, ref operation } = *request;
+        let Request { writer, ref operation, .. } = *request;
         let Some(id) = operation.object() else { return Some(self.scan()) };
         let record = match self.records.get_mut(&id) {
             None => match self.next_stop(id) {
@@ -246,7 +268,7 @@ impl Region {
             None => {
                 let (before, sets_data) = (record.pose(), change.edit.sets_data());
                 let outcome = record.change(request, self.horizon.version(), None);
-                let receipt = Receipt::new(writer, sequence, outcome, self.stamp);
+                let receipt = Receipt::of(request, sequence, outcome, self.stamp);
                 record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
                 if let (Ok(_), Edit::Emit(accepted)) = (outcome, &change.edit) {
                     emission = Some(accepted);

@@ -130,6 +130,11 @@ impl Avatar {
         }
     }
 
+    /// One of its moves was merged with the next, and is answered with that.
+    pub fn note_replaced(&mut self) {
+        self.unanswered = self.unanswered.saturating_sub(1);
+    }
+
     /// `region` has the avatar after the change, unless the change was never served.
     pub fn note_answer(
         &mut self,

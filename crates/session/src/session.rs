@@ -261,13 +261,20 @@ impl Session {
         let (request, avatar) = (pending.number, self.viewing.as_mut().map(|it| &mut it.avatar));
         match (pending.operation, answer) {
             (Operation::Change { change, as_avatar, .. }, answer) => {
-                let (outcome, region) = match answer {
-                    Some(Answer::Changed(outcome, region)) => {
-                        (outcome, Some((region, &world.land)))
-                    }
-                    _ => (Err(Refusal::Unavailable), None),
-                };
-                if let Some(avatar) = avatar.filter(|_| as_avatar) {
+                let stopped = Err(Refusal::Unavailable);
+                let (outcome, region) = answer.as_ref().and_then(Answer::outcome).unzip();
+                let (outcome, region) = (outcome.unwrap_or(stopped), region.zip(Some(&world.land)));
+                let earlier =
+                    if let Some(Answer::Merged(it)) = &answer { &it.earlier[..] } else { &[] };
+                let mut avatar = avatar.filter(|_| as_avatar);
+                for (at, sequence) in
+                    pending.replaced.iter().flat_map(|it| it.sequences()).enumerate()
+                {
+                    let outcome = earlier.get(at).copied().unwrap_or(stopped);
+                    avatar.iter_mut().for_each(|avatar| avatar.note_replaced());
+                    self.requests.answer(sequence, outcome, notice, counters);
+                }
+                if let Some(avatar) = avatar {
                     avatar.note_answer(now, (request, &change), outcome, region);
                 }
                 return self.requests.answer(request, outcome, notice, counters);

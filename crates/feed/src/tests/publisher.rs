@@ -33,7 +33,7 @@ fn create(region: &mut Region, count: usize, size_mm: u32) {
             veto: None,
             group: None,
         };
-        Request { writer: WriterId(1), operation }
+        Request::new(WriterId(1), operation)
     };
     let requests = ids.take(count).map(request).collect();
     let batch = Batch { gateway: MIRROR, number: 0, sent: Stamp(0), requests };

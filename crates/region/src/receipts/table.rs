@@ -76,7 +76,7 @@ impl Table {
             }
             Self::List(list) => {
                 *self =
-                    Self::Tree(list.iter().chain([&receipt]).map(|it| (it.key(), *it)).collect())
+                    Self::Tree(list.drain(..).chain([receipt]).map(|it| (it.key(), it)).collect())
             }
             Self::Tree(tree) => _ = tree.insert(receipt.key(), receipt),
         }
@@ -106,7 +106,7 @@ impl Table {
     fn shrink(&mut self) {
         match self {
             Self::List(list) if list.spilled() && list.len() <= 1 => list.shrink_to_fit(),
-            Self::Tree(tree) if tree.len() <= 1 => *self = tree.values().copied().collect(),
+            Self::Tree(tree) if tree.len() <= 1 => *self = tree.values().cloned().collect(),
             Self::List(_) | Self::Tree(_) => {}
         }
     }

@@ -164,7 +164,7 @@ impl Region {
             true => self.delete_in_group(request, change, before),
             false => self.place_in_group(request, change, collected, before, effects),
         });
-        let receipt = Receipt::new(request.writer, sequence, outcome, self.stamp);
+        let receipt = Receipt::of(request, sequence, outcome, self.stamp);
         self.record(change.id).receipts.keep(receipt, sequence.saturating_sub(retry_depth));
         outcome
     }

@@ -59,7 +59,7 @@ pub fn commit(region: &mut Region, command: &Command) -> Heard {
 
 pub fn batch(writer: u64, operations: impl IntoIterator<Item = Operation>) -> Command {
     let requests =
-        operations.into_iter().map(|operation| Request { writer: WriterId(writer), operation });
+        operations.into_iter().map(|operation| Request::new(WriterId(writer), operation));
     let requests = requests.collect();
     Command::Serve(Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests })
 }

@@ -1,0 +1,159 @@
+//! Many moves of one object as one request, so that a backlog costs by the object.
+//!
+//! When a writer's moves queue up, only the last of them will ever be seen. So the gateway keeps
+//! that one, and of the others only their numbers. The region makes one change that takes all their
+//! versions, and each still gets its own answer.
+
+use std::{borrow::Cow, num::NonZeroU32};
+
+use meridian_world::{Change, Edit, Outcome, Patch, RegionId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Operation, Request};
+
+/// The most moves that one stands for, which bounds the size of its receipt.
+const MAX_REPLACED: usize = 1023;
+/// A capped avatar's moves are merged only while each is a stride that the cap allows in this
+/// time. So no teleport is hidden from the cap.
+const STRIDE_MS: u64 = 100;
+
+/// The sequence numbers of the moves that a later move stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replaced {
+    first: u64,
+    /// From each to the next. A service's moves of one object are far apart among its changes.
+    gaps: Vec<NonZeroU32>,
+    last: u64,
+}
+
+impl Replaced {
+    /// Has `next` take the place of `queued`, which already stands for `replaced`, if that leaves
+    /// the object just as the two would. Otherwise it changes nothing, and gives `next` back.
+    pub fn merge(
+        replaced: &mut Option<Box<Self>>,
+        queued: &mut Operation,
+        next: Operation,
+    ) -> Result<(), Operation> {
+        let Some(sequence) = replaceable(queued, &next) else { return Err(next) };
+        match replaced {
+            None => {
+                *replaced =
+                    Some(Box::new(Self { first: sequence, gaps: Vec::new(), last: sequence }))
+            }
+            Some(replaced) => {
+                let gap = u32::try_from(sequence - replaced.last).ok().and_then(NonZeroU32::new);
+                let Some(gap) = gap.filter(|_| replaced.len() < MAX_REPLACED) else {
+                    return Err(next);
+                };
+                replaced.gaps.push(gap);
+                replaced.last = sequence;
+            }
+        }
+        *queued = next;
+        Ok(())
+    }
+
+    /// The lowest of the numbers.
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
+    /// How many there are, which is never 0.
+    pub(crate) fn len(&self) -> usize {
+        1 + self.gaps.len()
+    }
+
+    /// All the numbers, in rising order.
+    pub fn sequences(&self) -> impl Iterator<Item = u64> {
+        let rest = self.gaps.iter().scan(self.first, |sequence, gap| {
+            *sequence = sequence.saturating_add(gap.get().into());
+            Some(*sequence)
+        });
+        [self.first].into_iter().chain(rest)
+    }
+
+    /// Has `request` no longer stand for the first `count` of them.
+    pub(crate) fn drop_first(request: &mut Cow<Request>, count: usize) {
+        if count > 0 {
+            let replaced = &mut request.to_mut().replaced;
+            *replaced = replaced.take().and_then(|all| {
+                let first = all.sequences().nth(count)?;
+                Some(Box::new(Self { first, gaps: all.gaps[count..].to_vec(), last: all.last }))
+            });
+        }
+    }
+
+    /// Whether these are few enough, and all below `sequence`.
+    pub(crate) fn is_before(&self, sequence: u64) -> bool {
+        self.len() <= MAX_REPLACED && self.sequences().last() < Some(sequence)
+    }
+}
+
+/// The sequence number of `queued`, if `next` may stand for it.
+fn replaceable(queued: &Operation, next: &Operation) -> Option<u64> {
+    let ((sequence, old, old_terms), (_, new, new_terms)) =
+        (plain_move(queued)?, plain_move(next)?);
+    let sets_all = (old.size_mm.is_none() || new.size_mm.is_some())
+        && (old.rotation.is_none() || new.rotation.is_some());
+    let (_, speed_mm_per_s) = new_terms;
+    let is_a_stride = speed_mm_per_s.is_none_or(|speed| {
+        let longest_mm = u64::from(speed.get()) * STRIDE_MS / 1000;
+        old.place
+            .zip(new.place)
+            .is_some_and(|(from, to)| from.distance_squared(to) <= longest_mm.pow(2))
+    });
+    (old_terms == new_terms && sets_all && is_a_stride).then_some(sequence)
+}
+
+/// Whether it is made as the writer's own avatar, and the cap on its speed.
+type Terms = (bool, Option<NonZeroU32>);
+
+/// An update of the place, and perhaps the rest of the pose, with no conditions.
+fn plain_move(operation: &Operation) -> Option<(u64, &Patch, Terms)> {
+    let Operation::Change {
+        change: Change { edit: Edit::Update(patch), expected: None, id: _ },
+        sequence,
+        as_avatar,
+        pace,
+        veto: None,
+        group: None,
+        retry_depth: _,
+        age_ms: _,
+    } = operation
+    else {
+        return None;
+    };
+    let Patch { place: Some(_), size_mm: _, rotation: _, data: None, extras: None } = patch else {
+        return None;
+    };
+    Some((*sequence, patch, (*as_avatar, pace.as_ref().map(|pace| pace.speed_mm_per_s))))
+}
+
+/// The answer to a move that stands for earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Merged {
+    /// One for each that it replaced, in their order.
+    pub earlier: Vec<Outcome>,
+    /// Its own.
+    pub outcome: Outcome,
+    /// The region that has the object now.
+    pub region: RegionId,
+}
+
+impl Merged {
+    /// Adds to a request's own `answer` those of the moves that it stood for: the ones that were
+    /// `recalled`, and then the ones that it has just made or been refused with.
+    #[inline]
+    pub(crate) fn answer(recalled: Vec<Outcome>, request: &Request, answer: Answer) -> Answer {
+        let count = request.replaced.as_ref().map_or(0, |replaced| replaced.len() as u64);
+        match answer {
+            Answer::Changed(outcome, region) if count > 0 || !recalled.is_empty() => {
+                let mut earlier = recalled;
+                let back = |by| outcome.map(|version| Version(version.0.saturating_sub(by)));
+                earlier.extend((1..=count).rev().map(back));
+                Answer::Merged(Box::new(Self { earlier, outcome, region }))
+            }
+            alone => alone,
+        }
+    }
+}
