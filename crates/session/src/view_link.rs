@@ -134,3 +134,30 @@ impl ViewLink {
         Ok(was_live)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_gateway::ConnectionId;
+    use meridian_world::{ObjectId, Version};
+
+    use super::*;
+
+    /// A view on another server that has brought three frames, which left one object in the set.
+    fn relayed() -> ViewLink {
+        let at = (ServerId(1), ViewId { connection: ConnectionId::new(1, 1), number: 7 });
+        let copy = Some(Box::new(Skimmer::holding([(ObjectId(5), Version(2))].into_iter())));
+        let (since, floor) = (Moment(0), Stamp(40));
+        ViewLink::Live(Live { at, since, frames: 3, is_stopping: false, floor, copy })
+    }
+
+    #[test]
+    fn a_set_that_is_handed_back_counts_only_if_every_frame_before_it_has_come() {
+        let handed_back = HeldSet::claimed(Stamp(50), (vec![6], vec![1]));
+        let followed = HeldSet::claimed(Stamp(40), (vec![5], vec![2]));
+        for (frames, expected) in [(3, &handed_back), (4, &followed)] {
+            let (mut link, held) = (relayed(), Some(Arc::new(handed_back.clone())));
+            link.end(Moment(0), Some(Ending { frames, held, avatar: None, next: None })).unwrap();
+            assert!(matches!(link, ViewLink::Idle { held, .. } if *held == *expected));
+        }
+    }
+}

@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-use super::{Blow, Simulation, after_opening, journey::*};
-use crate::{Links, Scenario, Weather, scenario::faults::Fault};
+use meridian_world::ObjectId;
+
+use super::{Blow, Simulation, after_opening, journey::*, spot};
+use crate::{
+    Links, Scenario, Weather,
+    scenario::{faults::Fault, workload::Role},
+};
 
 const STEPS: [Step; 6] = [
     ("the Redirect is sent", |it| it.counters_of(ORIGIN).sessions.redirects > 0),
@@ -120,5 +125,26 @@ fn a_hello_that_comes_after_its_client_has_given_the_move_up_adopts_nothing() {
         for coverage in strike_each_step(|| script(links, luck), &STEPS[..3], hide) {
             assert_eq!(coverage["viewers: resumed on a new connection"], 0, "{coverage:?}");
         }
+    });
+}
+
+/// The link mends just before the Hello comes, so `moved` is the first that is heard after the loss.
+#[test]
+fn a_connection_does_not_move_if_its_last_frame_was_lost() {
+    with_luck(vec![Links::Fixed(200); 4], |luck, links| {
+        let length = Duration::from_millis(90);
+        let strike = |it: &mut Scenario, at| it.break_relay([DESTINATION, ORIGIN], at, length);
+        let busy_script = || {
+            let mut scenario = script(links, luck);
+            let mut service = Role::default();
+            // Every frame has an enter, which no later one makes up for.
+            for ms in (SETS_OUT_MS..SETS_OUT_MS + 2000).step_by(20) {
+                service.create(after_opening(ms), ObjectId(ms), spot(DESTINATION, 0), 9000);
+            }
+            service.entrance = scenario.roles[1].entrance;
+            scenario.roles.push(service);
+            scenario
+        };
+        strike_each_step(busy_script, &STEPS[2..3], strike);
     });
 }
