@@ -176,11 +176,11 @@ impl Viewing {
         };
         let (place, version, lot) =
             (destination.place, destination.version, shared.fresh_number() >> 16);
-        let is_good = |&server: &ServerId| {
-            cx.balancer.is_running(server) && cx.balancer.covers(server, place)
-        };
-        let Some(server) = advice.filter(is_good).or_else(|| cx.balancer.server_for(place, lot))
-        else {
+        let advice = advice.filter(|&server| cx.balancer.is_running(server));
+        let offer = advice.filter(|&server| cx.balancer.covers(server, place));
+        // Two servers with different maps may each leave a region to the other. Then nobody offers
+        // it for a moment, though both still mirror it.
+        let Some(server) = offer.or_else(|| cx.balancer.server_for(place, lot)).or(advice) else {
             return;
         };
         let (at, held, avatar) =
