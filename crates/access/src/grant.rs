@@ -101,6 +101,7 @@ impl Grant {
         let is_camera = layer == Some(Layer::CAMERA);
         if change.edit.extras_patch().is_some_and(|patch| patch.access.is_some())
             || (is_camera && !self.camera)
+            || change.edit.area().is_some()
             || (layer.is_some_and(Layer::is_private) && avatar.is_none())
         {
             return Err(Refusal::Forbidden);

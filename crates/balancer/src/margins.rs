@@ -7,7 +7,8 @@ const KEEP_MM: u32 = 24_000;
 /// The mirror goes this much further, so that a walker's view can move between two of its frames.
 const SLACK_MM: u32 = 8_000;
 
-/// The margins on one land. Together they are at most half a region wide.
+/// The margins on one land. Together they are under half a region wide, so only a region's own
+/// servers cover its middle. They are wider than the margin of an area subscription.
 #[derive(Clone, Copy, Debug)]
 pub struct Margins {
     land: Land,
@@ -18,7 +19,8 @@ pub struct Margins {
 impl Margins {
     /// The margins for `land`.
     pub fn new(land: Land) -> Self {
-        let [keep_mm, slack_mm] = [KEEP_MM, SLACK_MM].map(|mm| mm.min(land.region_side_mm / 4));
+        let [keep_mm, slack_mm] =
+            [KEEP_MM, SLACK_MM].map(|mm| mm.min((land.region_side_mm - 1) / 4));
         Self { land, keep_mm, cover_mm: keep_mm + slack_mm }
     }
 
@@ -43,5 +45,21 @@ impl Margins {
         let max = [0, 1].map(|axis| max[axis].min(land.area().max[axis]));
         let corners = [[place.x, place.y], min, max, [min[0], max[1]], [max[0], min[1]]];
         corners.into_iter().map(move |[x, y]| land.region_at(Place::new(x, y, 0)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whoever_covers_a_subscriptions_camera_covers_its_area() {
+        for region_side_mm in [1, 7, 8, 1000, 32_000, 64_000, 128_001, 256_000] {
+            let (land, region) = (Land { columns: 3, rows: 3, region_side_mm }, RegionId(4));
+            let (margins, area) = (Margins::new(land), land.area_of(region));
+            let camera = land.subscription_place(area).unwrap();
+            assert!(margins.covering(camera).all(|it| it == region), "{land:?}");
+            assert!(margins.cover_mm >= land.subscription_margin_mm(), "{land:?}");
+        }
     }
 }

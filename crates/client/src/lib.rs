@@ -27,8 +27,8 @@ pub use event::{Action, ConnectionId, Event, Scan, Status};
 pub use holder::Holder;
 pub use meridian_protocol::frame::Set;
 pub use meridian_world::{
-    Blob, Change, Data, Edit, Emission, Extras, ExtrasPatch, Object, ObjectId, Patch, Place, Pose,
-    Properties, Refusal, RegionId, Rotation, Version, World,
+    Area, Blob, Change, Data, Edit, Emission, Extras, ExtrasPatch, Object, ObjectId, Patch, Place,
+    Pose, Properties, Refusal, RegionId, Rotation, Version, World,
 };
 #[cfg(feature = "tokio")]
 pub use sdk::{Client, Listener, News};

@@ -2,7 +2,7 @@
 
 use meridian_world::{Layer, Place, Threshold};
 
-use crate::{Key, Round, columns::NO_SIGHT, grid::Reach, groups::Link, prefetch};
+use crate::{Key, Round, Square, columns::NO_SIGHT, grid::Reach, groups::Link, prefetch};
 
 /// An object, in half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +24,12 @@ impl Body {
         sight: NO_SIGHT,
         reach: Reach::NOWHERE,
     };
+
+    /// Whether it belongs in the list of a cell, or with `None` in that of all objects.
+    #[inline]
+    pub fn is_candidate_in(&self, square: Option<Square>) -> bool {
+        square.map_or(self.size_mm > 0, |square| self.reach.covers(square))
+    }
 }
 
 /// Every object, by key.

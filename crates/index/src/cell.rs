@@ -22,7 +22,8 @@ pub(crate) const PATIENCE: Round = 32;
 
 #[derive(Debug)]
 pub(crate) struct Cell {
-    pub square: Square,
+    /// `None` for the one cell that has every object. Eyes that watch an area look from there.
+    pub square: Option<Square>,
     pub origin: Place,
     /// By slot, in whole words. Eyes keep the list that they last saw, so it is copied on write.
     pub keys: Arc<Vec<Key>>,
@@ -50,7 +51,7 @@ pub(crate) struct Cell {
 }
 
 impl Cell {
-    pub fn new(square: Square, origin: Place, mut keys: Vec<Key>, bodies: &Bodies) -> Self {
+    pub fn new(square: Option<Square>, origin: Place, mut keys: Vec<Key>, bodies: &Bodies) -> Self {
         let round = bodies.round;
         let mut cell = Self {
             square,
@@ -81,6 +82,16 @@ impl Cell {
     pub fn candidates(&self) -> Vec<Key> {
         let present = self.taken.iter().filter(|&slot| !self.away.contains(slot));
         present.map(|slot| self.keys[slot]).collect()
+    }
+
+    /// Puts in `seen` the candidates that are `wanted`.
+    pub fn select(&self, wanted: impl Fn(Key) -> bool, seen: &mut Mask) {
+        seen.copy(&self.taken);
+        seen.subtract(&self.away);
+        for (at, word) in seen.words.iter_mut().enumerate() {
+            let unwanted = slots(at, *word).filter(|&slot| !wanted(self.keys[slot]));
+            *word &= !unwanted.fold(0, |bits, slot| bits | 1 << (slot % WORD));
+        }
     }
 
     /// Adds the slots that have changed after `round`, which must be no earlier than `fits_since`.
@@ -149,7 +160,7 @@ impl Cell {
             for bit in slots(0, changed) {
                 let body = bodies.get(keys[bit % WORD]);
                 self.columns.set(at * WORD + bit, offset(body.place, self.origin), body.sight);
-                away |= u64::from(!body.reach.covers(self.square)) << bit;
+                away |= u64::from(!body.is_candidate_in(self.square)) << bit;
             }
             self.away.words[at] = away;
             self.long_away.words[at] &= away;
@@ -168,7 +179,7 @@ impl Cell {
         arrivals.retain(|&key| {
             let is_new = unlisted.contains(key as usize);
             unlisted.remove(key as usize);
-            is_new && bodies.get(key).reach.covers(self.square)
+            is_new && bodies.get(key).is_candidate_in(self.square)
         });
         if !arrivals.is_empty() {
             self.admit(&arrivals, bodies);

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use meridian_world::{Place, ViewSettings};
+use meridian_world::{Area, Layer, Place, ViewSettings};
 
 use crate::{
     Key, Mask, Round, Slot, Square,
@@ -22,12 +22,14 @@ use crate::{
 pub struct Eye {
     /// Where it is aimed from.
     pub(crate) place: Place,
+    /// If it watches an area, it sees all that is there, and the rest counts for nothing.
+    pub(crate) area: Option<Area>,
     filter: Filter,
     /// Its party in the last preparation, and where it came in that preparation's order.
     pub(crate) party: Option<Arc<Plan>>,
     pub(crate) order: usize,
     /// The cell, the list and the round of the last look.
-    square: Square,
+    square: Option<Square>,
     keys: Arc<Vec<Key>>,
     looked: Round,
     seen: Mask,
@@ -75,6 +77,13 @@ impl Eye {
         if self.filter.layers != settings.layers {
             self.filter.layers = settings.layers.clone();
         }
+    }
+
+    /// Has it see every object in an area, of any size and on any layer, but for cameras other than
+    /// its own. With `None` it goes by the rule again. It must then be prepared again.
+    #[inline]
+    pub fn set_area(&mut self, area: Option<Area>) {
+        self.area = area;
     }
 
     /// Its turn in the last preparation. Eyes that look in this order find their data in cache.
@@ -142,20 +151,10 @@ impl Eye {
 
     pub(crate) fn look(&mut self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
         self.seen.prefetch();
-        let from = offset(self.place, cell.origin);
-        let is_visible = |slot: Slot| bodies.is_visible(cell.keys[slot], self.place);
-        let Look { lineage, seen, passed, close, .. } = look;
-        close.clear();
-        let close = self.wants_nearest.then_some((self.cutoffs[Order::Nearest as usize], close));
-        if let Some(plan) = &self.party {
-            let party = lineage.party(cell, plan);
-            let is_visible = |position| is_visible(party.slot(position));
-            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, passed, close));
-            party.spread_with_covering(passed, seen);
-        } else {
-            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, close));
+        match self.area {
+            None => self.see_by_rule(cell, bodies, look),
+            Some(area) => self.see_area(area, cell, bodies, look),
         }
-        look.is_filtered = self.filter.apply((cell, bodies), self.place, &mut look.seen);
         cell.groups.add_ancestors(&mut look.seen, &mut look.supporting);
         look.entered.clear();
         look.left.clear();
@@ -170,6 +169,32 @@ impl Eye {
         if !Arc::ptr_eq(&self.keys, &cell.keys) {
             self.keys = Arc::clone(&cell.keys);
         }
+    }
+
+    #[inline]
+    fn see_by_rule(&self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
+        let from = offset(self.place, cell.origin);
+        let is_visible = |slot: Slot| bodies.is_visible(cell.keys[slot], self.place);
+        let Look { lineage, seen, passed, close, .. } = look;
+        close.clear();
+        let close = self.wants_nearest.then_some((self.cutoffs[Order::Nearest as usize], close));
+        if let Some(plan) = &self.party {
+            let party = lineage.party(cell, plan);
+            let is_visible = |position| is_visible(party.slot(position));
+            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, passed, close));
+            party.spread_with_covering(passed, seen);
+        } else {
+            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, close));
+        }
+        look.is_filtered = self.filter.apply((cell, bodies), self.place, &mut look.seen);
+    }
+
+    fn see_area(&self, area: Area, cell: &Cell, bodies: &Bodies, look: &mut Look) {
+        let is_inside =
+            |key| area.contains(bodies.get(key).place) && bodies.layer(key) != Layer::CAMERA;
+        cell.select(|key| is_inside(key) || Some(key) == self.filter.own, &mut look.seen);
+        look.is_filtered = true;
+        look.close.clear();
     }
 
     pub(crate) fn changed(&self, cell: &Cell, bodies: &Bodies, look: &Look, changed: &mut Mask) {

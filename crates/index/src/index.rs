@@ -29,7 +29,7 @@ pub struct Index {
     bodies: Bodies,
     edges: Edges,
     /// Each is refreshed by the first eye to look from it, so that too runs in parallel.
-    cells: HashMap<Square, RwLock<Cell>>,
+    cells: HashMap<Option<Square>, RwLock<Cell>>,
 }
 
 impl Index {
@@ -178,12 +178,15 @@ impl Index {
     /// A round may have several preparations. Each ends the turn of the eyes of the one before.
     pub fn prepare(&mut self, eyes: &mut [&mut Eye]) {
         let grid = self.grid;
-        let square_of = |eye: &&mut Eye| grid.square_at(eye.place);
+        let square_of = |eye: &&mut Eye| square_of(&grid, eye);
         eyes.sort_by_cached_key(square_of);
         for eyes in eyes.chunk_by_mut(|a, b| square_of(a) == square_of(b)) {
             let square = square_of(&eyes[0]);
             self.watch(square);
-            party::plan(grid.origin_of(square), eyes);
+            match square {
+                Some(square) => party::plan(grid.origin_of(square), eyes),
+                None => eyes.iter_mut().for_each(|eye| eye.party = None),
+            }
         }
         eyes.iter_mut().enumerate().for_each(|(order, eye)| eye.order = order);
     }
@@ -244,7 +247,7 @@ impl Index {
 
     fn prepared(&self, eye: &Eye) -> RwLockReadGuard<'_, Cell> {
         const PREPARED: &str = "an eye is prepared before each look";
-        let lock = self.cells.get(&self.grid.square_at(eye.place)).expect(PREPARED);
+        let lock = self.cells.get(&square_of(&self.grid, eye)).expect(PREPARED);
         let cell = lock.read().expect(UNPOISONED);
         assert_eq!(cell.watched, self.bodies.round, "{PREPARED}");
         if cell.refreshed == self.bodies.round {
@@ -255,7 +258,7 @@ impl Index {
         lock.read().expect(UNPOISONED)
     }
 
-    fn watch(&mut self, square: Square) {
+    fn watch(&mut self, square: Option<Square>) {
         if let Some(cell) = self.cells.get_mut(&square) {
             let cell = unlock(cell);
             cell.watched = self.bodies.round;
@@ -264,8 +267,14 @@ impl Index {
                 cell.refresh(&self.bodies);
             }
         } else {
-            let keys = self.candidates(square);
-            let cell = Cell::new(square, self.grid.origin_of(square), keys, &self.bodies);
+            let keys = match square {
+                Some(square) => self.candidates(square),
+                None => (0..self.bodies.len() as Key)
+                    .filter(|&key| self.place_of(key).is_some())
+                    .collect(),
+            };
+            let origin = self.grid.origin_of(square.unwrap_or_default());
+            let cell = Cell::new(square, origin, keys, &self.bodies);
             self.cells.insert(square, RwLock::new(cell));
         }
     }
@@ -273,7 +282,8 @@ impl Index {
     /// A viewer that walks into a new cell reads one edge. One that arrives from nowhere sweeps.
     fn candidates(&mut self, square: Square) -> Vec<Key> {
         for side in Side::ALL {
-            if let Some(neighbour) = side.beyond(square).and_then(|next| self.cells.get_mut(&next))
+            if let Some(neighbour) =
+                side.beyond(square).and_then(|next| self.cells.get_mut(&Some(next)))
             {
                 let neighbour = unlock(neighbour);
                 neighbour.refresh(&self.bodies);
@@ -287,20 +297,30 @@ impl Index {
 
     /// Tells the cells that `key` has come to reach. Those that it has left find out for themselves.
     fn announce(&mut self, key: Key, old: Reach, new: Reach) {
+        if old == Reach::NOWHERE
+            && let Some(all) = self.cells.get_mut(&None)
+        {
+            unlock(all).arrivals.push(key);
+        }
         if new.area() <= self.cells.len() as u64 {
             for square in new.squares().filter(|&square| !old.covers(square)) {
-                if let Some(cell) = self.cells.get_mut(&square) {
+                if let Some(cell) = self.cells.get_mut(&Some(square)) {
                     unlock(cell).arrivals.push(key);
                 }
             }
         } else {
             for (&square, cell) in &mut self.cells {
-                if new.covers(square) && !old.covers(square) {
+                if square.is_some_and(|square| new.covers(square) && !old.covers(square)) {
                     unlock(cell).arrivals.push(key);
                 }
             }
         }
     }
+}
+
+#[inline]
+fn square_of(grid: &Grid, eye: &Eye) -> Option<Square> {
+    eye.area.is_none().then(|| grid.square_at(eye.place))
 }
 
 fn unlock(cell: &mut RwLock<Cell>) -> &mut Cell {

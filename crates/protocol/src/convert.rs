@@ -3,8 +3,8 @@
 mod rights;
 
 use meridian_world::{
-    Attachment, Change, Data, Edit, Emission, Extras, ExtrasPatch, Land, Object, ObjectId, Offset,
-    Outcome, Patch, Place, Pose, Properties, Refusal, Rotation, Version, World,
+    Area, Attachment, Change, Data, Edit, Emission, Extras, ExtrasPatch, Land, Object, ObjectId,
+    Offset, Outcome, Patch, Place, Pose, Properties, Refusal, Rotation, Version, World,
 };
 
 use crate::{
@@ -48,6 +48,18 @@ impl From<wire::Rotation> for Rotation {
     }
 }
 
+impl From<Area> for wire::Area {
+    fn from(Area { min: [min_x, min_y], max: [max_x, max_y] }: Area) -> Self {
+        Self { min_x, min_y, max_x, max_y }
+    }
+}
+
+impl From<wire::Area> for Area {
+    fn from(wire::Area { min_x, min_y, max_x, max_y }: wire::Area) -> Self {
+        Self { min: [min_x, min_y], max: [max_x, max_y] }
+    }
+}
+
 fn list(properties: &Properties) -> Vec<wire::Property> {
     let property = |(number, value): (u8, &[u8])| wire::Property {
         number: number.into(),
@@ -75,6 +87,7 @@ impl From<&Object> for wire::Object {
             data: object.data.to_vec(),
             is_avatar: extras.is_avatar,
             properties: list(&extras.properties),
+            area: extras.area.map(Into::into),
             ..Self::default()
         }
         .with_rights(extras)
@@ -96,6 +109,7 @@ impl From<wire::Object> for Object {
             is_avatar: object.is_avatar,
             parent,
             properties: gather(&object.properties),
+            area: object.area.map(Into::into),
             ..Extras::NONE
         };
         object.set_rights(&mut extras);
@@ -156,6 +170,7 @@ impl wire::Change {
             offset: offset.map(Into::into),
             expected_version: change.expected.map(|version| version.0),
             properties: change.edit.properties().map(list).unwrap_or_default(),
+            area: change.edit.area().map(Into::into),
             radius_mm: if let Edit::Emit(it) = &change.edit { it.radius_mm } else { None },
             ..Self::default()
         }
@@ -177,6 +192,7 @@ impl TryFrom<wire::Change> for Change {
             extras: ExtrasPatch {
                 attachment,
                 properties: gather(&change.properties),
+                area: change.area.map(Into::into),
                 ..change.patch_of_rights()?
             }
             .boxed(),
@@ -245,7 +261,7 @@ refusal_codes! {
     Unavailable, Forbidden, OverLimit, Forgotten,
     UnknownParent, WrongParent, Cycle, GroupTooLarge,
     BadLayer, TooManyLayers, BadThreshold, WrongKind, NotInControl,
-    BadProperty, PropertiesTooLong
+    BadProperty, PropertiesTooLong, BadArea
 }
 
 impl wire::Notice {

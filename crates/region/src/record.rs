@@ -163,6 +163,11 @@ impl Record {
             if as_avatar && body.login.is_none_or(|login| login.writer != writer) {
                 return Err(Refusal::Superseded);
             }
+            // A camera that has an area moves only with it, and no other is given one.
+            let has_area = body.data.extras().area.is_some();
+            if change.edit.place().is_some() && change.edit.area().is_some() != has_area {
+                return Err(Refusal::BadArea);
+            }
         }
         if change.expected.is_some_and(|expected| expected != self.version) {
             return Err(Refusal::WrongVersion);

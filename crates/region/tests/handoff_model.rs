@@ -15,7 +15,7 @@ use std::{
 
 use kit::*;
 use meridian_region::{Answer, Command, Operation, Region};
-use meridian_world::{Edit, RegionId, Version};
+use meridian_world::{Blob, Edit, Emission, Patch, RegionId, Version};
 use stateright::{Checker, Model, Property};
 
 struct Handoff {
@@ -31,6 +31,8 @@ struct State {
     answered: usize,
     /// How many versions have been made.
     made: u64,
+    /// The payloads of the events so far.
+    emitted: Vec<Blob>,
     is_wrong: bool,
     /// Shipments and confirmations that were ever sent: to whom, and encoded.
     sent: BTreeSet<(RegionId, Vec<u8>)>,
@@ -39,7 +41,7 @@ struct State {
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.regions.iter().for_each(|region| region.snapshot().hash(hasher));
-        (self.answered, self.made, self.is_wrong, &self.sent).hash(hasher);
+        (self.answered, self.made, &self.emitted, self.is_wrong, &self.sent).hash(hasher);
     }
 }
 
@@ -51,16 +53,27 @@ enum Step {
 }
 
 impl Handoff {
+    /// The version that the first `count` changes leave the object at.
+    fn version_after(&self, count: usize) -> Version {
+        Version(self.edits[..count].iter().filter(|edit| edit.takes_a_version()).count() as u64)
+    }
+
+    fn payloads(&self) -> Vec<Blob> {
+        let events = self.edits.iter().filter(|edit| !edit.takes_a_version());
+        events.filter_map(|edit| edit.data().cloned()).collect()
+    }
+
     fn serve(&self, state: &mut State, region: RegionId, run: Range<usize>, is_heard: bool) {
         let operations = run.clone().map(|n| change(n as u64 + 1, self.edits[n].clone()));
         let heard = commit(&mut state.regions[region.index()], &batch(1, operations));
+        state.emitted.extend(heard.emitted);
         for version in heard.made {
-            state.is_wrong |= version.0 <= state.made || version.0 != run.end as u64;
+            state.is_wrong |= version.0 <= state.made || version != self.version_after(run.end);
             state.made = version.0;
         }
         for (answer, n) in heard.answers.iter().zip(run) {
             if let Answer::Changed(outcome, _) = answer {
-                state.is_wrong |= *outcome != Ok(Version(n as u64 + 1));
+                state.is_wrong |= *outcome != Ok(self.version_after(n + 1));
                 state.answered = state.answered.max(if is_heard { n + 1 } else { 0 });
             }
         }
@@ -102,7 +115,11 @@ impl Model for Handoff {
             Step::Serve(_, run, is_heard) => self.serve(&mut state, at, run, is_heard),
             Step::Commit(_, command) => {
                 let region = &mut state.regions[at.index()];
-                for (source, _) in commit(region, &command).admissions {
+                let (held_before, heard) = (region.owned().count(), commit(region, &command));
+                // So no mirror can hear of a later event from this region before an earlier one.
+                state.is_wrong |=
+                    region.owned().count() > held_before && heard.repeated != state.emitted;
+                for (source, _) in heard.admissions {
                     let confirm =
                         Command::Confirm { target: at, admitted: region.admitted(source) };
                     state.sent.insert((source, confirm.encode()));
@@ -120,6 +137,11 @@ impl Model for Handoff {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("each change is made once, in order", |_, s: &State| !s.is_wrong),
+            Property::always("each event is emitted once, in order", |m: &Self, s: &State| {
+                let payloads = m.payloads();
+                payloads.starts_with(&s.emitted)
+                    && (s.answered < m.edits.len() || s.emitted == payloads)
+            }),
             Property::always("at most one owner", |_, s: &State| holders(&s.regions) <= 1),
             Property::always(
                 "delivery leaves one record, which its home can find",
@@ -167,6 +189,16 @@ fn there_and_back_and_there_again() {
 #[test]
 fn deleted_in_flight_and_created_again() {
     let checker = explore(vec![create_in(A), move_to(B), Edit::Delete, create_in(A)], false);
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn events_and_a_property_on_both_sides_of_a_border() {
+    let emit =
+        |byte| Edit::Emit(Emission { payload: [byte][..].into(), ..Emission::default() }.into());
+    let flagged = Patch { place: Some(pose_in(B).place), ..Patch::of_properties([(0, [1])]) };
+    let checker = explore(vec![create_in(A), emit(1), Edit::Update(flagged), emit(2)], false);
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }

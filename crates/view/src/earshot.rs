@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index};
-use meridian_world::{Bounds, HashSet, ObjectId, Viewpoint};
+use meridian_world::{Area, Bounds, HashSet, ObjectId, Viewpoint};
 
 use crate::{
     Key, Step,
@@ -36,25 +36,25 @@ impl Earshot<'_> {
     /// The squared distance to the event, if it is for this viewer.
     #[inline]
     pub fn distance_to(&self, logged: &Logged) -> Option<u64> {
-        let Logged { id, event, .. } = logged;
-        let is_allowed =
-            self.from.layers.allow(event.layer) || *id == self.avatar || self.ignores_layers;
-        let is_in_sight = || {
-            self.from.threshold.is_visible(&event.pose, self.from.place)
-                || event.group.is_some_and(|group| self.is_held_for_a_child(*id, group))
-        };
-        event
-            .carries_to(self.from.place)
-            .filter(|_| is_allowed && is_in_sight() && self.has_object_of(logged))
+        let (Logged { id, event, .. }, from) = (logged, self.from);
+        // A subscriber stands nowhere in particular, so no radius leaves it out.
+        let distance = if from.area.is_some() { 0 } else { event.carries_to(from.place)? };
+        let is_own = *id == self.avatar && from.area.is_none();
+        let is_in_sight = (from.allows(event.layer) || is_own || self.ignores_layers)
+            && (from.reaches(&event.pose)
+                || event.group.is_some_and(|group| self.is_held_for_a_child(*id, group)));
+        (is_in_sight && self.has_object_of(logged)).then_some(distance)
     }
 
     /// Whether an object that couldn't be seen itself is in the set, and its group may have been seen.
     fn is_held_for_a_child(&self, id: ObjectId, group: Bounds) -> bool {
-        let reach_mm =
-            self.from.threshold.sight(group.size_mm).radius_mm().saturating_add(group.radius_mm);
-        let is_held = |key| self.has_handle(key);
-        group.place.distance_squared(self.from.place) <= u64::from(reach_mm).pow(2)
-            && self.objects.last_key(id).is_some_and(is_held)
+        let gap_squared = match self.from.area {
+            Some(area) => area.gap_squared(Area::under(group.place)),
+            None => group.place.distance_squared(self.from.place),
+        };
+        let sight_mm = self.from.threshold.sight(group.size_mm).radius_mm();
+        gap_squared <= u64::from(sight_mm.saturating_add(group.radius_mm)).pow(2)
+            && self.objects.last_key(id).is_some_and(|key| self.has_handle(key))
     }
 
     fn has_object_of(&self, &Logged { id, came, is_repeat, .. }: &Logged) -> bool {
@@ -67,8 +67,10 @@ impl Earshot<'_> {
             || self.moves.dropped_ids.contains(&id)
     }
 
+    /// One that the mirror has lost is in no set, though it may last have been in sight.
     fn is_in_sight(&self, key: Key) -> bool {
-        self.objects.observe_key(key, self.index).is_visible(self.from)
+        !self.objects.is_removed(key)
+            && self.objects.observe_key(key, self.index).is_visible(self.from)
     }
 
     fn enters(&self, key: Key) -> bool {

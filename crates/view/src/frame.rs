@@ -245,9 +245,9 @@ impl View {
         };
         let understands = features.has(Features::EVENTS);
         hearing.listen(&self.events, audible, |it| earshot.distance_to(it).filter(|_| understands));
-        if audible.len() > 0 {
+        if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
             let clock = (self.now, self.config.step_ms);
-            hearing.ration(clock, ration.budget_bytes_per_s(), &self.events, audible);
+            hearing.ration(clock, budget, &self.events, audible);
         }
     }
 

@@ -76,6 +76,8 @@ pub(crate) struct Ration {
     config: Config,
     budget_bytes_per_s: f32,
     credit_bytes: f32,
+    /// A subscriber is sent everything. Only its socket can slow that.
+    is_unlimited: bool,
     /// For each frame of the longer window: the step after which it counts, and how many changed.
     recent: VecDeque<(Step, usize)>,
     now: Step,
@@ -104,6 +106,7 @@ impl Ration {
             config,
             budget_bytes_per_s: 0.0,
             credit_bytes: 0.0,
+            is_unlimited: false,
             recent: VecDeque::new(),
             now,
             crowded_until: 0,
@@ -121,8 +124,12 @@ impl Ration {
         self.budget_bytes_per_s = asked.max(LEAST_BUDGET_BYTES_PER_S) as f32;
     }
 
-    pub fn budget_bytes_per_s(&self) -> f32 {
-        self.budget_bytes_per_s
+    pub fn set_unlimited(&mut self, is_unlimited: bool) {
+        self.is_unlimited = is_unlimited;
+    }
+
+    pub fn budget_bytes_per_s(&self) -> Option<f32> {
+        (!self.is_unlimited).then_some(self.budget_bytes_per_s)
     }
 
     pub fn set_steps_per_tick(&mut self, steps: u32) {
@@ -166,7 +173,7 @@ impl Ration {
         let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
         let is_affordable =
             stretch <= 1.0 || self.credit_bytes >= owed as f32 * TYPICAL_UPDATE_BYTES;
-        if owed == 0 || (is_affordable && !is_crowded && !is_eased) {
+        if owed == 0 || self.is_unlimited || (is_affordable && !is_crowded && !is_eased) {
             self.paid = now;
             return None;
         }

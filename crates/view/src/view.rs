@@ -4,8 +4,8 @@ use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_protocol::frame::Carry;
 use meridian_world::{
-    Data, Emitted, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp,
-    Threshold, Version, Viewpoint, World,
+    Data, Emitted, Extras, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
+    Stamp, Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
@@ -207,8 +207,8 @@ impl View {
                 let stamps = self.events.since(0).map(|(_, logged)| logged.event.order.stamp);
                 Heard::below(stamps.fold(held.floor, Stamp::max))
             }
-            Some(heard) => heard.clone(),
-            None => Heard::below(held.floor),
+            Some(heard) if !self.config.has(Bug::HearByFloor) => heard.clone(),
+            _ => Heard::below(held.floor),
         }
     }
 
@@ -311,7 +311,10 @@ impl View {
         let Some(place) = self.place_of(viewer) else { return };
         viewer.eye.aim(place);
         if let Some(key) = viewer.avatar_key {
-            let settings = &self.objects.entry(key).object.data.extras().settings;
+            let Extras { settings, area, .. } = self.objects.entry(key).object.data.extras();
+            let is_blind = self.config.has(Bug::SubscribeByRule);
+            viewer.eye.set_area(area.filter(|_| !is_blind));
+            viewer.ration.set_unlimited(area.is_some());
             viewer
                 .eye
                 .set_filter(settings, (self.index.layer(key) != Layer::PUBLIC).then_some(key));
@@ -450,7 +453,9 @@ impl Scene for View {
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        self.events.push(Logged { id, event, came: self.now + 1, is_repeat });
+        if !(is_repeat && self.config.has(Bug::IgnoreRepeatedEvents)) {
+            self.events.push(Logged { id, event, came: self.now + 1, is_repeat });
+        }
     }
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {

@@ -224,6 +224,7 @@ impl Change {
             Err(Refusal::DataTooLong)
         } else {
             self.validate_attachment()?;
+            self.validate_area(land)?;
             self.edit.validate_extras()
         }
     }
@@ -284,4 +285,8 @@ pub enum Refusal {
     BadProperty,
     #[error("an object's properties come to at most 4,096 bytes; clear some first")]
     PropertiesTooLong,
+    #[error(
+        "an area is a camera's, comes with a place in the middle of a region, and stays within that region's margin"
+    )]
+    BadArea,
 }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Properties, Refusal,
-    Threshold, ViewSettings,
+    Access, Area, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Properties,
+    Refusal, Threshold, ViewSettings,
 };
 
 /// All that an object has besides its pose and its opaque bytes.
@@ -22,6 +22,8 @@ pub struct Extras {
     pub control: Control,
     /// What it sees by, if it is an avatar.
     pub settings: ViewSettings,
+    /// If it is a camera that subscribes to an area: it then sees all that is there, and no more.
+    pub area: Option<Area>,
 }
 
 impl Extras {
@@ -33,6 +35,7 @@ impl Extras {
         layer: Layer::PUBLIC,
         control: Control::NONE,
         settings: ViewSettings::NONE,
+        area: None,
     };
 
     /// Checks that an object may have them.
@@ -49,6 +52,7 @@ impl Extras {
     /// Checks that they suit an avatar, or else an object that is none.
     pub fn validate_kind(&self, is_avatar: bool) -> Result<(), Refusal> {
         match is_avatar {
+            _ if self.area.is_some() && self.layer != Layer::CAMERA => Err(Refusal::BadArea),
             true if self.control != Control::NONE => Err(Refusal::WrongKind),
             false if self.settings != ViewSettings::NONE => Err(Refusal::WrongKind),
             false if self.layer == Layer::CAMERA => Err(Refusal::BadLayer),
@@ -79,6 +83,8 @@ pub struct ExtrasPatch {
     pub access: Option<Access>,
     /// A change of control, or the control under which this update is made. A region applies it.
     pub control: Option<ControlChange>,
+    /// For a camera that has an area: another one.
+    pub area: Option<Area>,
 }
 
 impl ExtrasPatch {
@@ -108,6 +114,7 @@ impl ExtrasPatch {
             return Err(Refusal::BadLayer);
         }
         extras.layer = self.layer.unwrap_or(extras.layer);
+        extras.area = self.area.or(extras.area);
         extras.settings.threshold = self.threshold.unwrap_or(extras.settings.threshold);
         if let Some(access) = self.access {
             extras.settings.layers.set(access.layer(), matches!(access, Access::Grant(_)));

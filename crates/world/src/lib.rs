@@ -19,6 +19,7 @@ mod object;
 mod place;
 mod properties;
 mod rule;
+mod subscription;
 mod time;
 mod timings;
 mod transform;

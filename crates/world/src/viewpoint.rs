@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layer, Layers, Object, Place, Pose, Threshold};
+use crate::{Area, Layer, Layers, Object, Place, Pose, Threshold};
 
 /// What a viewer sees by, besides its place. It is saved on its avatar, so a version of the avatar
 /// names it. No other viewer is sent it.
@@ -28,6 +28,8 @@ pub struct Viewpoint {
     pub threshold: Threshold,
     /// The private layers that it may see.
     pub layers: Layers,
+    /// The area that it subscribes to, which takes the place of all the rest.
+    pub area: Option<Area>,
 }
 
 impl Viewpoint {
@@ -39,11 +41,27 @@ impl Viewpoint {
             place,
             threshold: settings.threshold.map_or(threshold, |own| own.max(threshold)),
             layers: settings.layers.clone(),
+            area: avatar.data.extras().area,
         }
     }
 
     /// Whether an object other than the viewer's own avatar is visible. That one always is.
     pub fn sees(&self, pose: &Pose, layer: Layer) -> bool {
-        self.layers.allow(layer) && self.threshold.is_visible(pose, self.place)
+        self.allows(layer) && self.reaches(pose)
+    }
+
+    /// Whether it may see that layer.
+    #[inline]
+    pub fn allows(&self, layer: Layer) -> bool {
+        self.layers.allow(layer) || self.area.is_some() && layer != Layer::CAMERA
+    }
+
+    /// Whether it would see such an object on a layer that it may see.
+    #[inline]
+    pub fn reaches(&self, pose: &Pose) -> bool {
+        match self.area {
+            None => self.threshold.is_visible(pose, self.place),
+            Some(area) => area.contains(pose.place),
+        }
     }
 }

@@ -275,6 +275,9 @@ impl Text {
         if let Some(threshold) = edit.threshold() {
             self.word(" threshold").threshold(threshold);
         }
+        if let Some(area) = edit.area() {
+            self.word(" area").optional(Some(area.min)).optional(Some(area.max));
+        }
         if let Edit::Create(_, data) | Edit::Login(_, data) = edit {
             for layer in data.extras().settings.layers.iter() {
                 self.word(" sees").number(layer.0.into());

@@ -173,3 +173,8 @@ fn skipping_events_between_two_views_is_caught() {
 fn keeping_cleared_properties_is_caught() {
     check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::KeepClearedProperties, &[Promise::WrongState]);
 }
+
+#[test]
+fn a_subscriber_that_goes_by_the_rule_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::SubscribeByRule, &[Promise::Diverged]);
+}

@@ -20,6 +20,10 @@ impl Terms {
             && let Some(Claim(tenure) | Use(tenure) | Release(tenure)) = &mut extras.control
         {
             tenure.term = self.newest.get(&change.id).copied().unwrap_or_default();
+        } else if let Edit::Emit(emission) = &mut change.edit
+            && let Some(tenure) = &mut emission.tenure
+        {
+            tenure.term = self.newest.get(&change.id).copied().unwrap_or_default();
         }
         change
     }

@@ -204,7 +204,7 @@ async fn a_message_that_breaks_the_protocol_ends_only_its_own_connection() {
         (submitting(1, Vec::new()), Malformed, "more answers"),
         (spoiled(|it| it.sequence = 1), Malformed, "must rise"),
         (spoiled(|it| it.verb = 9), Malformed, "verb"),
-        (spoiled(|it| it.place = None), Malformed, "needs a place"),
+        (spoiled(|it| it.place = None), Malformed, "and a place"),
     ] {
         let notice = soon(scene.say(messages, |notice| notice.close.is_some())).await;
         let close = notice.close.unwrap();

@@ -2,6 +2,7 @@
 
 mod avatars;
 mod bad_input;
+mod events;
 mod failures;
 mod objects;
 #[path = "../../../client/examples/stroll.rs"]

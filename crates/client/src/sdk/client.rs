@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridian_protocol::frame::Set;
 use meridian_world::{
-    Change, Edit, Emission, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Properties,
+    Area, Change, Edit, Emission, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Properties,
     Refusal, RegionId, Rotation, Version, World,
 };
 use tokio::sync::oneshot;
@@ -47,6 +47,24 @@ impl Client {
         let client = Self::connect(Config { avatar: Some((avatar, pose.place)), ..config }).await?;
         client.edit(avatar, Edit::Login(pose, data.into())).await?;
         Ok(client)
+    }
+
+    /// Connects as a service that sees every object in `area`, through a camera with this `id`.
+    ///
+    /// The area may be a region and [a margin](meridian_world::Land::subscription_margin_mm) at most.
+    pub async fn subscribe(config: Config, id: ObjectId, area: Area) -> Result<Self, Error> {
+        let near = Place::new(area.min[0], area.min[1], 0);
+        let client = Self::connect(Config { avatar: Some((id, near)), ..config }).await?;
+        let place = client.world().land.subscription_place(area).ok_or(Refusal::BadArea)?;
+        client.edit(id, Edit::subscribe(area, place)).await?;
+        Ok(client)
+    }
+
+    /// Gives a subscription another area, anywhere on the land.
+    pub async fn set_area(&self, area: Area) -> Result<Version, Error> {
+        let place = self.world().land.subscription_place(area);
+        let (id, place) = self.avatar.zip(place).ok_or(Refusal::BadArea)?;
+        self.edit(id, Edit::resubscribe(area, place)).await
     }
 
     /// Deletes the avatar, if there is one, and disconnects.

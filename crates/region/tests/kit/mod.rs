@@ -7,7 +7,8 @@ use meridian_region::{
     Transition, WriterId,
 };
 use meridian_world::{
-    Change, Data, Edit, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, Version,
+    Blob, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId,
+    Stamp, Version,
 };
 
 pub const LAND: Land = Land { columns: 3, rows: 1, region_side_mm: 1000 };
@@ -22,6 +23,9 @@ pub const CUP: ObjectId = ObjectId(3);
 pub struct Heard {
     /// Versions made here, as against admitted.
     pub made: Vec<Version>,
+    /// The payloads of new events, and of those that the last transition repeated.
+    pub emitted: Vec<Blob>,
+    pub repeated: Vec<Blob>,
     pub answers: Vec<Answer>,
     pub passed_on: Vec<(RegionId, Command)>,
     pub admissions: Vec<(RegionId, Admission)>,
@@ -30,6 +34,11 @@ pub struct Heard {
 impl Effects for Heard {
     fn changed(&mut self, transition: Transition<'_>) {
         self.made.push(transition.version);
+        self.repeated = transition.events.iter().map(|event| event.payload.clone()).collect();
+    }
+
+    fn emitted(&mut self, _: ObjectId, event: &Emitted) {
+        self.emitted.push(event.payload.clone());
     }
 
     fn answered(&mut self, _: ServerId, _: u64, answers: Vec<Answer>) {

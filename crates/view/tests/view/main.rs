@@ -1,7 +1,10 @@
 //! Frames are decoded as a client would decode them, and held to the rule.
 
 mod arrivals;
+mod events;
 mod exactness;
 mod moves;
+mod properties;
 mod rationing;
 mod stage;
+mod subscriptions;

@@ -52,6 +52,13 @@ pub fn east(metres: i32) -> Place {
     Place::new(512_000u32.strict_add_signed(metres * 1000), 512_000, 0)
 }
 
+/// No frame repeats a subscriber's area.
+fn as_sent(object: &Object) -> Object {
+    let mut object = object.clone();
+    object.data.edit_extras(|extras| extras.area = None);
+    object
+}
+
 impl Stage {
     pub fn new() -> Self {
         let config = "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
@@ -207,14 +214,14 @@ impl Stage {
             Event::Settings(_) => {}
             Event::Leave(id) => {
                 let reached = reached.entry(id.0).or_default();
-                *reached = self.least_after_leave(id.0, *reached, avatar.pose.place);
+                *reached = self.least_after_leave(id.0, *reached, avatar);
                 left.push(id.0);
             }
             Event::Emitted(id, payload) => heard.push((id.0, payload.to_vec())),
             Event::Dropped(count) => *dropped += count,
             Event::Enter(object) | Event::Update(object) => {
-                assert_eq!(object, &self.live[&object.id.0].1);
-                assert!(self.world.threshold.is_visible(&object.pose, avatar.pose.place));
+                assert_eq!(*object, as_sent(&self.live[&object.id.0].1));
+                assert!(object.id == avatar.id || self.reaches(avatar, &object.pose));
                 let is_enter = matches!(event, Event::Enter(_));
                 let before = reached.insert(object.id.0, object.version);
                 let is_in_order =
@@ -224,7 +231,7 @@ impl Stage {
             }
         });
         assert_eq!(applied, Ok(avatar.version));
-        assert_eq!(set.get(avatar.id), Some(avatar));
+        assert_eq!(set.get(avatar.id), Some(&as_sent(avatar)));
         *floor = self.source.stamp.max(viewer.floor()).max(*floor);
         if !(entered.is_empty() && left.is_empty()) {
             let ids = set.iter().map(|object| (object.id.0, 0)).unzip();
@@ -232,10 +239,15 @@ impl Stage {
         }
     }
 
+    fn reaches(&self, avatar: &Object, pose: &Pose) -> bool {
+        let by_rule = || self.world.threshold.is_visible(pose, avatar.pose.place);
+        avatar.data.extras().area.map_or_else(by_rule, |area| area.contains(pose.place))
+    }
+
     /// Finds the cause of a leave, and returns the oldest version that may follow it.
-    fn least_after_leave(&self, id: u64, held: Version, from: Place) -> Version {
+    fn least_after_leave(&self, id: u64, held: Version, avatar: &Object) -> Version {
         let accepted = self.accepted.borrow();
-        let is_seen = |pose: &Pose| self.world.threshold.is_visible(pose, from);
+        let is_seen = |pose: &Pose| self.reaches(avatar, pose);
         let mut later = accepted.range((id, held)..=(id, Version(u64::MAX)));
         if later.clone().any(|(_, pose)| pose.is_some_and(|pose| !is_seen(&pose))) {
             return held;

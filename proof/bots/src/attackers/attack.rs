@@ -9,7 +9,8 @@ use std::time::Duration;
 use meridian_access::Caps;
 use meridian_protocol::wire;
 use meridian_world::{
-    Change, Edit, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Patch, Place, Pose, Version,
+    Area, Change, Edit, Emission, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Patch, Place, Pose,
+    Version,
 };
 
 use super::wire::{Claim, Introduction};
@@ -37,6 +38,9 @@ pub enum Attack {
     NoHellos,
     RestlessViews,
     NoPongs,
+    Shouting,
+    HeavyProperties,
+    FalseSubscriptions,
 }
 
 /// How an attack uses extra connections.
@@ -71,7 +75,7 @@ pub(super) struct Loot {
 }
 
 impl Attack {
-    pub(super) const ALL: [Self; 15] = [
+    pub(super) const ALL: [Self; 18] = [
         Self::RefusedTeleports,
         Self::FalseHellos,
         Self::ManyWriters,
@@ -87,6 +91,9 @@ impl Attack {
         Self::NoHellos,
         Self::RestlessViews,
         Self::NoPongs,
+        Self::Shouting,
+        Self::HeavyProperties,
+        Self::FalseSubscriptions,
     ];
 
     pub(super) fn extras(self) -> Extras {
@@ -95,6 +102,7 @@ impl Attack {
         let life = Some(Duration::from_millis(500));
         match self {
             Self::RefusedTeleports => Extras { changes_per_s: 45, ..viewers },
+            Self::FalseSubscriptions => Extras { changes_per_s: 5, ..viewers },
             Self::FalseHellos => {
                 Extras { per_server: 8, dials_per_s: 163, life, have_false_places: true, ..viewers }
             }
@@ -143,6 +151,11 @@ impl Attack {
         let (id, edit) = match self {
             Self::UnknownIds => (ObjectId(avatar.0 + OBJECTS + sequence), Edit::Delete),
             Self::ManyWriters => (ObjectId(avatar.0 + 1), go(place)),
+            Self::FalseSubscriptions => {
+                let everything = Area { min: [0; 2], max: [u32::MAX; 2] };
+                let area = if sequence.is_multiple_of(2) { everything } else { Area::under(place) };
+                (avatar, Edit::subscribe(area, place))
+            }
             _ => (avatar, go(place)),
         };
         Change { id, edit, expected: Some(Version(1 << 40)) }
@@ -168,6 +181,29 @@ impl Attack {
             (Self::Giants, _) => (1, go(place)),
             (Self::HeavyObjects, ..OBJECTS) => (1 + turn, create(caps.giant_size_mm?)),
             (Self::HeavyObjects, _) => (1 + turn % OBJECTS, go(place)),
+            (Self::Shouting, 0) => (1, create(caps.size_mm?)),
+            (Self::Shouting, _) if turn.is_multiple_of(32) => (1, go(place)),
+            (Self::Shouting, _) => {
+                let payload =
+                    turn.to_le_bytes().repeat(if turn.is_multiple_of(2) { 128 } else { 1 });
+                (
+                    1,
+                    Edit::Emit(
+                        Emission { payload: payload[..].into(), ..Emission::default() }.into(),
+                    ),
+                )
+            }
+            (Self::HeavyProperties, ..OBJECTS) => (1 + turn, create(caps.giant_size_mm?)),
+            (Self::HeavyProperties, _) => {
+                // It fills each object to the cap, tries now and then to go beyond, and flips a flag.
+                let (number, bytes) = match turn / OBJECTS {
+                    1 => (1, caps.property_bytes? as usize - 1),
+                    round if round.is_multiple_of(32) => (2, 1000),
+                    _ => (0, 1),
+                };
+                let patch = Patch::of_properties([(number, vec![(turn / OBJECTS) as u8; bytes])]);
+                (1 + turn % OBJECTS, Edit::Update(Patch { place: Some(place), ..patch }))
+            }
             _ => return None,
         };
         Some(Change { id: ObjectId(avatar.0 + offset), edit, expected: None })

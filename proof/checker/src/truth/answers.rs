@@ -169,6 +169,17 @@ impl Judge<'_> {
                 change.expected.is_some_and(|expected| may_be(&|version, _| version != expected))
             }
             Refusal::Superseded => self.may_be_superseded(change),
+            Refusal::BadArea => {
+                let is_mismatched = |state: &State| {
+                    self.track.settings.area(state.settings).is_some()
+                        != rights.is_some_and(Asked::has_area)
+                };
+                flaws(self.track.id, change, self.terms).any(|flaw| flaw == refusal)
+                    || (change.verb, change.place.is_some()) == (Verb::Update, true)
+                        && may_be(&|version, _| {
+                            self.track.possible(version).iter().any(is_mismatched)
+                        })
+            }
             Refusal::PropertiesTooLong => {
                 let added = change.more().properties.bytes();
                 let overflows =

@@ -169,6 +169,10 @@ pub(super) fn flaws(
         (change.data.is_some_and(|[len, _]| len as usize > MAX_DATA_BYTES), Refusal::DataTooLong),
     ]
     .into_iter()
+    .chain([(
+        change.rights.as_ref().is_some_and(|it| it.has_bad_area(change.verb, change.place, land)),
+        Refusal::BadArea,
+    )])
     .chain(change.more().properties.flaws())
     .filter_map(|(is_so, flaw)| is_so.then_some(flaw))
     .chain(change.rights.as_ref().and_then(|it| it.flaw(change.verb, &terms.rule)))

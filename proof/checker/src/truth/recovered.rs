@@ -13,6 +13,7 @@ use self::witness::{Set, Witness, Writes};
 use super::{
     chain::bounded,
     ledger::{Answer, Ledger, Submission, Verb},
+    rights::Area,
     stored::Stored,
 };
 use crate::{
@@ -55,6 +56,10 @@ pub fn check_recovered(
         let is_visible = |object: &&Object| {
             let Some(eye) = objects.get(&avatar) else { return false };
             let (settings, layer) = (&eye.data.extras().settings, object.data.extras().layer);
+            if let Some(area) = eye.data.extras().area {
+                let area = Area([area.min[0], area.min[1], area.max[0], area.max[1]]);
+                return area.shows(object.pose.place, layer.0) || object.id == avatar;
+            }
             let distance_squared = distance_squared(eye.pose.place, object.pose.place);
             settings
                 .threshold

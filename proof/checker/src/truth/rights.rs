@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_world::{ObjectId, Refusal, Threshold};
+use meridian_world::{Land, ObjectId, Place, Refusal, Threshold};
 
 use super::ledger::Verb;
 use crate::{
@@ -16,6 +16,30 @@ use crate::{
 const PUBLIC: u32 = 0;
 const CAMERA: u32 = u32::MAX;
 
+/// A subscription's lowest x and y, and its highest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Area(pub [u32; 4]);
+
+impl Area {
+    /// Whether an object that is no camera's own avatar is seen.
+    pub fn shows(self, Place { x, y, .. }: Place, layer: u32) -> bool {
+        let [min_x, min_y, max_x, max_y] = self.0;
+        (min_x..=max_x).contains(&x) && (min_y..=max_y).contains(&y) && layer != CAMERA
+    }
+
+    /// Whether a camera at `place` may have it.
+    fn suits(self, place: Place, land: &Land) -> bool {
+        let side = i64::from(land.region_side_mm);
+        let margin = (side / 8).min(16_000);
+        [place.x, place.y].into_iter().map(i64::from).enumerate().all(|(axis, along)| {
+            let (start, low, high) =
+                (along / side * side, self.0[axis].into(), self.0[axis + 2].into());
+            along == start + side / 2
+                && [start - margin, low, high, start + side - 1 + margin].is_sorted()
+        })
+    }
+}
+
 /// What one change says of them. Most changes say nothing.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Asked {
@@ -25,6 +49,7 @@ pub(super) struct Asked {
     layers: BTreeSet<u32>,
     access: Option<(Access, u32)>,
     control: Option<Control>,
+    area: Option<Area>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +85,7 @@ impl Asked {
         match word {
             b"layer" => self.layer = Some(line.number()?),
             b"threshold" => self.threshold = Some(line.threshold()?),
+            b"area" => self.area = line.optional()?.map(Area),
             b"sees" => _ = self.layers.insert(line.number()?),
             b"grant" => self.access = Some((Access::Grant, line.number()?)),
             b"revoke" => self.access = Some((Access::Revoke, line.number()?)),
@@ -83,6 +109,16 @@ impl Asked {
 
     pub fn rule(&self) -> Option<Rule> {
         self.threshold.flatten().map(Rule::of)
+    }
+
+    pub fn has_area(&self) -> bool {
+        self.area.is_some()
+    }
+
+    /// Whether it has an area that is illegal with this verb and place.
+    pub fn has_bad_area(&self, verb: Verb, place: Option<Place>, land: &Land) -> bool {
+        let is_camera = verb == Verb::Update || self.layer == Some(CAMERA);
+        self.area.is_some_and(|area| !(is_camera && place.is_some_and(|it| area.suits(it, land))))
     }
 
     pub fn has_access(&self) -> bool {
@@ -186,6 +222,7 @@ impl Rights {
         self.layer = asked.layer.unwrap_or(self.layer);
         let mut settings = table.get(self.settings).clone();
         settings.threshold = asked.threshold.unwrap_or(settings.threshold);
+        settings.area = asked.area.or(settings.area);
         settings.layers.extend(asked.layers.difference(&self.revoked));
         if let Some((access, layer)) = asked.access {
             (_, _) = (settings.layers.remove(&layer), self.revoked.remove(&layer));
@@ -222,6 +259,8 @@ impl Rights {
 pub(crate) struct Settings {
     pub threshold: Option<Threshold>,
     pub layers: BTreeSet<u32>,
+    /// The area that it subscribes to. Frames don't repeat that.
+    pub area: Option<Area>,
 }
 
 /// All the different settings that one avatar has had. The first is the default.
@@ -230,8 +269,18 @@ pub(crate) struct SettingsTable(Vec<(Settings, Option<Rule>)>);
 
 impl SettingsTable {
     pub fn get(&self, position: u32) -> &Settings {
-        static NONE: Settings = Settings { threshold: None, layers: BTreeSet::new() };
+        static NONE: Settings = Settings { threshold: None, layers: BTreeSet::new(), area: None };
         self.entry(position).map_or(&NONE, |(settings, _)| settings)
+    }
+
+    #[inline]
+    pub fn area(&self, position: u32) -> Option<Area> {
+        self.entry(position)?.0.area
+    }
+
+    /// Every area that it has had.
+    pub fn areas(&self) -> impl Iterator<Item = Area> {
+        self.0.iter().filter_map(|(settings, _)| settings.area)
     }
 
     /// The rule of a viewer's own threshold, if it has one.

@@ -9,7 +9,7 @@ use meridian_world::{Land, ObjectId, Place, RegionId};
 
 use super::{
     events::Events,
-    rights::{SettingsTable, Tenure},
+    rights::{Area, SettingsTable, Tenure},
     skips::Skips,
 };
 use crate::{
@@ -223,6 +223,9 @@ impl Track {
     /// Whether this avatar, in the state `eye`, sees `object` in the state `state`. `rule` is the world's.
     #[inline]
     pub fn sees(&self, eye: &State, (object, state): (ObjectId, &State), rule: &Rule) -> bool {
+        if let Some(area) = self.settings.area(eye.settings) {
+            return area.shows(state.place, state.layer) || object == self.id;
+        }
         let rule = self.settings.rule(eye.settings).unwrap_or(rule);
         rule.is_visible(state.size_mm, distance_squared(state.place, eye.place))
             && (self.settings.allows(eye.settings, state.layer) || object == self.id)
@@ -260,7 +263,12 @@ impl Track {
 
     /// False only if this object is surely never visible to `viewer`.
     pub fn may_be_seen_by(&self, viewer: &Self, rule: &Rule) -> bool {
-        if !self.whole.may_be_seen_from(&viewer.whole, rule) {
+        let Bounds { min, max, .. } = self.whole;
+        let overlaps =
+            |Area(area)| [0, 1].iter().all(|&it| area[it] <= max[it] && min[it] <= area[it + 2]);
+        if viewer.settings.areas().any(overlaps) {
+            return true;
+        } else if !self.whole.may_be_seen_from(&viewer.whole, rule) {
             return false;
         }
         let end_of = |track: &Self, leg: usize| {

@@ -1,6 +1,6 @@
 //! Was each event sent at most once, in order, and only to those it is for? And to all of those?
 
-use meridian_world::{HashMap, ObjectId, Place};
+use meridian_world::{HashMap, Layer, ObjectId, Place};
 
 use super::{Witness, pair::Pair, sights::Seen};
 use crate::{
@@ -76,8 +76,7 @@ impl<'a> Hearing<'a> {
             return Ok(());
         };
         let is_audible = |eye, state: &State| {
-            viewer.sees(eye, (object.id, state), rule)
-                && event.carries(distance_squared(state.place, eye.place))
+            viewer.sees(eye, (object.id, state), rule) && carries(event, state, (viewer, eye))
         };
         if !eyes.iter().any(|eye| states.iter().any(|state| is_audible(eye, state))) {
             return Err((Promise::WrongState, "from out of sight, or beyond its radius"));
@@ -101,6 +100,14 @@ impl<'a> Hearing<'a> {
             it.from.is_none_or(|from| distance_squared(place, from) >= it.farthest)
         };
         self.frames_in(span).iter().any(|frame| frame.dropped > 0 && is_beyond(frame))
+    }
+}
+
+/// No radius leaves a subscriber out, but it doesn't hear its own camera.
+fn carries(event: &Emitted, emitter: &State, (viewer, eye): (&Track, &State)) -> bool {
+    match viewer.settings.area(eye.settings) {
+        Some(_) => emitter.layer != Layer::CAMERA.0,
+        None => event.carries(distance_squared(emitter.place, eye.place)),
     }
 }
 
@@ -183,7 +190,7 @@ impl Witness<'_> {
                 && states.iter().all(|it| {
                     it.is_present() && pair.viewer.sees(eye, (pair.object.id, it), &pair.rule)
                 })
-                && event.carries(distance_squared(emitter.place, eye.place))
+                && carries(event, emitter, (pair.viewer, eye))
         };
         let is_watching = event.scheduled >= filled_at && window.end <= self.span.end;
         (is_watching && eyes.iter().all(is_owed)).then_some(emitter)
@@ -197,7 +204,7 @@ impl Witness<'_> {
         let second = at - SECOND..at + 1;
         let bytes: u32 =
             self.sights.hearing.frames_in(second.clone()).iter().map(|it| it.bytes).sum();
-        if bytes + OVERDRAFT_BYTES < budget / BUDGET_TO_BURST
+        if (self.is_subscriber() || bytes + OVERDRAFT_BYTES < budget / BUDGET_TO_BURST)
             && at >= time(self.terms.run.timed_from)
             && !self.terms.normal.excused(&[self.viewer]).touches(second)
         {

@@ -110,12 +110,20 @@ impl Witness<'_> {
 
         self.check_events(&pairs, findings);
 
-        let crowd = census.finish(&pairs, !self.terms.overloads.is_empty());
+        let mut crowd = census.finish(&pairs, !self.terms.overloads.is_empty());
+        if self.is_subscriber() {
+            crowd.crowded = Spans::default();
+        }
         findings.crowded_witnesses += u64::from(!crowd.crowded.is_empty());
         for (index, (pair, certain)) in pairs.iter().zip(&certain).enumerate() {
             let near = crowd.near(index, pair);
             self.check_freshness(pair, certain, &crowd, &near, findings);
         }
+    }
+
+    /// Such a viewer has no budget, so no crowd slows its updates or drops its events.
+    fn is_subscriber(&self) -> bool {
+        self.viewer.settings.areas().next().is_some()
     }
 
     /// The part of `span` that follows the warm-up.

@@ -182,7 +182,10 @@ impl Reader<'_, '_> {
             );
         }
         if let (Some(viewer), [eye, ..]) = (viewer, eyes)
-            && eyes.iter().all(|eye| *viewer.settings.get(eye.settings) != self.settings)
+            && eyes.iter().all(|eye| {
+                Settings { area: None, ..viewer.settings.get(eye.settings).clone() }
+                    != self.settings
+            })
         {
             let (told, saved) = (&self.settings, viewer.settings.get(eye.settings));
             let describe = || {

@@ -1,6 +1,7 @@
 //! The checker can fail: each test spoils a good history, and the checker must name the promise.
 
 mod distance;
+mod events;
 mod flicker;
 mod format;
 mod recovered;

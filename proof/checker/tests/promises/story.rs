@@ -44,6 +44,8 @@ pub enum Event {
     Enter(Object),
     Update(Object),
     Leave(ObjectId),
+    Heard(ObjectId, Vec<u8>),
+    Dropped(u32),
 }
 
 pub struct Frame {
@@ -194,6 +196,8 @@ impl Story {
                     Event::Enter(object) => witness.enter(object),
                     Event::Update(object) => witness.update(object),
                     Event::Leave(id) => witness.leave(*id),
+                    Event::Heard(id, payload) => witness.heard(*id, payload),
+                    Event::Dropped(count) => witness.dropped(*count),
                 }
             }
             witness.frame(ms(frame.at_ms), frame.avatar_version);

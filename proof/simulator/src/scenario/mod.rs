@@ -7,6 +7,7 @@ mod chatter;
 pub(crate) mod faults;
 pub(crate) mod overload;
 pub(crate) mod rights;
+mod subscriptions;
 pub(crate) mod workload;
 
 use std::{fmt, ops::Range, time::Duration};
@@ -98,6 +99,12 @@ pub enum Bug {
     KeepClearedProperties,
     /// An event is sent whichever layer its object was on when it emitted it.
     IgnoreLayersOfEvents,
+    /// A new view passes over every event below the client's floor.
+    HearByFloor,
+    /// The events that a handoff or a snapshot repeats are ignored.
+    IgnoreRepeatedEvents,
+    /// A subscriber sees what any camera would.
+    SubscribeByRule,
 }
 
 impl Scenario {
@@ -159,6 +166,7 @@ impl Scenario {
         if seed >= FIRST_SEED_WITH_FEATURES {
             let Self { world, roles, luck, .. } = &mut scenario;
             rights::add(&mut Dice::new(*luck ^ 1), world, OPENING..quiet, roles);
+            subscriptions::add(&mut Dice::new(*luck ^ 3), &world.land, OPENING..quiet, roles);
             chatter::add(&mut Dice::new(*luck ^ 2), world, roles);
         }
         scenario

@@ -156,14 +156,17 @@ impl<'a> Witness<'a> {
         }
         let eyes = self.writes.places(self.avatar, avatar_version);
         let rule = self.writes.coarsest_rule(self.avatar);
+        // What a subscriber sees doesn't go by the rule. Its last set is still checked.
+        let has_area = |it: &Submission| it.rights.as_ref().is_some_and(|it| it.has_area());
+        let is_by_rule = !self.writes.of(self.avatar).any(has_area);
         for (id, event) in std::mem::take(&mut self.events) {
             let held = self.set.remove(&id).map(|(version, _)| version);
             if held.is_some() == matches!(event, Event::Enter(..)) {
                 self.broke(Promise::Stream, at, format!("an event for {id} out of turn"));
             }
             let (Event::Enter(version, state) | Event::Update(version, state)) = event else {
-                if let Some(held) =
-                    held.filter(|&it| !self.writes.may_leave((id, it), (&eyes, rule), at))
+                if let Some(held) = held
+                    .filter(|&it| is_by_rule && !self.writes.may_leave((id, it), (&eyes, rule), at))
                 {
                     let what = format!("a leave of {id} at version {held}, for no cause");
                     self.broke(Promise::Flicker, at, what);
@@ -176,7 +179,7 @@ impl<'a> Witness<'a> {
             if version < newest || matches!(event, Event::Update(..)) && held == Some(version) {
                 self.broke(Promise::Order, at, format!("{id} at version {version} after {newest}"));
             }
-            if !self.writes.may_be_visible(id, version, &eyes) {
+            if is_by_rule && !self.writes.may_be_visible(id, version, &eyes) {
                 let what = format!("{id} at version {version}, which it can't see");
                 self.broke(Promise::WrongState, at, what);
             }

@@ -1,0 +1,145 @@
+//! Who is sent which events, and that nobody is sent one twice.
+
+use meridian_feed::{Observation, Scene};
+use meridian_protocol::frame::Set;
+use meridian_view::{Features, HeldSet};
+use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Stamp};
+
+use crate::stage::{AVATAR, Client, Stage, east};
+
+const BELL: u64 = 2;
+
+/// An avatar, and a bell 10 m away that it has in its set.
+fn scene() -> (Stage, Client) {
+    let mut stage = Stage::new();
+    furnish(&mut stage);
+    let mut client = stage.connect(AVATAR, 0, Set::default());
+    stage.step([&mut client]);
+    (stage, client)
+}
+
+fn furnish(stage: &mut Stage) {
+    stage.put(AVATAR, east(0));
+    stage.put(BELL, east(10));
+}
+
+/// An event of `id` as it is now, whose payload is `bytes` times its stamp's lowest byte.
+fn event(stage: &Stage, id: u64, stamp: u64, bytes: usize) -> Emitted {
+    Emitted {
+        order: EventOrder { stamp: Stamp(stamp), index: 0 },
+        pose: stage.live[&id].1.pose,
+        layer: Layer::PUBLIC,
+        group: None,
+        payload: vec![stamp as u8; bytes][..].into(),
+        radius_mm: None,
+    }
+}
+
+fn ring(stage: &mut Stage, stamp: u64) {
+    stage.view.hear(ObjectId(BELL), event(stage, BELL, stamp, 1), false);
+}
+
+fn heard(client: &Client) -> Vec<u8> {
+    client.heard.iter().map(|(_, payload)| payload[0]).collect()
+}
+
+#[test]
+fn a_copy_and_an_event_that_was_overtaken_are_left_out() {
+    let (mut stage, mut client) = scene();
+    [10, 10, 12, 11].into_iter().for_each(|stamp| ring(&mut stage, stamp));
+    // By the last of these steps the mirror has forgotten them all.
+    for _ in 0..60 {
+        stage.step([&mut client]);
+    }
+    [12, 13].into_iter().for_each(|stamp| ring(&mut stage, stamp));
+    stage.step([&mut client]);
+    assert_eq!(heard(&client), [10, 12, 13]);
+}
+
+#[test]
+fn a_radius_includes_its_edge() {
+    let (mut stage, mut client) = scene();
+    for (stamp, radius_mm) in [(10, 9_999), (11, 10_000)] {
+        let event = Emitted { radius_mm: Some(radius_mm), ..event(&stage, BELL, stamp, 1) };
+        stage.view.hear(ObjectId(BELL), event, false);
+    }
+    stage.step([&mut client]);
+    assert_eq!(heard(&client), [11]);
+}
+
+#[test]
+fn an_event_goes_by_where_its_object_was_and_last_words_arrive() {
+    let (mut stage, mut client) = scene();
+    stage.put(BELL, east(400));
+    ring(&mut stage, 10);
+    stage.put(BELL, east(10));
+    let hidden = Emitted { layer: Layer(7), ..event(&stage, BELL, 11, 1) };
+    stage.view.hear(ObjectId(BELL), hidden, false);
+    ring(&mut stage, 12);
+    stage.remove(BELL);
+    stage.step([&mut client]);
+    assert_eq!((heard(&client), client.ids()), (vec![12], vec![AVATAR]));
+}
+
+#[test]
+fn a_latecomer_and_a_client_without_the_feature_get_nothing() {
+    let (mut stage, mut deaf) = scene();
+    deaf.viewer.set_features(Features::EXTRAS);
+    ring(&mut stage, 10);
+    (0..6).for_each(|_| stage.step([&mut deaf]));
+    let mut latecomer = stage.connect(AVATAR, 0, Set::default());
+    (0..2).for_each(|_| stage.step([&mut latecomer]));
+    assert_eq!((heard(&deaf), heard(&latecomer)), (vec![], vec![]));
+}
+
+#[test]
+fn nothing_is_heard_of_an_object_that_left_the_mirror_before_the_first_frame() {
+    let mut stage = Stage::new();
+    furnish(&mut stage);
+    ring(&mut stage, 10);
+    let (key, bell) = stage.live.remove(&BELL).unwrap();
+    stage.view.remove(key, Observation::of(Some(&bell)), stage.source.stamp);
+    let mut client = stage.connect(AVATAR, 0, Set::default());
+    stage.step([&mut client]);
+    assert_eq!((heard(&client), client.ids()), (vec![], vec![AVATAR]));
+}
+
+#[test]
+fn a_new_view_sends_what_the_last_one_did_not_whichever_mirror_is_ahead() {
+    for (in_old, in_new) in [(1, 3), (3, 1), (2, 2), (0, 3)] {
+        let (mut old, mut client) = scene();
+        let mut new = old.twin();
+        furnish(&mut new);
+        (10..10 + in_old).for_each(|stamp| ring(&mut old, stamp));
+        (10..10 + in_new).for_each(|stamp| ring(&mut new, stamp));
+        old.step([&mut client]);
+        // The floor is no guide, since another region's feed may be far ahead.
+        let held = HeldSet { floor: Stamp(99), ..old.export(&client) };
+        new.open(&mut client, &held);
+        new.step([&mut client]);
+        (10..14).for_each(|stamp| ring(&mut new, stamp));
+        new.step([&mut client]);
+        assert_eq!(heard(&client), [10, 11, 12, 13], "{in_old}, {in_new}");
+    }
+}
+
+#[test]
+fn a_crowd_keeps_to_a_quarter_of_the_budget_and_the_farthest_are_dropped() {
+    let (mut stage, mut client) = scene();
+    // The nearest have the highest ids, and speak last.
+    let talkers = 10..90;
+    talkers.clone().for_each(|id| stage.put(id, east(90 - id as i32)));
+    stage.step([&mut client]);
+    for tick in 0..100 {
+        for id in talkers.clone() {
+            stage.view.hear(ObjectId(id), event(&stage, id, 10 + tick, 98), false);
+        }
+        (0..4).for_each(|_| stage.step([]));
+        stage.step([&mut client]);
+    }
+    // Ten seconds' share and half a second's, at 100 bytes each.
+    assert!((5000..=5251).contains(&client.heard.len()), "{}", client.heard.len());
+    assert_eq!(client.heard.len() + client.dropped as usize, 8000);
+    let last_frame = client.heard.iter().rev().take(50).map(|(id, _)| *id);
+    assert!(last_frame.eq((40..90).rev()));
+}
