@@ -71,3 +71,12 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A viewer that changed server twice in 52 ms kept an object 11 ms too long. Each server began the wait before drops afresh. | simulator, `stale` in seed 13701079, one of 200,000 | There is no wait now. A view drops an object on evidence, and hands its evidence on to the next |
 | **A mirror could take an object back to an older version.** A read by id had found an orphan gone. A lagging feed then told of an earlier end, which replaced the mirror's memory of the read, and a second lagging feed's older state was let in. | `feed/tests/order.rs`, once it played reads by id | The later of the two memories is kept |
 | After all servers had been paused or restarted together, each held its Greeting back for a second, in favour of a healthier one that didn't exist. | the node's test of a server that wakes | A server holds back only if it is cut off, or a peer says that it is fitter |
+| A player that teleported out and back waited 100 ms for a view. The new view took the version in between for news that the avatar had left, and ended. | simulator, most of 14 seeds in 30,000 with links, such as 30200384 | A view is told the version that all unanswered changes will make |
+| After a cut or a pause, a server drew views to a mirror that was seconds behind. Its peers went by its last heartbeat from before, or it repeated its old offer. | simulator, seeds 30204520 and 110003321 | A lost peer's offer is forgotten, and a server whose health falls says so in that step |
+| A distant viewer that had to leave a draining server got no frames for a round trip. | simulator, calm seeds 31001169 and 31002439 | Any server can adopt a view, so a drain uses a transfer too ([aimed-faults.md](aimed-faults.md#views-and-connections)) |
+| A touch's late answer could take a session's idea of its avatar back to an older place, which cost 100 ms. | reading | The answer's place is ignored if newer news came meanwhile |
+| **An object entered at a version from before its deletion.** It had been deleted and made again out of sight, a read by id found that, and a lagging mirror then told of the old one. | simulator, `order` in seed 32003473 | Any evidence that drops an object raises the viewer's floor, not only a deletion |
+| **After a forced recovery, two changes were told the same version.** One was lost, and the other was in the uncommitted end of the surviving log. | simulator, `two_owners` in seeds 110022358 and 110126831 | The recovered copy's receipts leap, as its objects do |
+| A Hello that was held up for 4 s took the view from a client that had given the move up, which then had to reconnect. | simulator, seeds 111217064 and 111016442 | A transfer is good for 3 s |
+| A read by id waited a step before it was sent, so a deletion that a snapshot had hidden was shown late. | simulator, calm seed 110010513 | It leaves in the step that asks for it. That [wasn't all of it](aimed-faults.md#what-still-fails) |
+| Two servers with different maps each left a region to the other, and a viewer had no view for 180 ms. | simulator, calm seed 113301514 | If nobody offers the region, the session follows the last view's advice |
