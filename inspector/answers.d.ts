@@ -46,6 +46,9 @@ export interface Mirrored {
   place: Place;
   size_mm: number;
   data_bytes: number;
+  layer: number;
+  control: { holder: number | null; is_claimable: boolean; term: number };
+  settings: { threshold: string | null; layers: number[] };
   is_avatar: boolean;
   /** Each number, and its value with escapes for what isn't printable. */
   properties: [number, string][];
@@ -58,6 +61,13 @@ export interface Mirrored {
 
 export interface Prospect {
   place: Place;
+  /** The one in force, which may be its own. */
+  threshold: string;
+  layers: number[];
+  /** Whether it may see the object's layer. */
+  is_allowed: boolean;
+  /** From how far it sees the object, by its own threshold. */
+  sight_mm: number | null;
   cell: Area;
   set_size: number;
   is_throttled: boolean;

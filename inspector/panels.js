@@ -1,5 +1,6 @@
 // The words and figures around the map. Each function makes one panel's contents afresh.
 
+import { CAMERA_LAYER } from "./meridian.js";
 import { count, distance, element, length, plural } from "./text.js";
 
 /** @import { Cluster, Server } from "./cluster.js" */
@@ -76,14 +77,30 @@ export function object({ objectId, object, viewServer, isAnswered }, { regions, 
     fact("Kind", object.is_avatar ? "An avatar" : "An object"),
     ...object.properties.map(([number, value]) => fact(`Property ${number}`, abridged(value))),
     ...object.events.slice(-3).map((payload) => fact("Just emitted", abridged(payload))),
+    ...rights(object),
     fact("Seen within", length(object.sight_mm)),
     fact("Edges", `${edges.length}${level}, on ${servers.get(object.server)?.name}`),
   ];
 }
 
+/** An object's layer and control, and an avatar's settings, where it has any.
+ * @param {import("./answers.js").Mirrored} object */
+function rights({ layer, control, settings }) {
+  const holder = control.holder === null ? "Nobody" : `Avatar ${control.holder}`;
+  const facts = {
+    Layer: layer === CAMERA_LAYER ? "None: it is a camera" : layer && `${layer}`,
+    Control:
+      control.term &&
+      `${holder} since version ${control.term}${control.is_claimable ? ", claimable" : ""}`,
+    Threshold: settings.threshold,
+    "Sees layers": settings.layers.join(", "),
+  };
+  return Object.entries(facts).flatMap(([name, value]) => (value ? [fact(name, value)] : []));
+}
+
 /** The steps by which an object gets into a set, and at which one this one stops.
  * @param {Pick} pick @param {Cluster} cluster */
-export function why({ viewerId, viewer, object, isVisible, isAnswered }, { world, servers }) {
+export function why({ viewerId, viewer, object, isNear, isVisible, isAnswered }, { servers }) {
   if (!viewerId)
     return [hint("Shift-click a viewer to see why it does or doesn't see the object.")];
   if (!viewer)
@@ -95,10 +112,11 @@ export function why({ viewerId, viewer, object, isVisible, isAnswered }, { world
   if (!object)
     return [hint(`Its view is on ${server}, and it sees ${sees}. Click an object to ask why.`)];
 
+  const layer = object.layer === CAMERA_LAYER ? "a camera" : `its layer, ${object.layer}`;
   const awayMm = distance(viewer.place, object.place);
   const ratio = awayMm ? Number((object.size_mm / awayMm).toPrecision(3)) : "∞";
-  const rule = `${length(object.size_mm)} / ${length(awayMm)} = ${ratio} ${isVisible ? ">" : "≤"} ${world.threshold}`;
-  const margin = `${length(Math.abs(object.sight_mm - awayMm))} ${isVisible ? "inside" : "outside"}`;
+  const rule = `${length(object.size_mm)} / ${length(awayMm)} = ${ratio} ${isNear ? ">" : "≤"} ${viewer.threshold}`;
+  const margin = `${length(Math.abs((viewer.sight_mm ?? object.sight_mm) - awayMm))} ${isNear ? "inside" : "outside"}`;
   const [isMirrored, isLate] = [object.server === viewer.server, isVisible !== viewer.is_held];
   const sent = viewer.is_held ? `It is in the set of ${sees}` : `It is not in the set of ${sees}`;
   const late = isVisible ? ", and is about to enter" : ", and is about to leave";
@@ -113,7 +131,10 @@ export function why({ viewerId, viewer, object, isVisible, isAnswered }, { world
       viewer.is_candidate,
       `The viewer's cell is ${viewer.is_candidate ? "inside" : "outside"} its edges`,
     ),
-    step(isVisible, `The viewer is ${margin} its boundary`),
+    step(isNear, `The viewer is ${margin} its boundary`),
+    ...(object.layer
+      ? [step(viewer.is_allowed, `It ${viewer.is_allowed ? "may" : "may not"} see ${layer}`)]
+      : []),
     step(viewer.is_held, sent + (isLate ? late : "")),
     ...(viewer.is_throttled
       ? [hint("Updates of distant objects are slowed, to fit its budget.")]

@@ -37,10 +37,15 @@ export class Pick {
   }
 
   /** The rule's word, from the view's server if that has both. */
-  get isVisible() {
+  get isNear() {
     const { object, viewer } = this;
     if (!object || !viewer) return false;
     return viewer.is_visible ?? distance(viewer.place, object.place) <= object.sight_mm;
+  }
+
+  /** Whether the viewer may also see the object's layer. */
+  get isVisible() {
+    return this.isNear && !!this.viewer?.is_allowed;
   }
 
   /** @param {{ objectId?: number, viewerId?: number }} ids */

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error, Scan};
-use meridian_world::{HashMap, HashSet, Object, ObjectId, Place, Refusal, RegionId};
+use meridian_world::{HashMap, HashSet, Layers, Object, ObjectId, Refusal, RegionId};
 
 use crate::{Backup, Item, patiently};
 
@@ -27,13 +27,15 @@ pub async fn export(client: &Client, on_progress: impl Fn(u64)) -> Result<Backup
     for _ in 0..PURSUITS {
         missed.retain(|id| !census.is_avatar.contains_key(id));
         // A read gives a missed object's state, but only a scan says whether it is an avatar.
-        let places = census.read(client, &missed).await?;
-        let regions: BTreeSet<_> = places.into_iter().map(|place| land.region_at(place)).collect();
+        let regions = census.read(client, &missed).await?;
         census.scan(client, regions, |_| ()).await?;
+        // One that was deleted is settled once its home, which has its revocations, no longer misses it.
+        let away: HashSet<_> = std::mem::take(&mut census.known_to_homes).into_iter().collect();
+        missed.retain(|id| !census.deleted.remove(id) || away.contains(id));
     }
-    let Census { objects, is_avatar, .. } = census;
-    let item = |(id, object)| (id, Item { object, is_avatar: is_avatar.get(&id) == Some(&true) });
-    Ok(Backup { items: objects.into_iter().map(item).collect() })
+    let Census { objects, is_avatar, revoked, .. } = census;
+    let item = |(id, object)| (id, Item::new(object, is_avatar.get(&id) == Some(&true)));
+    Ok(Backup { items: objects.into_iter().map(item).collect(), revoked })
 }
 
 #[derive(Default)]
@@ -42,6 +44,9 @@ struct Census {
     /// For each object that a scan has shown with its owner.
     is_avatar: HashMap<ObjectId, bool>,
     known_to_homes: Vec<ObjectId>,
+    /// Those that the last reads did not find.
+    deleted: HashSet<ObjectId>,
+    revoked: BTreeMap<ObjectId, Layers>,
 }
 
 impl Census {
@@ -68,25 +73,33 @@ impl Census {
             self.keep(object);
         }
         self.known_to_homes.extend(scan.away);
+        self.revoked.extend(scan.revoked);
     }
 
-    /// Returns the places of those that still exist.
-    async fn read(&mut self, client: &Client, ids: &[ObjectId]) -> Result<Vec<Place>, Error> {
+    /// Returns the regions that have their records.
+    async fn read(
+        &mut self,
+        client: &Client,
+        ids: &[ObjectId],
+    ) -> Result<BTreeSet<RegionId>, Error> {
         let mut reads = stream::iter(ids)
-            .map(|&id| patiently(move || client.read(id)))
+            .map(async |&id| (id, patiently(move || client.read(id)).await))
             .buffer_unordered(READS_AT_ONCE);
-        let mut places = Vec::new();
-        while let Some(read) = reads.next().await {
+        let (land, mut regions) = (client.world().land, BTreeSet::new());
+        while let Some((id, read)) = reads.next().await {
             match read {
                 Ok(object) => {
-                    places.push(object.pose.place);
+                    regions.insert(land.region_at(object.pose.place));
                     self.keep(object);
                 }
-                Err(Error::Refused(Refusal::UnknownId)) => {}
+                Err(Error::Refused(Refusal::UnknownId)) => {
+                    regions.insert(land.home_of(id));
+                    self.deleted.insert(id);
+                }
                 Err(error) => return Err(error),
             }
         }
-        Ok(places)
+        Ok(regions)
     }
 
     fn keep(&mut self, object: Object) {

@@ -1,4 +1,5 @@
-//! The backup file: a line of JSON that describes it, and then one for each object.
+//! The backup file: a line of JSON that describes it, then one for each avatar that has revocations,
+//! and then one for each object.
 
 use std::{
     collections::BTreeMap,
@@ -7,7 +8,8 @@ use std::{
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Change, Data, Edit, Land, Object, ObjectId, Place, Pose, Rotation, Version, World,
+    Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object, ObjectId, Place,
+    Pose, Rotation, Version, World,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -30,8 +32,11 @@ pub struct FileError {
 #[derive(Serialize, Deserialize)]
 struct Header {
     format: u32,
-    /// How many lines follow, so that a file that was cut short is noticed.
+    /// How many objects follow, so that a file that was cut short is noticed.
     objects: Option<usize>,
+    /// How many lines of revocations come before those.
+    #[serde(default, skip_serializing_if = "is_default")]
+    revocations: usize,
     /// The config of the world that it came from, for whoever must create that again.
     config: Option<String>,
 }
@@ -52,13 +57,35 @@ struct Line {
     avatar: bool,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     properties: BTreeMap<u8, String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    layer: Layer,
+    #[serde(default, skip_serializing_if = "is_default")]
+    claimable: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Revocations {
+    avatar: ObjectId,
+    revoked: Layers,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Backup {
     /// Writes the file.
     pub fn write(&self, world: &World, mut out: impl Write) -> io::Result<()> {
         let (objects, config) = (Some(self.items.len()), Some(world.to_toml()));
-        serde_json::to_writer(&mut out, &Header { format: FORMAT, objects, config })?;
+        serde_json::to_writer(
+            &mut out,
+            &Header { format: FORMAT, objects, revocations: self.revoked.len(), config },
+        )?;
+        for (&avatar, layers) in &self.revoked {
+            out.write_all(b"\n")?;
+            serde_json::to_writer(&mut out, &Revocations { avatar, revoked: layers.clone() })?;
+        }
         for item in self.items.values() {
             out.write_all(b"\n")?;
             serde_json::to_writer(&mut out, &Line::from(item))?;
@@ -90,6 +117,14 @@ impl<R: BufRead> Lines<R> {
             ));
         }
         let mut backup = Backup::default();
+        for _ in 0..header.revocations {
+            let Revocations { avatar, revoked } =
+                self.next()?.ok_or("the file ends among its revocations")?;
+            revoked.validate(MAX_REVOCATIONS).map_err(|refusal| refusal.to_string())?;
+            if !avatar.is_legal() || backup.revoked.insert(avatar, revoked).is_some() {
+                return Err(format!("the avatar {avatar} is no legal id, or has an earlier line"));
+            }
+        }
         while let Some(line) = self.next::<Line>()? {
             let id = line.id;
             if backup.items.insert(id, line.into_item(land)?).is_some() {
@@ -136,6 +171,8 @@ impl From<&Item> for Line {
             properties: (object.data.extras().properties.iter())
                 .map(|(number, value)| (number, BASE64_STANDARD.encode(value)))
                 .collect(),
+            layer: object.data.extras().layer,
+            claimable: object.data.extras().control.is_claimable,
         }
     }
 }
@@ -151,9 +188,14 @@ impl Line {
         let properties: Result<_, _> = self.properties.into_iter().map(decode).collect();
         let properties = properties.map_err(|_| "a property isn't base64")?;
         let mut data = Data::from(&data[..]);
-        data.edit_extras(|extras| extras.properties.apply(&properties));
+        data.edit_extras(|extras| {
+            extras.properties.apply(&properties);
+            (extras.layer, extras.control) =
+                (self.layer, Control::new(None, self.claimable, Version(0)));
+        });
         let mut object = Object { id, version, pose, data };
-        let create = Change { id, edit: Edit::Create(pose, object.data.clone()), expected: None };
+        let make = if self.avatar { Edit::Login } else { Edit::Create };
+        let create = Change { id, edit: make(pose, object.data.clone()), expected: None };
         create.validate(land).map_err(|refusal| refusal.to_string())?;
         object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
         Ok(Item { object, is_avatar: self.avatar })

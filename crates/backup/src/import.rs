@@ -2,7 +2,7 @@
 
 use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error};
-use meridian_world::{Change, Edit, Object, ObjectId};
+use meridian_world::{Access, Change, Edit, Object, ObjectId};
 
 use crate::{Backup, export, patiently};
 
@@ -55,6 +55,18 @@ pub async fn import(
             Some(_) => return Err(ImportError::Conflict(*id)),
         }
     }
+
+    // These come first, so that no old token shows anything of a hidden object.
+    let revocations =
+        backup.revoked.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, it)));
+    let is_new = |&(id, layer): &_| !world.revoked.get(&id).is_some_and(|it| it.contains(layer));
+    let revoke = async |(id, layer)| {
+        let revoked = patiently(move || client.set_access(id, Access::Revoke(layer))).await;
+        revoked.map_err(|error| ImportError::Interrupted(id, error))
+    };
+    let mut revocations =
+        stream::iter(revocations.filter(is_new)).map(revoke).buffer_unordered(CREATES_AT_ONCE);
+    while revocations.next().await.transpose()?.is_some() {}
 
     // A creation is a handoff from the id's home to the object's region. In any other order, every
     // region of a large land would commit an entry in every slot, for one object or two.

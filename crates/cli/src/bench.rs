@@ -26,7 +26,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters", "own_threshold"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -46,6 +46,9 @@ pub struct Args {
     /// How many avatars each chat once a second. In a concert or crowd they are fans.
     #[arg(long, value_name = "N", default_value_t = 0)]
     chatters: u32,
+    /// A coarser threshold for every avatar to ask for.
+    #[arg(long, value_name = "DECIMAL")]
+    own_threshold: Option<meridian_world::Threshold>,
     /// Delay every avatar's connection: `local` for not at all, a round trip in milliseconds, or
     /// `internet` for a mix from 20 to 200.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
@@ -194,9 +197,9 @@ impl Args {
         if let Some(folder) = &self.script {
             return Ok((Script::read(folder)?, None));
         }
-        let Self { workload, side, scale, seconds, fans, chatters, .. } = *self;
+        let Self { workload, side, scale, seconds, fans, chatters, own_threshold, .. } = *self;
         let workload = workload.context("name a workload")?;
-        let recipe = Recipe { workload, side, scale, seed, seconds, fans, chatters };
+        let recipe = Recipe { workload, side, scale, seed, seconds, fans, chatters, own_threshold };
         Ok((recipe.generate()?, recipe.surge_ms()))
     }
 

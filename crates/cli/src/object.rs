@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Context;
-use meridian_world::{Object, ObjectId, Place, Rotation};
+use meridian_world::{Control, Extras, Layer, Object, ObjectId, Place, Rotation, ViewSettings};
 
 use crate::connection::Connection;
 
@@ -29,6 +29,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     writeln!(out, "data      {} bytes: \"{}\"", data.len(), data.escape_ascii())?;
     for (number, value) in data.extras().properties.iter() {
         writeln!(out, "property  {number}: \"{}\"", value.escape_ascii())?;
+    }
+    let Extras { layer, control, settings, .. } = data.extras();
+    if *layer != Layer::PUBLIC {
+        writeln!(
+            out,
+            "layer     {layer}{}",
+            if *layer == Layer::CAMERA { ", a camera" } else { "" }
+        )?;
+    }
+    if *control != Control::NONE {
+        let holder = control.holder.map_or("nobody".to_owned(), |it| format!("avatar {it}"));
+        let claimable = if control.is_claimable { ", claimable" } else { "" };
+        writeln!(out, "control   {holder} since version {}{claimable}", control.term)?;
+    }
+    if *settings != ViewSettings::NONE {
+        let threshold = settings.threshold.unwrap_or(world.threshold);
+        let layers = Vec::from_iter(settings.layers.iter().map(|it| it.0));
+        writeln!(out, "sees      by threshold {threshold}, the public layer and {layers:?}")?;
     }
 
     // The state is worth showing even while the directory is down.

@@ -43,12 +43,13 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn add_newest(backup: &mut Backup, Contents { owned, departed, avatars, .. }: Contents) {
+fn add_newest(backup: &mut Backup, Contents { owned, departed, avatars, revoked, .. }: Contents) {
+    backup.revoked.extend(revoked);
     let avatars = HashSet::from_iter(avatars);
     for object in owned.into_iter().chain(departed) {
         if backup.items.get(&object.id).is_none_or(|seen| seen.object.version < object.version) {
             let is_avatar = avatars.contains(&object.id);
-            backup.items.insert(object.id, Item { object, is_avatar });
+            backup.items.insert(object.id, Item::new(object, is_avatar));
         }
     }
 }

@@ -27,8 +27,9 @@ pub use event::{Action, ConnectionId, Event, Scan, Status};
 pub use holder::Holder;
 pub use meridian_protocol::frame::Set;
 pub use meridian_world::{
-    Area, Blob, Change, Data, Edit, Emission, Extras, ExtrasPatch, Object, ObjectId, Patch, Place,
-    Pose, Properties, Refusal, RegionId, Rotation, Version, World,
+    Access, Area, Blob, Change, Control, Data, Edit, Emission, Extras, ExtrasPatch, Layer, Layers,
+    Object, ObjectId, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Tenure,
+    Threshold, Version, ViewSettings, World,
 };
 #[cfg(feature = "tokio")]
 pub use sdk::{Client, Listener, News};

@@ -31,14 +31,18 @@ pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
         })?;
 
     let viewer = viewer.map(|(prospect, is_throttled)| {
-        let Prospect { from, cell, set_size, is_candidate, is_held } = prospect;
+        let Prospect { from, is_allowed, cell, set_size, is_candidate, is_held } = prospect;
         json!({
-            "place": from,
+            "place": from.place,
+            "threshold": from.threshold,
+            "layers": from.layers,
+            "is_allowed": is_allowed,
             "cell": cell,
             "set_size": set_size,
             "is_throttled": is_throttled,
             "is_candidate": is_candidate,
-            "is_visible": object.as_ref().map(|(_, it, _)| world.threshold.is_visible(it, from)),
+            "is_visible": object.as_ref().map(|(_, it, _)| from.threshold.is_visible(it, from.place)),
+            "sight_mm": object.as_ref().map(|(_, it, _)| from.threshold.sight(it.size_mm).radius_mm()),
             "is_held": is_held,
         })
     });
@@ -51,6 +55,9 @@ pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
             "place": pose.place,
             "size_mm": pose.size_mm,
             "data_bytes": data.len(),
+            "layer": root.data.extras().layer,
+            "control": data.extras().control,
+            "settings": data.extras().settings,
             "region": world.land.region_at(root.pose.place),
             "parent": data.parent(),
             "offset": data.parent().map(|_| Offset::from(own.place)),

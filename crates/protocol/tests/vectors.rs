@@ -9,8 +9,9 @@ use meridian_protocol::{
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{
-    Change, Edit, Emission, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Version,
-    ViewSettings, World,
+    Access, Change, Control, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
+    Layers, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Tenure, Version, ViewSettings,
+    World,
 };
 use prost::Message;
 
@@ -59,6 +60,13 @@ fn describe(event: Event) -> String {
     text.extend(
         extras.properties.iter().map(|(number, value)| format!(" {number}=[{}]", hex(value))),
     );
+    text.extend((extras.layer != Layer::PUBLIC).then(|| format!(" layer {}", extras.layer)));
+    if let Some(Control { holder, is_claimable, term }) =
+        Some(extras.control).filter(|it| *it != Control::NONE)
+    {
+        let holder = holder.map_or("-".to_owned(), |it| it.to_string());
+        text += &format!(" control {holder} {is_claimable} v{term}");
+    }
     text
 }
 
@@ -148,14 +156,7 @@ fn properties_and_events_are_encoded_as_the_vectors_say() {
         Edit::Update(Patch::of_properties([(0, &[][..]), (63, &[1])])),
         Edit::Emit(Emission { payload: [5][..].into(), radius_mm: Some(0), tenure: None }.into()),
     ];
-    let changes = (1..).zip(edits).map(|(sequence, edit)| {
-        let change = Change { id: ObjectId(7), edit, expected: None };
-        let encoded = wire::Change::new(sequence, &change);
-        assert_eq!(encoded.clone().try_into(), Ok(change));
-        encoded
-    });
-    let submit = Kind::Submit(wire::Submit { changes: changes.collect(), ..Default::default() });
-    check("submit_properties_and_events", &wire::Request { kind: Some(submit) }.encode_to_vec());
+    check("submit_properties_and_events", &submit_of(edits));
 
     let mut avatar =
         Object { id: ObjectId(7), version: Version(2), pose: POSE, data: [5][..].into() };
@@ -224,4 +225,55 @@ fn notices_are_encoded_as_the_vectors_say() {
         join_notice(&notice, &mut message);
         check(name, &message);
     }
+}
+
+#[test]
+fn layers_and_control_are_encoded_as_the_vectors_say() {
+    let layers: Layers = [1, 300].map(Layer).into_iter().collect();
+    let settings = ViewSettings { threshold: "0.08".parse().ok(), layers: layers.clone() };
+    let camera = Extras { layer: Layer::CAMERA, settings: settings.clone(), ..Extras::NONE };
+    let nothing = ExtrasPatch::default;
+    let access = [Access::Grant(Layer(1)), Access::Revoke(Layer(2)), Access::Withdraw(Layer(3))];
+    let tenure = |term| Tenure { avatar: ObjectId(9), term: Version(term) };
+    let control = [
+        ControlChange::Set { holder: None, is_claimable: false },
+        ControlChange::Set { holder: Some(ObjectId(9)), is_claimable: true },
+        ControlChange::Claim(tenure(4)),
+        ControlChange::Use(tenure(5)),
+        ControlChange::Release(tenure(1 << 40)),
+    ];
+    let patches = [ExtrasPatch { layer: Some(Layer::PUBLIC), threshold: Some(None), ..nothing() }]
+        .into_iter()
+        .chain(access.map(|it| ExtrasPatch { access: Some(it), ..nothing() }))
+        .chain(control.map(|it| ExtrasPatch { control: Some(it), ..nothing() }));
+    let login = Edit::Login(POSE, Data::default().with_extras(camera));
+    let edits = [login].into_iter().chain(patches.map(|it| Edit::Update(it.into())));
+    check("submit_rights", &submit_of(edits));
+
+    let control = Control::new(Some(Control::SOMEONE_ELSE), true, Version(2));
+    let data = Data::from(&[5][..]).with_extras(Extras {
+        layer: Layer(7),
+        control,
+        settings,
+        ..Extras::NONE
+    });
+    let object = Object { id: ObjectId(7), version: Version(2), pose: POSE, data };
+    assert_eq!(Object::from(wire::Object::from(&object)), object);
+    let (owned, revoked) = (vec![(&object).into()], vec![(&(ObjectId(9), layers)).into()]);
+    let scans = vec![wire::Scanned { request: 1, owned, revoked, ..Default::default() }];
+    let mut message = Vec::new();
+    join_notice(&Notice { scans, ..Notice::default() }, &mut message);
+    check("scan_with_rights", &message);
+}
+
+/// A request with these changes to object 7, each of which must be decoded as it was.
+fn submit_of(edits: impl IntoIterator<Item = Edit>) -> Vec<u8> {
+    let changes = (1..).zip(edits).map(|(sequence, edit)| {
+        let change = Change { id: ObjectId(7), edit, expected: None };
+        let encoded = wire::Change::new(sequence, &change);
+        assert_eq!(encoded.clone().try_into(), Ok(change));
+        encoded
+    });
+    let submit = Kind::Submit(wire::Submit { changes: changes.collect(), ..Default::default() });
+    wire::Request { kind: Some(submit) }.encode_to_vec()
 }

@@ -1,15 +1,17 @@
 //! What a view can show a person who asks why. Nothing here is needed to serve a viewer.
 
 use meridian_index::Edge;
-use meridian_world::{Area, Object, ObjectId, Place};
+use meridian_world::{Area, Object, ObjectId, Place, Viewpoint};
 
 use crate::{Key, View, Viewer};
 
 /// How one object stands with one viewer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Prospect {
-    /// Where the viewer's avatar is.
-    pub from: Place,
+    /// The viewer's place, threshold and layers.
+    pub from: Viewpoint,
+    /// Whether the viewer may see the object's layer. It always may its own avatar's.
+    pub is_allowed: bool,
     /// The cell that it stands in.
     pub cell: Area,
     /// How many objects it sees.
@@ -46,13 +48,15 @@ impl View {
 
     /// How `id` stands with `viewer`, unless the mirror lacks the viewer's avatar.
     pub fn prospect(&self, viewer: &Viewer, id: ObjectId) -> Option<Prospect> {
-        let (from, key) = (self.place_of(viewer)?, self.objects.find(id, None));
+        let (from, key) = (self.viewpoint_of(viewer)?, self.objects.find(id, None));
         Some(Prospect {
-            from,
-            cell: self.index.cell_at(from),
+            is_allowed: id == viewer.avatar
+                || key.is_none_or(|key| from.layers.allow(self.index.layer(key))),
+            cell: self.index.cell_at(from.place),
             set_size: viewer.eye.seen().len(),
-            is_candidate: key.is_some_and(|key| self.index.is_candidate(key, from)),
+            is_candidate: key.is_some_and(|key| self.index.is_candidate(key, from.place)),
             is_held: self.is_held(viewer, id),
+            from,
         })
     }
 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, fs, path::Path, time::SystemTime};
 
 use anyhow::{Context, Result};
 use meridian_access::{Claims, Grant, Role, TokenKey};
-use meridian_workloads::{Kind, Script};
-use meridian_world::ObjectId;
+use meridian_workloads::{Kind, Script, Track};
+use meridian_world::{Edit, Extras, Layer, ObjectId};
 use serde::{Deserialize, Serialize};
 
 /// Beyond the script's own length, for setting up and reading back.
@@ -43,17 +43,25 @@ impl Credentials {
         let now_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
         let expires_s = now_s + u64::from(script.duration_ms / 1000) + SPARE_S;
         let avatars = script.tracks.iter().filter(|track| track.kind == Kind::Avatar);
-        let player = |id: ObjectId| Grant {
-            avatar: Some(id),
-            ..Grant::new(format!("bot {id}"), Role::Player)
-        };
-        for grant in
-            avatars.map(|track| player(track.id)).chain([Grant::new("bots", Role::Service)])
-        {
+        for grant in avatars.map(grant_for).chain([Grant::new("bots", Role::Service)]) {
             let claims = Claims { grant, expires_s, starts_s: 0 };
             passes.tokens.insert(claims.grant.avatar, key.mint(&script.world.name, &claims)?);
         }
         Ok(passes)
+    }
+}
+
+/// A player's grant, with the layers that its login starts with.
+fn grant_for(track: &Track) -> Grant {
+    let extras = match track.changes().next().map(|first| first.change.edit) {
+        Some(Edit::Login(_, data)) => data.extras().clone(),
+        _ => Extras::NONE,
+    };
+    Grant {
+        avatar: Some(track.id),
+        camera: extras.layer == Layer::CAMERA,
+        layers: extras.settings.layers,
+        ..Grant::new(format!("bot {}", track.id), Role::Player)
     }
 }
 

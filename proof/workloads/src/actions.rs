@@ -3,11 +3,11 @@
 use std::fmt;
 
 use meridian_world::{
-    Edit, Emission, MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES, ObjectId, Patch,
+    Edit, Emission, Extras, MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES, ObjectId, Patch,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{changes::data, folder::number};
+use crate::{Right, changes::data, folder::number};
 
 /// One change that leaves a track's movement as it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,13 +35,28 @@ pub enum Act {
         /// The length of the value. 0 clears it.
         bytes: u16,
     },
+    /// Has to do with layers, a viewer's own threshold, or control.
+    Right(Right),
+}
+
+impl Action {
+    /// Actions are kept in this order. Those that can be a part of a spawn come first.
+    pub(crate) fn order(&self) -> (u32, bool) {
+        (self.t_ms, !self.act.add_to_spawn(&mut Extras::default()))
+    }
 }
 
 impl Act {
+    /// Makes it a part of a spawn that is due at the same time, unless it can't be one.
+    pub(crate) fn add_to_spawn(self, extras: &mut Extras) -> bool {
+        matches!(self, Self::Right(right) if right.add_to(extras))
+    }
+
     /// The edit that this makes to `id`. A `salt` tells it from the track's other actions.
     pub(crate) fn edit(self, id: ObjectId, salt: u32) -> Edit {
         let made_up = |bytes| data(id, salt, bytes).bytes().clone();
         match self {
+            Self::Right(right) => right.edit(),
             Self::Emit { bytes, radius_mm } => {
                 Edit::Emit(Emission { payload: made_up(bytes), radius_mm, tenure: None }.into())
             }
@@ -65,7 +80,10 @@ impl Act {
                 number: number("a property's number", which, 0..=MAX_PROPERTIES - 1)?,
                 bytes: number("bytes", bytes, 0..=MAX_PROPERTY_BYTES as u16)?,
             },
-            _ => return Err(format!("no action has the form `{}`", fields.join(","))),
+            _ => Self::Right(
+                Right::parse(fields)?
+                    .ok_or_else(|| format!("no action has the form `{}`", fields.join(",")))?,
+            ),
         })
     }
 }
@@ -73,6 +91,7 @@ impl Act {
 impl fmt::Display for Act {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
+            Self::Right(right) => right.fmt(f),
             Self::Emit { bytes, radius_mm: None } => write!(f, "emit,{bytes}"),
             Self::Emit { bytes, radius_mm: Some(radius) } => write!(f, "emit,{bytes},{radius}"),
             Self::SetProperty { number, bytes } => write!(f, "property,{number},{bytes}"),

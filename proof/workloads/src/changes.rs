@@ -2,7 +2,7 @@
 
 use std::f64::consts::TAU;
 
-use meridian_world::{Change, Data, Edit, ObjectId, Patch, Place, Pose, Rotation};
+use meridian_world::{Change, Data, Edit, Extras, ObjectId, Patch, Place, Pose, Rotation};
 
 use crate::{Action, Key, Kind, Step, Track};
 
@@ -98,6 +98,15 @@ impl Changes {
         (from + ((to - from) * i64::from(self.done + 1)).div_euclid(i64::from(self.count))) as u32
     }
 
+    /// The data of a spawn, with the actions that are a part of it.
+    fn spawn_data(&mut self, t_ms: u32) -> Data {
+        let mut extras = Extras::NONE;
+        let coming = self.track.actions[self.actions_done as usize..].iter();
+        let parts = coming.take_while(|it| it.t_ms == t_ms && it.act.add_to_spawn(&mut extras));
+        self.actions_done += parts.count() as u32;
+        data(self.track.id, 0, SPAWN_DATA_BYTES).with_extras(extras)
+    }
+
     fn next_pose(&self) -> Pose {
         let (from, to) = (self.from.place, self.to.place);
         Pose {
@@ -128,8 +137,8 @@ impl Iterator for Changes {
         let t_ms = self.next_move_ms()?;
         let (id, pose) = (self.track.id, self.next_pose());
         let edit = match (self.to.step, self.track.kind) {
-            (Step::Spawn, Kind::Avatar) => Edit::Login(pose, data(id, 0, SPAWN_DATA_BYTES)),
-            (Step::Spawn, _) => Edit::Create(pose, data(id, 0, SPAWN_DATA_BYTES)),
+            (Step::Spawn, Kind::Avatar) => Edit::Login(pose, self.spawn_data(t_ms)),
+            (Step::Spawn, _) => Edit::Create(pose, self.spawn_data(t_ms)),
             (Step::Glide { .. } | Step::Jump, _) => Edit::Update(Patch {
                 place: Some(pose.place),
                 size_mm: Some(pose.size_mm),

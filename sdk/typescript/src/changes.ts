@@ -2,6 +2,7 @@
 // read what was left of them as some other, legal, number.
 
 import { type Refusal, RefusedError } from "./errors.js";
+import { CAMERA_LAYER, isThreshold } from "./rights.js";
 import { type Change, MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES } from "./world.js";
 
 /** `change` in whole numbers. Throws the server's own refusal for what the wire can't carry. */
@@ -22,6 +23,12 @@ export function normalised(change: Change): Change {
   if (!Object.keys(properties).every(isProperty)) refuse("BAD_PROPERTY");
   const bytes = Object.values(properties).reduce((sum, value) => sum + (value?.length ?? 0), 0);
   if (bytes > MAX_PROPERTY_BYTES) refuse("PROPERTIES_TOO_LONG");
+  const { layer = 0, layers = [], access, threshold, control } = change;
+  const isLayer = (it: number) => isWhole(it) && it <= CAMERA_LAYER;
+  if (![layer, access?.layer ?? 0, ...layers].every(isLayer)) refuse("BAD_LAYER");
+  if (threshold != null && !isThreshold(threshold)) refuse("BAD_THRESHOLD");
+  if (!isWhole(control?.avatar ?? 0)) refuse("BAD_ID");
+  if (!isWhole(control?.term ?? 0)) refuse("NOT_IN_CONTROL");
   return {
     ...change,
     radiusMm: radiusMm === undefined ? undefined : length(radiusMm, "BAD_SIZE"),

@@ -4,10 +4,12 @@ import type { ClientEvents } from "./events.js";
 import { Moves } from "./moves.js";
 import type { Options } from "./options.js";
 import * as requests from "./requests.js";
+import { CAMERA_LAYER, type ControlChange, type ViewSettings } from "./rights.js";
 import { Session } from "./session.js";
 import type {
   Change,
   Condition,
+  InTerm,
   NewObject,
   Patch,
   Place,
@@ -32,7 +34,8 @@ export class Client {
   #connected?: Promise<void>;
 
   /** Prepares a client, so that listeners can be added before `connect` brings the first frame. */
-  constructor(options: Options) {
+  constructor({ camera, ...options }: Options) {
+    if (camera) options.avatar = { ...camera, sizeMm: 1, layer: CAMERA_LAYER };
     this.#session = new Session(options);
     if (options.avatar) {
       this.#login = this.#write({ ...options.avatar, verb: "login" });
@@ -62,6 +65,11 @@ export class Client {
     return this.#session.set.objects;
   }
 
+  /** The viewer's own threshold and layers, as the last frame named them. */
+  get settings(): ViewSettings {
+    return this.#session.set.settings;
+  }
+
   /** The land, the threshold and the grace period, once connected. */
   get world(): World | undefined {
     return this.#session.world;
@@ -74,12 +82,14 @@ export class Client {
 
   /** Makes an object whose id is not in use. */
   create(object: NewObject): Promise<number> {
-    return this.#write({ ...object, verb: "create" });
+    const control = object.isClaimable ? ({ verb: "set", isClaimable: true } as const) : undefined;
+    return this.#write({ ...object, control, verb: "create" });
   }
 
   /** Sets some fields of an object or an avatar. A new place may be a step or a world away. */
-  update(id: number, patch: Patch, condition?: Condition): Promise<number> {
-    return this.#write({ ...patch, ...condition, verb: "update", id });
+  update(id: number, patch: Patch, condition?: Condition & InTerm): Promise<number> {
+    const control = this.#inTerm("use", condition?.term);
+    return this.#write({ ...patch, ...condition, control, verb: "update", id });
   }
 
   /**
@@ -94,8 +104,41 @@ export class Client {
   }
 
   /** Sends up to 1,024 bytes to those who see the object. Resolves to the version that it was at. */
-  emit(id: number, payload: Uint8Array, options?: Reach & Condition): Promise<number> {
-    return this.#write({ ...options, verb: "emit", id, data: payload });
+  emit(id: number, payload: Uint8Array, options?: Reach & Condition & InTerm): Promise<number> {
+    const control = this.#inTerm("use", options?.term);
+    return this.#write({ ...options, control, verb: "emit", id, data: payload });
+  }
+
+  /** For a service: lets a viewer see a layer until its next login, and cancels any revocation. */
+  grantLayer(avatar: number, layer: number): Promise<number> {
+    return this.#write({ verb: "update", id: avatar, access: { verb: "grant", layer } });
+  }
+
+  /** For a service: hides a layer from a viewer, now and after any login, whatever its token says. */
+  revokeLayer(avatar: number, layer: number): Promise<number> {
+    return this.#write({ verb: "update", id: avatar, access: { verb: "revoke", layer } });
+  }
+
+  /** For a service: hides a layer from a viewer until its next login, and cancels any revocation. */
+  withdrawLayer(avatar: number, layer: number): Promise<number> {
+    return this.#write({ verb: "update", id: avatar, access: { verb: "withdraw", layer } });
+  }
+
+  /** For a service: gives control, offers it, or with `{}` takes it back. Resolves to the new term. */
+  setControl(id: number, to: { holder?: number; isClaimable?: boolean }): Promise<number> {
+    const control = { verb: "set", avatar: to.holder, isClaimable: to.isClaimable } as const;
+    return this.#write({ verb: "update", id, control });
+  }
+
+  /** Takes control of a free object in the set. Resolves to the term to name in changes to it. */
+  claim(id: number): Promise<number> {
+    const control = this.#inTerm("claim", this.objects.get(id)?.control?.term ?? 0);
+    return this.#write({ verb: "update", id, control });
+  }
+
+  /** Gives up the control that began with `term`. */
+  release(id: number, term: number): Promise<number> {
+    return this.#write({ verb: "update", id, control: this.#inTerm("release", term) });
   }
 
   /** Deletes an object. */
@@ -138,6 +181,10 @@ export class Client {
   /** Disconnects at once. The avatar stays for the world's grace period. */
   close(): void {
     this.#session.finish(new StoppedError("the session was ended by its own client"));
+  }
+
+  #inTerm(verb: ControlChange["verb"], term: number | undefined): ControlChange | undefined {
+    return term === undefined ? undefined : { verb, avatar: this.#session.avatar, term };
   }
 
   async #write(raw: Change): Promise<number> {

@@ -15,6 +15,20 @@ const REFUSALS = {
   FORBIDDEN: [10, "this login may not do that"],
   OVER_LIMIT: [11, "the change is beyond a limit that the operator has set for players"],
   FORGOTTEN: [12, "the retry is too old to recognise, and may have taken effect; read the object"],
+  BAD_LAYER: [18, "layers run from 0, which can't be granted or revoked, to 2^32 - 2"],
+  TOO_MANY_LAYERS: [
+    19,
+    "a viewer sees at most 64 layers and has at most 256 revoked; withdraw some",
+  ],
+  BAD_THRESHOLD: [20, "a viewer's own threshold is a plain decimal, no finer than the world's"],
+  WRONG_KIND: [
+    21,
+    "only an avatar has a threshold and granted layers, and only other objects have control",
+  ],
+  NOT_IN_CONTROL: [
+    22,
+    "this player has no control of the object in that term, or may not claim it",
+  ],
   BAD_PROPERTY: [23, "properties are numbered from 0 to 63"],
   PROPERTIES_TOO_LONG: [24, "an object's properties come to at most 4,096 bytes; clear some first"],
 } as const;

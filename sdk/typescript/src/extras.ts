@@ -2,12 +2,14 @@
 
 import { MalformedError } from "./errors.js";
 import type { Reader } from "./reader.js";
+import { readControl } from "./rights.js";
 import { MAX_PROPERTIES, NO_PROPERTIES, type WorldObject } from "./world.js";
 
 /** The mask is above the length, in the same number. */
 const LENGTH_BITS = 11;
 const [AVATAR, PROPERTIES] = [0x01, 0x04];
-const KNOWN = AVATAR | PROPERTIES;
+const [LAYER, CONTROL] = [0x08, 0x10];
+const KNOWN = AVATAR | PROPERTIES | LAYER | CONTROL;
 
 /** All that a frame replaces together. */
 export type Data = Omit<WorldObject, "id" | "version" | "place" | "sizeMm" | "rotation">;
@@ -20,6 +22,8 @@ export function readData(frame: Reader): Data {
     data: frame.bytes(head % 2 ** LENGTH_BITS),
     isAvatar: !!(mask & AVATAR),
     properties: mask & PROPERTIES ? applied(NO_PROPERTIES, readProperties(frame)) : NO_PROPERTIES,
+    ...(mask & LAYER ? { layer: frame.varint() } : {}),
+    ...(mask & CONTROL ? { control: readControl(frame) } : {}),
   };
 }
 

@@ -14,8 +14,11 @@ export {
 export type { ClientEvents } from "./events.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
 export type { Options } from "./options.js";
+export { CAMERA_LAYER, type Control, SOMEONE_ELSE, type ViewSettings } from "./rights.js";
 export type {
+  Camera,
   Condition,
+  InTerm,
   NewObject,
   Patch,
   Place,

@@ -8,6 +8,7 @@ import {
   refusalOf,
 } from "./errors.js";
 import type { Reader } from "./reader.js";
+import { type Control, readControlMessage, type ViewSettings } from "./rights.js";
 import type { Scan, World, WorldObject } from "./world.js";
 
 /** Close codes from this one up are about one server. Those below it are final. */
@@ -153,7 +154,7 @@ function readReading(message: Reader): Answer<WorldObject> {
 }
 
 function readScanned(message: Reader): Answer<Scan> {
-  const scan: Scan = { owned: [], departed: [], away: [], avatars: [] };
+  const scan: Scan = { owned: [], departed: [], away: [], avatars: [], revoked: [] };
   const answer: Answer<Scan> = { number: 0, outcome: scan };
   message.fields({
     1: (field) => (answer.number = field.varint()),
@@ -162,6 +163,14 @@ function readScanned(message: Reader): Answer<Scan> {
     4: (field) => scan.departed.push(readObject(field)),
     5: (field) => (scan.away = field.varints()),
     6: (field) => (scan.avatars = field.varints()),
+    8: (field) => {
+      const revoked = { avatar: 0, layers: [] as number[] };
+      field.fields({
+        1: (field) => (revoked.avatar = field.varint()),
+        2: (field) => (revoked.layers = field.varints()),
+      });
+      scan.revoked.push(revoked);
+    },
   });
   return answer;
 }
@@ -180,6 +189,9 @@ function readObject(message: Reader): WorldObject {
     isAvatar: false,
     properties,
   };
+  const rights: { layer?: number; control?: Control; settings?: ViewSettings } = {};
+  const addSettings = (more: object) =>
+    (rights.settings = { layers: [], ...rights.settings, ...more });
   message.fields({
     1: (field) => (object.id = field.varint()),
     2: (field) => (object.version = field.varint()),
@@ -198,6 +210,10 @@ function readObject(message: Reader): WorldObject {
       }),
     6: (field) => (object.data = field.bytes()),
     8: (field) => (object.isAvatar = field.varint() !== 0),
+    9: (field) => (rights.layer = field.varint()),
+    10: (field) => (rights.control = readControlMessage(field)),
+    14: (field) => addSettings({ threshold: field.string() }),
+    15: (field) => addSettings({ layers: field.varints() }),
     11: (field) => {
       let [number, value] = [0, NO_BYTES];
       field.fields({
@@ -207,5 +223,5 @@ function readObject(message: Reader): WorldObject {
       properties.set(number, value);
     },
   });
-  return object;
+  return { ...object, ...rights };
 }

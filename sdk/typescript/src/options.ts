@@ -1,5 +1,5 @@
 import type { Socket } from "./connection.js";
-import type { NewObject } from "./world.js";
+import type { Camera, NewObject } from "./world.js";
 
 /** Where to connect, and as whom. */
 export interface Options {
@@ -9,6 +9,8 @@ export interface Options {
   token?: string;
   /** The avatar to log in as, and to view from. Without one, the client only writes and reads. */
   avatar?: NewObject;
+  /** In place of `avatar`: a viewer that nobody sees. A player's token must allow it. */
+  camera?: Camera;
   /** The most that this viewer wants to be sent. The server has a default. */
   budgetBytesPerS?: number;
   /** How long to look for a server before ending with an `UnreachableError`. 30 s by default. */

@@ -4,6 +4,8 @@ import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
 const VERBS = { update: 0, create: 1, login: 2, delete: 3, emit: 10 };
+const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
+const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS] = [0x01, 0x20];
 /** The optional parts of the protocol that this SDK understands. */
 export const FEATURES = EXTRAS | EVENTS;
@@ -66,8 +68,27 @@ export function change(sequence: number, it: Change): Encoded {
     ...Object.entries(it.properties ?? {}).flatMap(([which, value]) =>
       message(11, [...number(1, Number(which)), ...bytes(2, value ?? [])]),
     ),
+    ...rights(it),
     ...optional(25, it.radiusMm),
   ]);
+}
+
+/** What a change says of layers, control and a viewer's settings. */
+function rights({ layer, threshold, layers = [], access, control }: Change): Encoded {
+  const ofAccess = access && [...number(1, ACCESS_VERBS[access.verb]), ...number(2, access.layer)];
+  const ofControl = control && [
+    ...number(1, CONTROL_VERBS[control.verb]),
+    ...optional(2, control.avatar),
+    ...number(3, Number(control.isClaimable ?? false)),
+    ...number(4, control.term ?? 0),
+  ];
+  return [
+    ...optional(12, layer),
+    ...(threshold === undefined ? [] : message(13, utf8.encode(threshold ?? ""))),
+    ...bytes(14, layers.flatMap(varint)),
+    ...(ofAccess ? message(15, ofAccess) : []),
+    ...(ofControl ? message(20, ofControl) : []),
+  ];
 }
 
 export function submit(answersRead: number, it: Submit): Encoded {

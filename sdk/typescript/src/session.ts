@@ -38,6 +38,7 @@ export class Session {
     leave: (object) => this.listeners.tell("leave", object),
     event: (id, payload) => this.listeners.tell("event", id, payload),
     dropped: (count) => this.listeners.tell("dropped", count),
+    settings: (settings) => this.listeners.tell("settings", settings),
   });
   readonly changes = new Outbox<number>();
   readonly queries = new Outbox<WorldObject | Scan>();

@@ -3,6 +3,7 @@
 import { MalformedError } from "./errors.js";
 import { applied, type Data, readData, readProperties } from "./extras.js";
 import type { Reader } from "./reader.js";
+import { areSame, NO_SETTINGS, readSettings, type ViewSettings } from "./rights.js";
 import { MAX_DATA_BYTES, type WorldObject } from "./world.js";
 
 // An update's first byte: its form, and the fields that it carries.
@@ -12,7 +13,7 @@ const [Z, YAW, TILT, SIZE, DATA] = [0x04, 0x08, 0x10, 0x20, 0x40];
 // In place of that byte, this says that changed properties come before it.
 const PROPERTIES_PREFIX = 0x83;
 // The kinds of extension.
-const EVENTS = 7;
+const [SETTINGS, EVENTS] = [3, 7];
 // How much of an object a rebind carries.
 const [NOTHING, STATE_AND_DATA] = [0, 2];
 
@@ -28,6 +29,8 @@ export interface SetEvents {
   event(id: number, payload: Uint8Array): void;
   /** So many events were left out, the farthest first, to keep to the budget. */
   dropped(count: number): void;
+  /** The frame just applied was made with another threshold, or other layers, than the last. */
+  settings(settings: ViewSettings): void;
 }
 
 interface Member {
@@ -39,6 +42,10 @@ interface Member {
 /** The objects that a viewer has been sent. It outlives connections. */
 export class ObjectSet {
   readonly objects = new Map<number, WorldObject>();
+  /** The threshold and the layers that the last frame was made with. */
+  settings = NO_SETTINGS;
+  /** A view's first frame names its settings unless they are the default. */
+  #namedSettings = NO_SETTINGS;
   #byHandle = new Map<number, Member>();
   /** What earlier views left, by position, until it is dropped or rebound. */
   #byPosition = new Map<number, Member>();
@@ -60,6 +67,10 @@ export class ObjectSet {
     section(() => this.#enter(frame));
     section(() => this.#update(frame));
     while (!frame.isDone) this.#extension(frame.varint(), frame.nested());
+    if (!areSame(this.#namedSettings, this.settings)) {
+      this.settings = this.#namedSettings;
+      this.#events.settings(this.settings);
+    }
     return avatarVersion;
   }
 
@@ -69,6 +80,7 @@ export class ObjectSet {
     members.sort((a, b) => a.object.id - b.object.id);
     this.#byPosition = new Map(members.entries());
     this.#byHandle.clear();
+    this.#namedSettings = NO_SETTINGS;
     return members.map(({ object, namedVersion }) => ({ id: object.id, version: namedVersion }));
   }
 
@@ -125,13 +137,21 @@ export class ObjectSet {
     if (flags & TILT) rotation = { ...rotation, pitch: frame.u16(), roll: frame.u16() };
     if (flags & SIZE) sizeMm = frame.u24();
     const data = form === WIDE && flags & DATA ? readData(frame) : undefined;
-    const object = { ...member.object, ...data, version, place: { x, y, z }, sizeMm, rotation };
+    const object = {
+      ...(data ?? member.object),
+      id: member.object.id,
+      version,
+      place: { x, y, z },
+      sizeMm,
+      rotation,
+    };
     if (changed) object.properties = applied(object.properties, changed);
     this.#replace(member, object);
   }
 
   /** Any other kind is from a later release. */
   #extension(kind: number, body: Reader): void {
+    if (kind === SETTINGS) this.#namedSettings = readSettings(body);
     if (kind !== EVENTS) return;
     const dropped = body.varint();
     while (!body.isDone) {

@@ -1,3 +1,5 @@
+import type { Access, Control, ControlChange, ViewSettings } from "./rights.js";
+
 /** A point in the world, in whole millimetres. `x` and `y` lie on the land, and `z` is height. */
 export interface Place {
   readonly x: number;
@@ -30,6 +32,12 @@ export interface WorldObject extends Pose {
   readonly isAvatar: boolean;
   /** Its values by number, from 0 to 63. None is empty. */
   readonly properties: ReadonlyMap<number, Uint8Array>;
+  /** Its private layer. Everyone may see an object that has none. */
+  readonly layer?: number;
+  /** Present if it has a holder, or may be claimed. */
+  readonly control?: Control;
+  /** An avatar's own threshold and layers, in a read by a service or by that player. */
+  readonly settings?: ViewSettings;
 }
 
 /** What is fixed when a world is created. */
@@ -49,6 +57,10 @@ export interface Patch extends Partial<Pose> {
   readonly data?: Uint8Array;
   /** The properties to set, by number. `null` or an empty value clears one. The rest are kept. */
   readonly properties?: { readonly [number: number]: Uint8Array | null };
+  /** The layer to put it on. 0 is the public one. */
+  readonly layer?: number;
+  /** For an avatar or a camera: a coarser threshold, such as "0.08". `null` means the world's. */
+  readonly threshold?: string | null;
 }
 
 /** A new object or avatar. Ids are chosen by clients, from 1 to 2^53 - 1. */
@@ -56,6 +68,19 @@ export interface NewObject extends Patch {
   readonly id: number;
   readonly place: Place;
   readonly sizeMm: number;
+  /** For a service's object: whether the first player that sees it may claim it. */
+  readonly isClaimable?: boolean;
+  /** For a service's avatar: the private layers that it sees. A player's come from its token. */
+  readonly layers?: readonly number[];
+}
+
+/** A viewer that nobody sees. It has an id and a place like an avatar, and moves like one. */
+export type Camera = Pick<NewObject, "id" | "place" | "threshold" | "layers">;
+
+/** Makes a change as the holder of control. */
+export interface InTerm {
+  /** What `claim` resolved to, or the object's `control.term`. */
+  readonly term?: number;
 }
 
 /** Makes a change depend on the object being at exactly this version. */
@@ -73,6 +98,9 @@ export interface Reach {
 export interface Change extends Patch, Condition, Reach {
   readonly verb: "update" | "create" | "login" | "delete" | "emit";
   readonly id: number;
+  readonly layers?: readonly number[];
+  readonly access?: Access;
+  readonly control?: ControlChange;
 }
 
 /** All that one region stores. */
@@ -84,6 +112,8 @@ export interface Scan {
   away: number[];
   /** Which of the owned and departed objects are avatars. */
   avatars: number[];
+  /** The layers that are revoked for avatars that are here, or are logged out. */
+  revoked: { avatar: number; layers: number[] }[];
 }
 
 export const MAX_DATA_BYTES = 1024;

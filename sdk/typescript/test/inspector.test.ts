@@ -178,6 +178,25 @@ test(
   },
 );
 
+test("it shows a hidden object's layer and holder, and why it isn't seen", PATIENCE, async (t) => {
+  const { cluster, page, errors } = await openTown(t);
+  const avatar = { id: 4, place: at(512, 492), sizeMm: 1800, threshold: "0.08" };
+  const bob = new Client({ servers: cluster.servers, avatar });
+  t.after(() => bob.close());
+  await bob.connect();
+  await bob.create({ ...avatar, id: 5, threshold: undefined, layer: 7 });
+  await bob.setControl(5, { holder: 4 });
+  for (const [field, id] of Object.entries({ "#viewer-id": "4", "#object-id": "5" })) {
+    await page.fill(field, id);
+    await page.keyboard.press("Enter");
+  }
+  await says(page, "object", /Layer7ControlAvatar 4 since version 2/);
+  await says(page, "why", /^Not visible.*> 0.08.*may not see its layer, 7/);
+  await bob.grantLayer(4, 7);
+  await says(page, "why", /^Visible.*may see its layer, 7/);
+  assert.deepEqual(errors, []);
+});
+
 test("an avatar walks away from a cup, and still sees the tower", PATIENCE, async (t) => {
   const { page, errors } = await openTown(t);
   await page.click("#walk");

@@ -12,6 +12,9 @@ import { readText, SDK } from "./files.js";
 const RECIPES = {
   door: "I am an avatar\nThe garden gate is open\n",
   chat: "9000021 says: Hello, Bob\n",
+  room: "I see the painting on layer 7\nIt is hidden again\n",
+  phone: "I see the bush\nAt 0.08 the bush is too small\n",
+  ball: "I have kicked the ball\nNOT_IN_CONTROL\n",
 };
 
 test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) => {

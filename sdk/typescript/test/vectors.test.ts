@@ -19,18 +19,42 @@ const POSE = {
   rotation: { yaw: 65_535, pitch: 0, roll: 3 },
 };
 
+const RIGHTS: Partial<Change>[] = [
+  {
+    verb: "login",
+    ...POSE,
+    data: new Uint8Array(),
+    layer: 2 ** 32 - 1,
+    threshold: "0.08",
+    layers: [1, 300],
+  },
+  { layer: 0, threshold: null },
+  { access: { verb: "grant", layer: 1 } },
+  { access: { verb: "revoke", layer: 2 } },
+  { access: { verb: "withdraw", layer: 3 } },
+  { control: { verb: "set" } },
+  { control: { verb: "set", avatar: 9, isClaimable: true } },
+  { control: { verb: "claim", avatar: 9, term: 4 } },
+  { control: { verb: "use", avatar: 9, term: 5 } },
+  { control: { verb: "release", avatar: 9, term: 2 ** 40 } },
+];
+
 const bytes = (...values: number[]) => new Uint8Array(values);
 const hex = (data: Uint8Array | number[]) => Buffer.from(data).toString("hex");
 const unhex = (text: string) => new Reader(bytes(...Buffer.from(text, "hex")));
 const vector = (name: string) => MESSAGES.find((it) => it.startsWith(`${name} `))!.split(" ")[1]!;
 
 function describe(object: WorldObject): string {
-  const { id, version, place, sizeMm, rotation, data } = object;
+  const { id, version, place, sizeMm, rotation, data, layer, control } = object;
   const triple = (numbers: object) => `(${Object.values(numbers).join(" ")})`;
   return [
     `${id} v${version} ${triple(place)} ${sizeMm} ${triple(rotation)} [${hex(data)}]`,
     ...(object.isAvatar ? ["avatar"] : []),
     ...[...object.properties].map(([number, value]) => `${number}=[${hex(value)}]`),
+    ...(layer ? [`layer ${layer}`] : []),
+    ...(control
+      ? [`control ${control.holder ?? "-"} ${control.isClaimable} v${control.term}`]
+      : []),
   ].join(" ");
 }
 
@@ -43,6 +67,8 @@ test("frames do what the vectors say", () => {
       leave: ({ id }) => played.push(`  leave ${id}`),
       event: (id, payload) => played.push(`  event ${id} [${hex(payload)}]`),
       dropped: (count) => played.push(`  dropped ${count}`),
+      settings: ({ threshold, layers }) =>
+        played.push(`  settings ${threshold ?? "-"} [${layers.join(", ")}]`),
     });
   let set = empty();
   for (const line of FRAMES.filter((line) => !line.startsWith(" "))) {
@@ -93,6 +119,13 @@ test("requests are encoded as the vectors say", () => {
       timestamp: undefined,
       isResent: false,
     }),
+    submit_rights: requests.submit(0, {
+      changes: RIGHTS.map((it, index) =>
+        requests.change(index + 1, { verb: "update", id: 7, ...it }),
+      ),
+      timestamp: undefined,
+      isResent: false,
+    }),
     first_watch: requests.watch({ floor: bytes(), held: [] }),
     submit: requests.submit(8, {
       changes: changes.map((change, index) => requests.change(index + 1, change)),
@@ -134,6 +167,14 @@ test("notices are decoded as the vectors say", () => {
   assert.deepEqual(readNotice(unhex(vector("reading_with_properties"))).readings, [
     { number: 1, outcome: avatar },
   ]);
+  const control = { holder: 0, isClaimable: true, term: 2 };
+  const owned = [
+    { ...object, layer: 7, control, settings: { threshold: "0.08", layers: [1, 300] } },
+  ];
+  const revoked = [{ avatar: 9, layers: [1, 300] }];
+  assert.deepEqual(readNotice(unhex(vector("scan_with_rights"))).scans, [
+    { number: 1, outcome: { owned, departed: [], away: [], avatars: [], revoked } },
+  ]);
   const land = { columns: 4, rows: 2, regionSideMm: 256_000 };
   const world = { name: "town", ...land, threshold: "0.02", avatarGraceMs: 30_000 };
   assert.deepEqual(readNotice(unhex(vector("everything"))), {
@@ -151,7 +192,10 @@ test("notices are decoded as the vectors say", () => {
       { number: 2, outcome: "FORBIDDEN" },
     ],
     scans: [
-      { number: 3, outcome: { owned: [object], departed: [object], away: [8, 9], avatars: [7] } },
+      {
+        number: 3,
+        outcome: { owned: [object], departed: [object], away: [8, 9], avatars: [7], revoked: [] },
+      },
     ],
     throttled: false,
     stoppedRegions: [0, 5],

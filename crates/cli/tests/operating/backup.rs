@@ -4,7 +4,7 @@ use std::fs;
 
 use meridian_backup::Backup;
 use meridian_client::Client;
-use meridian_world::{ObjectId, Version};
+use meridian_world::{Access, Layer, ObjectId, Version};
 
 use crate::stage::{Stage, Traffic, assert_says};
 
@@ -58,4 +58,40 @@ fn a_backup_restores_in_a_new_world_and_a_bad_file_loads_nothing() {
         Vec::from_iter(objects.map(|it| (it.object.id, it.object.pose, it.object.data)))
     };
     assert_eq!(states(restored), states(original));
+}
+
+#[test]
+fn layers_offers_and_revocations_survive_an_export_and_an_import() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    let [cup, ada, bob, camera] = [1, 2, 3, 4].map(ObjectId);
+    let (pose, service) = (Traffic::pose(cup, Version(1)), old.connect());
+    let _viewers = old.runtime.block_on(async {
+        let viewers = [
+            Client::log_in(old.config(), ada, pose, b"").await,
+            Client::camera(old.config(), camera, pose.place).await,
+        ];
+        service.create(cup, pose, b"").await.unwrap();
+        service.set_layer(cup, Layer(7)).await.unwrap();
+        service.set_control(cup, Some(ada), true).await.unwrap();
+        for avatar in [ada, bob] {
+            service.set_access(avatar, Access::Revoke(Layer(7))).await.unwrap();
+        }
+        viewers.map(Result::unwrap)
+    });
+    assert_says(&old.run("object 1").unwrap(), "layer     7\ncontrol   avatar 2 since version 3");
+    old.run("export world.jsonl").unwrap();
+    let [from, to] = [&old, &new].map(|stage| stage.folder.path().join("world.jsonl"));
+    fs::copy(from, to).unwrap();
+    assert_says(&new.run("import world.jsonl").unwrap(), "Created 1 objects");
+    assert_says(&new.run("import world.jsonl").unwrap(), "1 were there already");
+
+    assert_says(
+        &new.run("object 1").unwrap(),
+        "layer     7\ncontrol   nobody since version 1, claimable",
+    );
+    let restored = new.runtime.block_on(meridian_backup::export(&new.connect(), |_| ())).unwrap();
+    assert_eq!(
+        restored.revoked,
+        [ada, bob].map(|id| (id, [Layer(7)].into_iter().collect())).into()
+    );
 }

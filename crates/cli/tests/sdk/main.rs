@@ -4,6 +4,7 @@ mod avatars;
 mod bad_input;
 mod events;
 mod failures;
+mod layers;
 mod objects;
 #[path = "../../../client/examples/stroll.rs"]
 #[expect(dead_code, reason = "its main is not this one")]

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use meridian_protocol::frame::Set;
 use meridian_world::{
-    Area, Change, Edit, Emission, MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Properties,
-    Refusal, RegionId, Rotation, Version, World,
+    Access, Area, Change, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
+    MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation,
+    Tenure, Threshold, Version, World,
 };
 use tokio::sync::oneshot;
 
@@ -44,8 +45,18 @@ impl Client {
         pose: Pose,
         data: &[u8],
     ) -> Result<Self, Error> {
+        Self::log_in_with(config, avatar, pose, data.into()).await
+    }
+
+    /// The same for an avatar that has extras from the start, such as a layer or its own threshold.
+    pub async fn log_in_with(
+        config: Config,
+        avatar: ObjectId,
+        pose: Pose,
+        data: Data,
+    ) -> Result<Self, Error> {
         let client = Self::connect(Config { avatar: Some((avatar, pose.place)), ..config }).await?;
-        client.edit(avatar, Edit::Login(pose, data.into())).await?;
+        client.edit(avatar, Edit::Login(pose, data)).await?;
         Ok(client)
     }
 
@@ -65,6 +76,12 @@ impl Client {
         let place = self.world().land.subscription_place(area);
         let (id, place) = self.avatar.zip(place).ok_or(Refusal::BadArea)?;
         self.edit(id, Edit::resubscribe(area, place)).await
+    }
+
+    /// Connects as a viewer that nobody sees. It has an id as an avatar does, and moves like one.
+    pub async fn camera(config: Config, id: ObjectId, place: Place) -> Result<Self, Error> {
+        let data = Data::default().with_extras(Extras { layer: Layer::CAMERA, ..Extras::NONE });
+        Self::log_in_with(config, id, Pose { place, size_mm: 1, ..Pose::default() }, data).await
     }
 
     /// Deletes the avatar, if there is one, and disconnects.
@@ -159,6 +176,83 @@ impl Client {
         )
     }
 
+    /// Puts an object or an avatar on a layer.
+    pub fn set_layer(
+        &self,
+        id: ObjectId,
+        layer: Layer,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.update(id, ExtrasPatch { layer: Some(layer), ..ExtrasPatch::default() }.into())
+    }
+
+    /// Gives this viewer a coarser threshold than the world's, or with `None` the world's again.
+    pub fn set_threshold(
+        &self,
+        threshold: Option<Threshold>,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        let extras = ExtrasPatch { threshold: Some(threshold), ..ExtrasPatch::default() };
+        self.update(self.avatar.unwrap_or_default(), extras.into())
+    }
+
+    /// For a service: grants, revokes or withdraws a layer, for the viewer with this `avatar`.
+    pub fn set_access(
+        &self,
+        avatar: ObjectId,
+        access: Access,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.update(avatar, ExtrasPatch { access: Some(access), ..ExtrasPatch::default() }.into())
+    }
+
+    /// For a service: gives control to a `holder`, offers it, or takes it back. It resolves to the
+    /// new term.
+    pub fn set_control(
+        &self,
+        id: ObjectId,
+        holder: Option<ObjectId>,
+        is_claimable: bool,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.update_control(id, ControlChange::Set { holder, is_claimable }, Patch::default())
+    }
+
+    /// Takes control of a free object in the set. It resolves to the term that this begins.
+    pub fn claim(&self, id: ObjectId) -> impl Future<Output = Result<Version, Error>> + use<> {
+        let term = self.with_set(|set| set.get(id).map(|it| it.data.extras().control.term));
+        self.update_control(
+            id,
+            ControlChange::Claim(self.tenure(term.unwrap_or_default())),
+            Patch::default(),
+        )
+    }
+
+    /// Sets some fields of an object, if this player still has the control that began with `term`.
+    pub fn update_in_term(
+        &self,
+        id: ObjectId,
+        term: Version,
+        patch: Patch,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.update_control(id, ControlChange::Use(self.tenure(term)), patch)
+    }
+
+    /// Emits an event from an object, if this player still has the control that began with `term`.
+    pub fn emit_in_term(
+        &self,
+        id: ObjectId,
+        term: Version,
+        emission: Emission,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.edit(id, Edit::Emit(Emission { tenure: Some(self.tenure(term)), ..emission }.into()))
+    }
+
+    /// Gives up the control that began with `term`.
+    pub fn release(
+        &self,
+        id: ObjectId,
+        term: Version,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.update_control(id, ControlChange::Release(self.tenure(term)), Patch::default())
+    }
+
     /// Deletes an object.
     pub fn delete(&self, id: ObjectId) -> impl Future<Output = Result<Version, Error>> + use<> {
         self.edit(id, Edit::Delete)
@@ -209,6 +303,20 @@ impl Client {
     /// Replaces the token for later connections. Call it at least 10 s before the old one expires.
     pub fn set_token(&self, token: String) {
         self.shared.lock().session.set_token(token);
+    }
+
+    fn tenure(&self, term: Version) -> Tenure {
+        Tenure { avatar: self.avatar.unwrap_or_default(), term }
+    }
+
+    fn update_control(
+        &self,
+        id: ObjectId,
+        control: ControlChange,
+        mut patch: Patch,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        patch.extras.get_or_insert_default().control = Some(control);
+        self.update(id, patch)
     }
 
     fn edit(

@@ -82,7 +82,9 @@ fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<
     let id = change.id;
     match &change.edit {
         Edit::Create(pose, data) | Edit::Login(pose, data) => {
-            truth.insert(id, Object { id, version, pose: *pose, data: data.clone() });
+            let mut data = data.clone();
+            data.edit_extras(|extras| extras.is_avatar = matches!(change.edit, Edit::Login(..)));
+            truth.insert(id, Object { id, version, pose: *pose, data });
         }
         Edit::Update(patch) => {
             let object = truth.get_mut(&id)?;

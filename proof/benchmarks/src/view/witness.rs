@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use meridian_protocol::frame::{Event, Set};
-use meridian_world::{ObjectId, Threshold};
+use meridian_world::{Object, ObjectId, Threshold, Viewpoint};
 
 use super::{Truth, server::Tally};
 
@@ -32,7 +32,11 @@ impl Witness {
         for frame in frames {
             self.set.apply(frame, |event| {
                 if let Event::Enter(object) | Event::Update(object) = event {
-                    is_true &= truth.get(&object.id) == Some(object);
+                    let shown = truth.get(&object.id).cloned().map(|mut it| {
+                        it.data.edit_extras(|extras| extras.redact_for(avatar));
+                        it
+                    });
+                    is_true &= shown.as_ref() == Some(object);
                 }
             })?;
         }
@@ -41,9 +45,11 @@ impl Witness {
         if !self.frames.is_multiple_of(FRAMES_PER_CHECK) {
             return Ok(());
         }
-        let (from, mut visible) = (truth[&avatar].pose.place, 0);
-        for object in truth.values().filter(|object| self.threshold.is_visible(&object.pose, from))
-        {
+        let from = Viewpoint::of(&truth[&avatar], truth[&avatar].pose.place, self.threshold);
+        let is_visible =
+            |it: &&Object| it.id == avatar || from.sees(&it.pose, it.data.extras().layer);
+        let mut visible = 0;
+        for object in truth.values().filter(is_visible) {
             let behind = self.set.get(object.id).map(|held| object.version.0 - held.version.0);
             let is_fresh_enough = behind.is_some_and(|behind| behind == 0 || is_throttled);
             ensure!(is_fresh_enough, "viewer {avatar} lacks the newest of object {}", object.id);

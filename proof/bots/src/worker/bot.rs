@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_checker::{ChangeLog, Recorder, SightLog};
 use meridian_client::{CloseReason, Config, ConnectionId, Error, Event, Session, Status};
-use meridian_workloads::Latency;
+use meridian_workloads::{Latency, Terms};
 use meridian_world::{Change, Edit, HashMap, Moment, ObjectId, Outcome, Place, RegionId, Version};
 
 use super::{eyes::Eyes, lines::News};
@@ -24,6 +24,7 @@ pub struct Books {
     pub avatars_lost: u64,
     /// The newest version that any bot has heard of, for the ids that guarded rivals write to.
     pub newest: HashMap<ObjectId, Version>,
+    pub terms: Terms,
     /// How often each avatar has logged in.
     pub logins: HashMap<ObjectId, u32>,
     /// The regions that have yet to be read back: those not asked for, and by the bot that asked.
@@ -86,6 +87,7 @@ impl<E: Eyes> Bot<E> {
             Err(full @ Error::Full) => return self.note_broken(scheduled, &full, books),
             Err(_) => return,
         };
+        books.terms.note_change((self.number as usize, sequence), change);
         if let Some(log) = &mut books.changes {
             if let (1, Some(round_trip)) = (sequence, self.round_trip) {
                 log.round_trip(self.number, scheduled, round_trip);
@@ -171,6 +173,7 @@ impl<E: Eyes> Bot<E> {
         if let Some(log) = &mut books.changes {
             log.answer(self.number, sequence, now, outcome);
         }
+        books.terms.note_answer((self.number as usize, sequence), id, outcome);
         if let Ok(version) = outcome {
             books.tally.accepted += 1;
             if let Some(newest) = books.newest.get_mut(&id) {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, mem, ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
 use meridian_checker::Recorder;
-use meridian_workloads::{Kind, Schedule, Timed};
+use meridian_workloads::{Act, Kind, Right, Schedule, Timed};
 use meridian_world::{Change, HashMap, Moment, Version};
 use rand::seq::SliceRandom;
 
@@ -45,6 +45,8 @@ pub struct BotGroup<E> {
     bots: Vec<Bot<E>>,
     /// The bots that drive objects, by their first server and their lane.
     shared: HashMap<(usize, usize), usize>,
+    /// The service that grants and revokes these avatars' layers, if the script has it do so.
+    doorman: Option<usize>,
     network: Network,
     books: Books,
     /// The bot and the scheduled time of each change that has not yet been put on its socket.
@@ -65,13 +67,16 @@ impl<E: Eyes> BotGroup<E> {
             tracks.iter().filter(|it| matches!(it.kind, Kind::Rival { guarded: true, .. }));
         let newest = guarded.map(|track| (track.id, Version(0))).collect();
         let changes = recorder.as_ref().map(Recorder::changes);
-        Ok(Self {
+        let mut actions = tracks.iter().flat_map(|track| track.actions.iter());
+        let needs_doorman = actions.any(|it| matches!(it.act, Act::Right(Right::Access(_))));
+        let mut group = Self {
             clock,
             schedule: Schedule::new(&share.script, |_| true),
             start: None,
             players: vec![None; tracks.len()],
             bots: Vec::new(),
             shared: HashMap::default(),
+            doorman: None,
             network: Network::new(share.passes.trusted_pem.as_deref(), clock)?,
             books: Books { recorder, changes, newest, ..Books::default() },
             unsent: Vec::new(),
@@ -83,7 +88,14 @@ impl<E: Eyes> BotGroup<E> {
             tally_last_turn: Tally::default(),
             has_begun_scan: false,
             share,
-        })
+        };
+        if needs_doorman {
+            // It connects now, so that its first grant isn't late.
+            group.bots.push(Bot::new(0, group.random_urls(), None, &group.share, clock.now()));
+            group.doorman = Some(0);
+            group.attend(0, clock.now());
+        }
+        Ok(group)
     }
 
     /// Submits whatever is due, whether or not earlier changes have been answered.
@@ -121,8 +133,10 @@ impl<E: Eyes> BotGroup<E> {
         }
     }
 
-    fn submit(&mut self, track: usize, scheduled: Moment, mut change: Change) {
-        let bot = self.players[track].unwrap_or_else(|| self.cast(track, &change));
+    fn submit(&mut self, track: usize, scheduled: Moment, change: Change) {
+        let mut change = self.books.terms.name_in(change);
+        let doorman = self.doorman.filter(|_| change.edit.lone_access().is_some());
+        let bot = doorman.or(self.players[track]).unwrap_or_else(|| self.cast(track, &change));
         let kind = self.share.script.tracks[track].kind;
         if let Kind::Rival { guarded: true, .. } = kind {
             change.expected = self.books.newest.get(&change.id).copied();

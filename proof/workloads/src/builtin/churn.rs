@@ -6,6 +6,7 @@ use super::{
     chatter,
     city::{citizen, prop, standing},
     path::{Body, Gait, MAX_PHASE_MS, Path},
+    rooms,
     site::{Fence, Site},
 };
 use crate::{Kind, Step};
@@ -31,6 +32,7 @@ pub fn add(site: &mut Site) {
         }
     }
     chatter::add_mischief(site);
+    rooms::add_mischief(site);
 }
 
 /// An avatar with many short sessions. Each logs out, or is taken over while it is still moving.

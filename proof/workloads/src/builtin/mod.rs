@@ -7,12 +7,13 @@ mod churn;
 mod city;
 mod crowd;
 mod path;
+mod rooms;
 mod site;
 
 use std::{fmt, ops::Range};
 
 use clap::ValueEnum;
-use meridian_world::{Land, World};
+use meridian_world::{Land, Threshold, World};
 use serde::{Deserialize, Serialize};
 
 use self::{city::Pace, site::Site};
@@ -83,6 +84,9 @@ pub struct Recipe {
     /// How many avatars each chat once a second. In a concert or crowd they are fans.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub chatters: u32,
+    /// A coarser threshold for every avatar to ask for.
+    #[arg(long, value_name = "DECIMAL")]
+    pub own_threshold: Option<Threshold>,
 }
 
 /// What is wrong with a recipe.
@@ -93,7 +97,16 @@ pub struct RecipeError(&'static str);
 impl Recipe {
     /// The workload at full size, with seed 1.
     pub fn new(workload: Workload) -> Self {
-        Self { workload, side: None, scale: 1.0, seed: 1, seconds: None, fans: None, chatters: 0 }
+        Self {
+            workload,
+            side: None,
+            scale: 1.0,
+            seed: 1,
+            seconds: None,
+            fans: None,
+            chatters: 0,
+            own_threshold: None,
+        }
     }
 
     /// Makes the script.
@@ -152,5 +165,6 @@ impl Recipe {
             Workload::CrowdSeveral => crowd::add_several(site, fans),
         }
         chatter::add_chat(site, self.chatters);
+        self.own_threshold.into_iter().for_each(|it| rooms::add_threshold(site, it));
     }
 }

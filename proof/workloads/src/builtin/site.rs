@@ -93,7 +93,7 @@ impl Site {
     /// Gives the track at this position more to do.
     pub fn add_actions(&mut self, position: usize, more: Vec<Action>) {
         let mut actions = [&self.tracks[position].actions[..], &more].concat();
-        actions.sort_by_key(|action| action.t_ms);
+        actions.sort_by_key(Action::order);
         self.tracks[position].actions = actions.into();
     }
 

@@ -9,7 +9,7 @@ use std::{
 use meridian_world::ObjectId;
 
 use super::{ScriptError, number};
-use crate::{Act, Action, Step, Track};
+use crate::{Act, Action, Kind, Step, Track};
 
 const HEADER: &str = "id,t_ms,action,arguments";
 
@@ -30,7 +30,7 @@ pub(super) fn parse(file: &Path, text: &str, tracks: &mut [Track]) -> Result<(),
     for (text, line) in lines.zip(2..).filter(|(text, _)| !text.trim().is_empty()) {
         rows.push(row(text, tracks).map_err(|problem| ScriptError::invalid(file, line, problem))?);
     }
-    rows.sort_by_key(|(track, action)| (*track, action.t_ms));
+    rows.sort_by_key(|(track, action)| (*track, action.order()));
     for own in rows.chunk_by(|one, next| one.0 == next.0) {
         tracks[own[0].0].actions = own.iter().map(|(_, action)| *action).collect();
     }
@@ -51,7 +51,11 @@ fn row(text: &str, tracks: &[Track]) -> Result<(usize, Action), String> {
     let leave = keys.last().filter(|key| key.step == Step::Leave);
     let life = keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1);
     let t_ms = number("t_ms, within the id's life,", t_ms, life)?;
-    Ok((track, Action { t_ms, act: Act::parse(act)? }))
+    let act = Act::parse(act)?;
+    if let Act::Right(right) = act {
+        right.check(tracks[track].kind == Kind::Avatar, t_ms == keys[0].t_ms)?;
+    }
+    Ok((track, Action { t_ms, act }))
 }
 
 /// Leaves no file if there are no actions, so that such a script stays in the common format.
