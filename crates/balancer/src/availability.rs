@@ -1,17 +1,10 @@
 //! Whether this server is fit to take viewers.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use meridian_mesh::Health;
 use meridian_placement::{Map, Standing};
-use meridian_world::{Moment, ServerId};
-
-/// A server that has just come back attracts no viewers until it has stayed this long.
-const PROBATION: Duration = Duration::from_millis(1500);
-/// A server that was stalled or cut off for longer has lost its viewers, and has logs to catch up on.
-/// It rests for half as long as it was away, so that they don't come back to a busy machine.
-const ABSENCE: Duration = Duration::from_millis(1500);
-const LONGEST_REST: Duration = Duration::from_secs(3);
+use meridian_world::{Moment, ServerId, timing};
 
 pub(crate) struct Availability {
     me: ServerId,
@@ -58,9 +51,9 @@ impl Availability {
     pub fn note_step(&mut self, now: Moment) {
         if !self.is_cut_off
             && let Some(absence) = self.present_at.replace(now).map(|then| now - then)
-            && absence > ABSENCE
+            && absence > timing::ABSENCE
         {
-            self.rests_until = now + LONGEST_REST.min(absence / 2);
+            self.rests_until = now + timing::LONGEST_REST_AFTER_ABSENCE.min(absence / 2);
         }
         let is_available =
             !(self.is_cut_off || self.is_draining || self.is_slow) && now >= self.rests_until;
@@ -68,7 +61,7 @@ impl Availability {
         self.health = match self.available_since {
             None if self.is_slow => Health::Slow,
             None => Health::Unavailable,
-            Some(then) if now - then < PROBATION => Health::OnProbation,
+            Some(then) if now - then < timing::PROBATION => Health::OnProbation,
             Some(_) => Health::Healthy,
         };
     }
@@ -87,8 +80,10 @@ impl Availability {
 
     /// Whether this server is just back from an absence, which may have begun after `then`.
     pub fn is_back_since(&self, now: Moment, then: Moment) -> bool {
-        let has_just_woken = self.present_at.is_some_and(|present| now - present > ABSENCE);
-        now - then > ABSENCE && !self.is_cut_off && (has_just_woken || now < self.rests_until)
+        let has_just_woken = self.present_at.is_some_and(|present| now - present > timing::ABSENCE);
+        now - then > timing::ABSENCE
+            && !self.is_cut_off
+            && (has_just_woken || now < self.rests_until)
     }
 }
 

@@ -3,11 +3,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use meridian_mesh::{Health, Load, Presence, Work};
 use meridian_placement::Map;
-use meridian_world::{Moment, Place, RegionId, ServerId};
+use meridian_world::{Moment, Place, RegionId, ServerId, timing};
 
 use crate::{
     CrowdCounters, Margins,
@@ -17,8 +17,6 @@ use crate::{
     routes::Routes,
 };
 
-/// After the whole cluster was overloaded, its measures of work take this long to come down.
-const SETTLING: Duration = Duration::from_secs(3);
 /// The most other servers that a client is told of.
 const MAX_FALLBACKS: usize = 8;
 
@@ -109,7 +107,7 @@ impl Balancer {
         let Presence { load, refuses_logins, .. } = self.own;
         let loads = self.peers.values().map(|said| said.load).chain([load]);
         if Load::median(loads) >= Load::OVERLOADED {
-            self.settles_at = now + SETTLING;
+            self.settles_at = now + timing::SETTLING_AFTER_OVERLOAD;
         }
         let has_room = load < Load::BEHIND && now >= self.settles_at;
         self.crowds.review(now, (&healthy, has_room), chosen, &is_mirrored);

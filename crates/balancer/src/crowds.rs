@@ -11,18 +11,12 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use meridian_mesh::{Load, Presence, Work};
-use meridian_world::{Moment, RegionId, ServerId};
+use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::team::Team;
-
-/// A helper retires only after this long without being needed, and one at a time.
-const CALM: Duration = Duration::from_secs(3);
-/// A writer takes this long to show in its new server's load. Half of what a server has above the
-/// mean may go in that time, or one writer.
-const WRITER_MOVE: Duration = Duration::from_millis(700);
 
 /// The region's owner sends its whole feed to each member.
 const MAX_TEAM: usize = 16;
@@ -241,7 +235,7 @@ impl Crowds {
                 help.needed_at = now;
             }
             help.team_size = team.0.len();
-            now - help.needed_at < CALM
+            now - help.needed_at < timing::HELPER_CALM
         });
         self.counters.retired += (helped - self.helping.len()) as u64;
     }
@@ -310,7 +304,7 @@ impl Crowds {
         let lighter = may_go.then(|| self.lighter(&self.everyone, ceiling, lot))??;
         let allowance = self.load().saturating_sub(self.everyone.mean()) / 2;
         let share = work as f64 / allowance.max(work) as f64;
-        self.sheds_writers_from = now + WRITER_MOVE.mul_f64(share);
+        self.sheds_writers_from = now + timing::WRITER_MOVE.mul_f64(share);
         Some(lighter)
     }
 

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_protocol::CLIENT_SILENCE;
-use meridian_world::Moment;
+use meridian_world::{Moment, timing::CLIENT_SILENCE};
 
 const LONGEST_BENEFIT: Duration = Duration::from_secs(60);
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::Found;
-use meridian_world::{Moment, RegionId, ServerId, Stamp, World};
+use meridian_world::{Moment, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     Ask, Delivery, Interest, Orphan, Scene, ToPublisher,
@@ -11,11 +11,6 @@ use crate::{
     message::{Page, PageKind},
     stream::{Arrival, Stream},
 };
-
-/// A question that has had no answer is repeated this often.
-const ASK_AGAIN: Duration = Duration::from_millis(60);
-/// No failover takes so long. It is under the 5 s after which the rest of the world must be well.
-const STOPPED_AFTER: Duration = Duration::from_millis(4500);
 
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
@@ -97,7 +92,7 @@ impl<K: Copy> Mirror<K> {
             });
             feed.heard_at = stream.map(|stream| stream.heard_at).or(feed.heard_at);
             let silence = now - *feed.heard_at.get_or_insert(now);
-            feed.is_stopped = stream.is_none() && silence > STOPPED_AFTER;
+            feed.is_stopped = stream.is_none() && silence > timing::FEED_STOPPED_AFTER;
         }
     }
 
@@ -254,7 +249,7 @@ impl<K: Copy> Mirror<K> {
         for (region, ask) in questions {
             let Some(owner) = self.claimant(region).or(self.owner(region)) else { continue };
             let asked_at = &mut self.feeds[region.index()].asked_at;
-            if asked_at.is_none_or(|then| now - then >= ASK_AGAIN) {
+            if asked_at.is_none_or(|then| now - then >= timing::FEED_ASK_AGAIN) {
                 *asked_at = Some(now);
                 by_owner.entry(owner).or_default().push((region, ask));
             }

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use meridian_world::Moment;
+use meridian_world::{Moment, timing};
 
 use crate::{Delivery, ToPublisher};
-
-const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Stream {
@@ -69,7 +67,7 @@ impl Stream {
     /// The request for what is missing, if that is due now.
     pub fn take_rewind(&mut self, now: Moment) -> Option<ToPublisher> {
         let (rewinds, due) = self.missing.as_mut().filter(|(_, due)| now >= *due)?;
-        *due = now + RETRY;
+        *due = now + timing::FEED_RETRY;
         self.position.map(|(stream, number)| ToPublisher::Rewind {
             stream,
             number,
@@ -85,7 +83,8 @@ impl Stream {
     /// so a slow snapshot is never started over.
     pub fn take_request(&mut self, now: Moment, revision: u64, silence: Duration) -> bool {
         let is_wanting = self.revision != Some(revision) || now - self.heard_at > silence;
-        let is_due = self.requested_at.is_none_or(|then| is_wanting && now - then >= RETRY);
+        let is_due =
+            self.requested_at.is_none_or(|then| is_wanting && now - then >= timing::FEED_RETRY);
         if is_due {
             self.requested_at = Some(now);
         }

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Answer, Batch, Command, Lead, Operation, Request, WriterId};
 use meridian_world::{
-    Edit, HashSet, Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, Version,
+    Edit, HashSet, Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, Version, limits,
+    timing,
 };
 
 use crate::{
@@ -15,25 +16,15 @@ use crate::{
 
 /// So many tracks are fetched at a time.
 const LOOKAHEAD: usize = 32;
-const MAX_BATCH_REQUESTS: usize = 8192;
 /// The most operations of one track in one batch.
 const MAX_RUN: usize = 256;
 /// Each pursuit is a command of its own. Further tracks that have missed are sent again in batches.
 const MAX_PURSUITS_A_STEP: usize = 256;
 const PURSUIT_HOPS: u8 = 16;
-/// A new owner is usually announced sooner. Doubling keeps retries from feeding an overload.
-const FIRST_PATIENCE: Duration = Duration::from_millis(400);
-const LAST_PATIENCE: Duration = Duration::from_secs(3);
 /// A region that takes longer over an answer than is promised for a change's whole way is slow,
 /// and counts as such for a while.
 const SLOW_ANSWER: Duration = Duration::from_millis(250);
 const SLOW_SPELL: Duration = Duration::from_secs(1);
-/// A batch is repeated this soon over a link that is known to be losing envelopes.
-const REPEAT_AFTER: Duration = Duration::from_millis(90);
-/// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
-const MAX_REPEATED_OPERATIONS: usize = 8192;
-/// A region with no owner for longer than any failover takes has lost its majority.
-const STOPPED_AFTER: Duration = Duration::from_secs(5);
 
 /// What the gateway needs from the rest of the front.
 pub trait Clients {
@@ -126,7 +117,7 @@ struct Route {
     ownerless_since: Option<Moment>,
 }
 
-const HEALTHY: Route = Route { patience: FIRST_PATIENCE, ownerless_since: None };
+const HEALTHY: Route = Route { patience: timing::FIRST_BATCH_PATIENCE, ownerless_since: None };
 
 impl Gateway {
     /// `seed` is random for each process.
@@ -262,7 +253,7 @@ impl Gateway {
         let overdue = self.recall(|flight| now >= flight.give_up_at);
         for region in overdue {
             let patience = &mut self.routes[region.index()].patience;
-            *patience = LAST_PATIENCE.min(2 * *patience);
+            *patience = timing::LAST_BATCH_PATIENCE.min(2 * *patience);
             self.slow_until[region.index()] = now + SLOW_SPELL;
         }
         self.give_leads(clients);
@@ -312,9 +303,9 @@ impl Gateway {
         is_pursuit: bool,
         tracks: &mut Vec<TrackKey>,
     ) -> Order {
-        let room = tracks.len().min(MAX_BATCH_REQUESTS);
+        let room = tracks.len().min(limits::MAX_BATCH_REQUESTS);
         let (mut requests, mut runs) = (Vec::with_capacity(room), Vec::with_capacity(room));
-        while let Some(key) = tracks.pop_if(|_| requests.len() < MAX_BATCH_REQUESTS) {
+        while let Some(key) = tracks.pop_if(|_| requests.len() < limits::MAX_BATCH_REQUESTS) {
             if runs.len().is_multiple_of(LOOKAHEAD) {
                 self.writers.prefetch(tracks.iter().rev().take(LOOKAHEAD).copied());
             }
@@ -351,7 +342,9 @@ impl Gateway {
 
     /// Keeps tracks whose region has no owner. Once it has stopped, refuses all that can be.
     fn hold(&mut self, now: Moment, region: RegionId, keys: Vec<TrackKey>, out: &mut impl Clients) {
-        if now - *self.routes[region.index()].ownerless_since.get_or_insert(now) < STOPPED_AFTER {
+        if now - *self.routes[region.index()].ownerless_since.get_or_insert(now)
+            < timing::REGION_STOPPED_AFTER
+        {
             return self.ready.entry(region).or_default().extend(keys);
         }
         let may_have_happened =
@@ -403,7 +396,8 @@ impl Gateway {
             return;
         };
         // A region that is slow but working must not be sent everything twice.
-        let patience = (3 * (now - flight.sent_at)).clamp(FIRST_PATIENCE, LAST_PATIENCE);
+        let patience = (3 * (now - flight.sent_at))
+            .clamp(timing::FIRST_BATCH_PATIENCE, timing::LAST_BATCH_PATIENCE);
         self.routes[flight.region.index()] = Route { patience, ..HEALTHY };
         if now - flight.launched_at > SLOW_ANSWER {
             self.slow_until[flight.region.index()] = now + SLOW_SPELL;
@@ -515,12 +509,13 @@ impl Gateway {
     /// The flights go on, and the first answer counts. If they were given up instead, then over a
     /// link that is slow as well as lossy no answer would ever come in time.
     pub fn handle_loss(&mut self, (now, clock): (Moment, Stamp), server: ServerId) -> Vec<Order> {
-        if self.waiting > MAX_REPEATED_OPERATIONS {
+        if self.waiting > limits::MAX_REPEATED_OPERATIONS {
             return Vec::new();
         }
         let mut copies = Vec::new();
         for (&number, flight) in &mut self.flights {
-            if (flight.owner == server || flight.is_pursuit) && now - flight.sent_at >= REPEAT_AFTER
+            if (flight.owner == server || flight.is_pursuit)
+                && now - flight.sent_at >= timing::REPEAT_AFTER_LOSS
             {
                 let requests = flight.copy_requests(&mut self.writers, clock);
                 flight.sent_at = now;

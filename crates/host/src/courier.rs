@@ -3,10 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Region, Shipment};
-use meridian_world::{Moment, RegionId};
+use meridian_world::{Moment, RegionId, timing};
 
-const FIRST_PATIENCE: Duration = Duration::from_millis(150);
-const LAST_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_UNCONFIRMED_HANDOFFS: u64 = 16_384;
 /// A census goes round a thousand regions in about 3 s. Its owner's handoffs wait their turn too.
 const CENSUS_TARGETS_A_TURN: usize = 8;
@@ -68,13 +66,15 @@ impl Courier {
             confirmed,
             sent: sent.max(confirmed),
             waiting_since: now,
-            patience: FIRST_PATIENCE,
+            patience: timing::FIRST_HANDOFF_PATIENCE,
         };
         let mut lane = match old {
             None => fresh(0),
             Some(lane) if lane.confirmed < confirmed => fresh(lane.sent),
             Some(lane) if now - lane.waiting_since < lane.patience => lane,
-            Some(lane) => Lane { patience: LAST_PATIENCE.min(2 * lane.patience), ..fresh(0) },
+            Some(lane) => {
+                Lane { patience: timing::LAST_HANDOFF_PATIENCE.min(2 * lane.patience), ..fresh(0) }
+            }
         };
         let has_room = lane.sent - confirmed < MAX_UNCONFIRMED_HANDOFFS;
         let shipment = has_room.then(|| region.ship(target, lane.sent)).flatten();
@@ -86,7 +86,7 @@ impl Courier {
     /// Handoffs for these targets may have been lost, so their retries stop backing off.
     pub fn hasten(&mut self, is_meant: impl Fn(RegionId) -> bool) {
         for (_, lane) in self.lanes.iter_mut().filter(|(target, _)| is_meant(**target)) {
-            lane.patience = FIRST_PATIENCE;
+            lane.patience = timing::FIRST_HANDOFF_PATIENCE;
         }
     }
 

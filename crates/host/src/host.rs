@@ -14,27 +14,14 @@ use meridian_mesh::{Health, Mesh, Outlier, Presence};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{ForceError, KeptCopy, Replicas, Saved, Stored, Write};
-use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, Workers};
+use meridian_world::{
+    HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, Workers, limits, timing,
+};
 
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, follower::Unapplied,
     lateness::Lateness, ownership::Ownership, succession::Successions,
 };
-
-/// How often timeouts are looked at.
-const TICK: Duration = Duration::from_millis(20);
-/// All fronts begin their steps together, and have sent their changes by this long after. A slot
-/// closes then, which leaves time to commit and publish its entry before the next step.
-const SLOT_PHASE: Duration = Duration::from_millis(4);
-/// When a region changes owner its writers are already waiting, so for this long nothing is batched.
-const HURRY: Duration = Duration::from_millis(150);
-/// A backlog of entries is applied this much at a time, so that heartbeats go on and load sets off
-/// no election.
-const MAX_APPLIED_BYTES: usize = 512 << 10;
-const HURRIED_SLOT: Duration = Duration::from_millis(2);
-
-/// A front that has announced nothing for this long is stuck, and must be sent no clients.
-const FRONT_SILENCE: Duration = Duration::from_millis(1500);
 
 type TakeSnapshot = dyn Fn(&Region) -> Vec<u8> + Send;
 
@@ -122,10 +109,6 @@ pub struct HostCounters {
 }
 
 impl Host {
-    /// How long a packet may wait for a host to look at it. A change makes four such hops between
-    /// its slot and a mirror, and they must fit inside a step together with an fsync.
-    pub const HOP: Duration = Duration::from_millis(2);
-
     /// Starts from what the disk holds.
     pub fn new(settings: &Config, map: Arc<Map>, stored: Stored, now: Moment) -> Self {
         let mut host = Self {
@@ -133,7 +116,7 @@ impl Host {
             map: map.clone(),
             now,
             timeouts: TimeoutClock::new(now),
-            lateness: Lateness::new(now, TICK),
+            lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
             clock: Stamp(0),
             mesh: Mesh::new(settings.me, settings.incarnation),
@@ -242,7 +225,7 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
-        if self.applied_bytes >= MAX_APPLIED_BYTES {
+        if self.applied_bytes >= limits::APPLIED_BYTES_PER_TURN {
             return self.timeouts.real_now();
         }
         let next_slot = self.has_waiting.then_some(self.next_slot);
@@ -255,16 +238,16 @@ impl Host {
         self.clock = self.clock.max(wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
-            self.next_tick = now.next_beat(TICK, SLOT_PHASE + self.settings.slot);
+            self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + self.settings.slot);
             self.tick();
         }
         self.next_write.take_if(|due| now >= *due);
         if now >= self.next_slot {
-            let slot = if self.is_hurried() { HURRIED_SLOT } else { self.settings.slot };
-            self.next_slot = now.next_beat(slot, SLOT_PHASE);
+            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.settings.slot };
+            self.next_slot = now.next_beat(slot, timing::SLOT_PHASE);
             if self.has_waiting && !self.is_hurried() {
                 // Other servers close their slots now too, and their entries can share the fsync.
-                self.next_write.get_or_insert(now.next_beat(Self::HOP, Duration::ZERO));
+                self.next_write.get_or_insert(now.next_beat(timing::HOP, Duration::ZERO));
             }
             self.close_slot();
         }
@@ -338,7 +321,7 @@ impl Host {
 
     fn hurry(&mut self) {
         let now = self.timeouts.real_now();
-        (self.hurried_until, self.next_slot, self.next_write) = (now + HURRY, now, None);
+        (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
     }
 
     fn tick(&mut self) {
@@ -358,13 +341,13 @@ impl Host {
         }
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
         if self.now >= self.next_beat {
-            self.next_beat = self.now + (self.mesh.beat_interval() - TICK / 2);
+            self.next_beat = self.now + (self.mesh.beat_interval() - timing::STEP / 2);
             self.beat();
         }
     }
 
     fn beat(&mut self) {
-        if self.now - self.announced_at > FRONT_SILENCE {
+        if self.now - self.announced_at > timing::FRONT_SILENCE {
             self.presence = Presence::default();
         }
         let load = self.lateness.load(self.timeouts.real_now());
@@ -414,7 +397,7 @@ impl Host {
 
     /// Acts on all that replication and the publisher have ready.
     fn catch_up(&mut self) {
-        while self.applied_bytes < MAX_APPLIED_BYTES
+        while self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
             && let Some(event) = self.replicas.poll_event()
         {
             self.handle_replication(event);

@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use meridian_mesh::{Load, LoadMeter};
-use meridian_world::Moment;
+use meridian_world::{Moment, timing};
 
-/// A front that keeps up says how it stands this often.
-const FRONT_SPEAKS_EVERY: Duration = Duration::from_millis(100);
 /// A thread that is behind would use a whole core if it could. So a process that is behind, and
 /// uses less than this, is being kept waiting.
 const STARVED_BELOW_CORES: f32 = 0.5;
@@ -67,7 +65,7 @@ impl Lateness {
     pub fn note_cpu_time(&mut self, now: Moment, used: Duration) {
         if let Some((before, then)) = self.cpu_time.replace((used, now)) {
             // Each moment's use fades as a meter's does.
-            let kept = (-(now - then).div_duration_f32(LoadMeter::MEMORY)).exp();
+            let kept = (-(now - then).div_duration_f32(timing::LOAD_MEMORY)).exp();
             let cores = used
                 .saturating_sub(before)
                 .div_duration_f32((now - then).max(Duration::from_micros(1)));
@@ -84,7 +82,7 @@ impl Lateness {
     pub fn load(&self, now: Moment) -> Load {
         // The front can't tell anyone of a slow step until that has ended.
         let (said, then) = self.front;
-        let so_far = Load::of((now - then).saturating_sub(FRONT_SPEAKS_EVERY), self.tick);
+        let so_far = Load::of((now - then).saturating_sub(timing::TICK), self.tick);
         self.own_load().max(said).max(so_far)
     }
 

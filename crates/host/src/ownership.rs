@@ -7,12 +7,10 @@ use meridian_region::{
     Admission, Affected, Answer, COLLECTION_INTERVAL, Command, Effects, Region, SWEEPS_PER_GRACE,
     Transition,
 };
-use meridian_world::{Bounds, Emitted, Moment, ObjectId, RegionId, ServerId, World};
+use meridian_world::{Bounds, Emitted, Moment, ObjectId, RegionId, ServerId, World, limits};
 
 use crate::{HostCounters, courier::Courier};
 
-/// Commands beyond this are dropped, and their senders try again later.
-const MAX_WAITING_BYTES: usize = 32 << 20;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// While commits take so long, touches may not be getting through, and no silence is counted.
 const BACKED_UP: Duration = Duration::from_millis(250);
@@ -78,7 +76,7 @@ impl Ownership {
     /// Adds an encoded command to the next entry, if there is room.
     pub fn enqueue(&mut self, command: &[u8]) -> bool {
         let slot = self.slot.get_or_insert_default();
-        let has_room = slot.len() < MAX_WAITING_BYTES;
+        let has_room = slot.len() < limits::MAX_WAITING_COMMAND_BYTES;
         if has_room {
             slot.extend_from_slice(command);
         }

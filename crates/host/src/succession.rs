@@ -1,13 +1,9 @@
 //! Between two owners of a region, commands are kept and passed on, so that none waits for a retry.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem};
 
 use bytes::Bytes;
-use meridian_world::{Moment, RegionId, ServerId};
-
-/// Longer than a planned change of owner takes. After that, commands are left to their senders.
-const LONGEST_WAIT: Duration = Duration::from_millis(250);
-const MAX_KEPT_BYTES: usize = 4 << 20;
+use meridian_world::{Moment, RegionId, ServerId, limits, timing};
 
 /// The regions that are between two owners, as far as this server is concerned.
 #[derive(Default)]
@@ -35,11 +31,11 @@ impl Successions {
         commands: &[u8],
         is_inherited: bool,
     ) -> bool {
-        let until = now + LONGEST_WAIT;
+        let until = now + timing::WAIT_FOR_SUCCESSOR;
         let empty = || Kept { commands: Vec::new(), inherited: Vec::new(), until };
         let kept = self.kept.entry(region).or_insert_with(empty);
         let bytes = if is_inherited { &mut kept.inherited } else { &mut kept.commands };
-        let has_room = bytes.len() + commands.len() <= MAX_KEPT_BYTES;
+        let has_room = bytes.len() + commands.len() <= limits::MAX_KEPT_COMMAND_BYTES;
         if has_room {
             bytes.extend_from_slice(commands);
         }
@@ -71,7 +67,7 @@ impl Successions {
 
     /// This server no longer owns the region, but mirrors aren't told yet.
     pub fn resign(&mut self, now: Moment, region: RegionId) {
-        self.resignations.insert(region, now + LONGEST_WAIT);
+        self.resignations.insert(region, now + timing::WAIT_FOR_SUCCESSOR);
     }
 
     /// Whether mirrors had yet to be told of a resignation. The caller must tell them now.

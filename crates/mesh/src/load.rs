@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_world::timing;
 use serde::{Deserialize, Serialize};
 
 /// The time that a round of work takes, in percent of a step. A machine's load is that of its
@@ -46,9 +47,6 @@ pub struct LoadMeter {
 }
 
 impl LoadMeter {
-    /// A meter takes about this long to follow a change.
-    pub const MEMORY: Duration = Duration::from_millis(500);
-
     /// For rounds that should each fit in a `step`.
     pub fn new(step: Duration) -> Self {
         Self { step, last_round: Duration::ZERO, percent: 0.0 }
@@ -58,7 +56,7 @@ impl LoadMeter {
     pub fn record(&mut self, stride: Duration, took: Duration) {
         // One slow round is a pause, not load. It takes two in a row.
         let took = took.min(std::mem::replace(&mut self.last_round, took));
-        let weight = stride.min(took.max(self.step)).div_duration_f32(Self::MEMORY).min(0.5);
+        let weight = stride.min(took.max(self.step)).div_duration_f32(timing::LOAD_MEMORY).min(0.5);
         self.percent += weight * (f32::from(Load::of(took, self.step).0) - self.percent);
     }
 

@@ -10,22 +10,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_world::{ServerId, Stamp};
+use meridian_world::{ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Arrival, DuplicateFilter, Load, Presence};
-
-/// A link this quiet is bypassed, well before Raft would call an election over it.
-const LINK_SILENCE: Duration = Duration::from_millis(300);
-/// A server this quiet on every path is gone.
-const PEER_SILENCE: Duration = Duration::from_millis(700);
 
 /// A lost envelope is reported for this many heartbeats, since the report may be lost too.
 const LOSS_BEATS: u32 = 3;
 
 /// The time between heartbeats. It grows with the cluster, so that their cost to a server doesn't.
 pub fn beat_interval(servers: usize) -> Duration {
-    Duration::from_micros(1500 * servers as u64).max(Duration::from_millis(100))
+    Duration::from_micros(1500 * servers as u64).max(timing::HEARTBEAT)
 }
 
 /// A message that the mesh can carry.
@@ -221,7 +216,7 @@ impl<M: Payload> Mesh<M> {
         let beats =
             |silence: Duration| silence.div_duration_f32(self.beat_interval()).ceil() as u32;
         let (link_credit, credit) =
-            (beats(LINK_SILENCE).max(2) + 1, beats(PEER_SILENCE).max(3) + 1);
+            (beats(timing::LINK_SILENCE).max(2) + 1, beats(timing::PEER_SILENCE).max(3) + 1);
         self.peers.get_mut(&neighbour)?.link_credit = link_credit;
         let (from, mut envelope) = match packet {
             Packet::Direct(envelope) => (neighbour, envelope),

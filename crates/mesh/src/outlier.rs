@@ -5,17 +5,13 @@
 
 use std::time::Duration;
 
-use meridian_world::Moment;
+use meridian_world::{Moment, timing};
 
 use crate::Load;
 
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
-/// A slow machine may look well once it has no work. So it rests this long after it was last
-/// behind, and twice as long each time that it is slow again soon after its return.
-const FIRST_REST: Duration = Duration::from_secs(30);
-const LONGEST_REST: Duration = Duration::from_secs(960);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -37,7 +33,11 @@ pub struct Outlier {
 
 impl Default for Outlier {
     fn default() -> Self {
-        Self { state: State::Working { strikes: 0 }, rest: FIRST_REST, returned_at: None }
+        Self {
+            state: State::Working { strikes: 0 },
+            rest: timing::FIRST_REST_WHEN_SLOW,
+            returned_at: None,
+        }
     }
 }
 
@@ -75,7 +75,11 @@ impl Outlier {
             }
             State::Working { .. } => {
                 let is_relapse = self.returned_at.is_some_and(|then| now - then < self.rest);
-                self.rest = if is_relapse { LONGEST_REST.min(2 * self.rest) } else { FIRST_REST };
+                self.rest = if is_relapse {
+                    timing::LONGEST_REST_WHEN_SLOW.min(2 * self.rest)
+                } else {
+                    timing::FIRST_REST_WHEN_SLOW
+                };
                 State::Resting { until: now + self.rest }
             }
         };

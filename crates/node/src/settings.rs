@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_access::{Caps, TokenKey};
-use meridian_world::ServerId;
+use meridian_world::{ServerId, timing};
 
 /// One server's settings.
 #[derive(Clone)]
@@ -52,7 +52,7 @@ impl Settings {
             secret,
             token_keys: Vec::new(),
             caps: Caps::default(),
-            slot: Duration::from_millis(10),
+            slot: timing::SLOT,
             comfortable_load_bytes: 24 << 20,
             replication: meridian_replication::Config::new(me, incarnation),
             view: meridian_view::Config::default(),

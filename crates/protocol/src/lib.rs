@@ -14,8 +14,6 @@ pub use message::{Malformed, join_notice, split_message};
 
 /// The version of the protocol that this crate speaks.
 pub const PROTOCOL: u32 = 2;
-/// A client tries other servers after this long without a word, unless it has been told otherwise.
-pub const CLIENT_SILENCE: std::time::Duration = std::time::Duration::from_millis(1500);
 
 /// The Protobuf messages, generated from `proto/meridian.proto`.
 #[allow(missing_docs, clippy::all, reason = "generated")]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_world::ServerId;
+use meridian_world::{ServerId, timing};
 
 /// How one server runs its replicas.
 #[derive(Clone, Debug)]
@@ -42,8 +42,8 @@ impl Config {
         Self {
             me,
             seed,
-            heartbeat: Duration::from_millis(100),
-            election_timeout: Duration::from_millis(600),
+            heartbeat: timing::HEARTBEAT,
+            election_timeout: timing::ELECTION_TIMEOUT,
             min_log_bytes: 32 << 10,
             max_uncommitted_bytes: 32 << 20,
             max_unsaved_bytes: 256 << 20,

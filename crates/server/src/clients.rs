@@ -13,7 +13,7 @@ use meridian_protocol::{
     wire::{Close, Notice, close::Reason},
 };
 use meridian_socket::{Ended, Inbox, ServerTls, Socket};
-use meridian_world::Moment;
+use meridian_world::{Moment, limits};
 use mio::{Events, Poll, Registry, Token, net::TcpStream};
 use rustix::process::{Resource, getrlimit};
 use slab::Slab;
@@ -29,8 +29,6 @@ const LISTENER: Token = Token(usize::MAX);
 const MAX_HELLO_BYTES: usize = 16 << 10;
 /// Room for a Watch that lists 250,000 objects.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
-/// Kept small, so that a slow reader soon shows as a backlog and is sent newer states instead.
-const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// A client whose machine has acknowledged nothing for this long is gone, and its avatar's grace
 /// must begin. TCP alone would keep trying for a quarter of an hour.
 const VANISHED_AFTER: Duration = Duration::from_secs(20);
@@ -54,14 +52,14 @@ pub struct Client {
 impl Outlet for Client {
     fn send(&mut self, message: [&[u8]; 2]) {
         let length = message[0].len() + message[1].len();
-        if length <= SEND_BUFFER_BYTES {
+        if length <= limits::SEND_BUFFER_BYTES {
             return self.socket.send_parts(message);
         }
         // A crowd's first frame would otherwise trickle out over many steps, a buffer at a time.
         // If the kernel won't make room, that is all that happens.
         _ = self.socket.set_send_buffer(length.min(MAX_MESSAGE_BYTES));
         self.socket.send_parts(message);
-        _ = self.socket.set_send_buffer(SEND_BUFFER_BYTES);
+        _ = self.socket.set_send_buffer(limits::SEND_BUFFER_BYTES);
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -214,7 +212,7 @@ impl Clients {
         give_up_after(&tcp, VANISHED_AFTER)?;
         let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
         socket.set_limit_after_next(MAX_MESSAGE_BYTES);
-        socket.set_send_buffer(SEND_BUFFER_BYTES)?;
+        socket.set_send_buffer(limits::SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
         self.doorway.insert((now, self.slots.insert(Slot::Doorway { since: now })), socket);
         Ok(())

@@ -25,7 +25,7 @@ use std::{
 use bytes::Bytes;
 use meridian_placement::Map;
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
-use meridian_world::{HashMap, Moment, ServerId};
+use meridian_world::{HashMap, Moment, ServerId, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
 
@@ -40,8 +40,6 @@ use crate::listener::Listener;
 /// Links take the tokens from here up, so that a front can wait for them together with its clients.
 const FIRST_TOKEN: usize = usize::MAX / 2;
 const LISTENER: Token = Token(usize::MAX);
-/// Packets for a peer that is this far behind are dropped.
-const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// So are those that have waited this long for a link.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(25);
@@ -199,7 +197,9 @@ impl Peers {
     pub fn send(&mut self, now: Moment, to: ServerId, packet: &[u8]) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let backlog = peer.links.last().map_or(0, |&key| self.links[key].stream.backlog_bytes());
-        if backlog + peer.batch.len() > MAX_BACKLOG_BYTES || packet.len() > MAX_PACKET_BYTES {
+        if backlog + peer.batch.len() > limits::MAX_PEER_BACKLOG_BYTES
+            || packet.len() > MAX_PACKET_BYTES
+        {
             return;
         }
         if peer.batch.is_empty() {

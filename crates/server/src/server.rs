@@ -13,7 +13,7 @@ use meridian_node::{Front, Host, Settings};
 use meridian_placement::Map;
 use meridian_replication::{Disk, OnDamage};
 use meridian_socket::ServerTls;
-use meridian_world::ServerId;
+use meridian_world::{ServerId, limits};
 use mio::{Poll, Waker};
 
 use crate::{
@@ -25,8 +25,6 @@ use crate::{
     threads::{DiskThread, FrontThread, HostThread, Rounds, Shared, WAKER},
 };
 
-/// Batches that may wait between the host and the front, each way.
-const QUEUED_BATCHES: usize = 4096;
 const QUEUED_CALLS: usize = 16;
 
 /// What one server is started with.
@@ -93,8 +91,8 @@ impl Server {
         let now = shared.clock.now();
         let (to_disk, writes) = sync_channel(1);
         let (saved, from_disk) = sync_channel(1);
-        let (to_front, from_host) = sync_channel(QUEUED_BATCHES);
-        let (to_host, from_front) = sync_channel(QUEUED_BATCHES);
+        let (to_front, from_host) = sync_channel(limits::QUEUED_BATCHES);
+        let (to_host, from_front) = sync_channel(limits::QUEUED_BATCHES);
 
         let disk = DiskThread { disk, writes, saved };
         let (host_calls, calls) = sync_channel(QUEUED_CALLS);

@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use meridian_node::{Front, Host, ToFront, ToHost};
 use meridian_placement::Map;
 use meridian_replication::{Disk, DiskError, Saved, Write};
-use meridian_world::{Moment, Timings};
+use meridian_world::{Moment, Timings, timing};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::{
@@ -182,7 +182,7 @@ impl HostThread {
             if !(has_work || self.host.is_hurried()) {
                 // Being woken costs a host more than a packet does, so it takes a few at a time.
                 let now = shared.clock.now();
-                let nap = now.next_beat(Host::HOP, Duration::ZERO) - now;
+                let nap = now.next_beat(timing::HOP, Duration::ZERO) - now;
                 thread::park_timeout(nap);
             }
         }

@@ -4,21 +4,17 @@ use std::time::Duration;
 
 use meridian_protocol::wire::close::Reason;
 use meridian_view::Observation;
-use meridian_world::{Change, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version};
+use meridian_world::{
+    Change, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version, timing,
+};
 
 use crate::farewell::Farewell;
 
 /// After a move has been refused, the client's moves count only once accepted, for this long. So
 /// a player can't have its view carried to and fro by teleports that it isn't allowed.
 const DISTRUST: Duration = Duration::from_secs(5);
-/// How often a region is asked where an avatar is that no view has found.
-const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
-/// A session is promised to hear of a newer login within 2 s.
-const MAX_TOUCH_INTERVAL: Duration = Duration::from_millis(1700);
 /// A touch this recent needn't be repeated when the client goes.
 const FRESH_TOUCH: Duration = Duration::from_millis(200);
-/// How long a session may go without its avatar before it has logged in.
-const LOGIN_TIME: Duration = Duration::from_secs(10);
 /// How long a session that has lost its avatar may wait for its last answers.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
@@ -78,7 +74,7 @@ impl Avatar {
             distrusted_until: now,
             touched_at: None,
             touched_version: Version(0),
-            login: Login::Awaited { until: now + LOGIN_TIME, is_absent: false },
+            login: Login::Awaited { until: now + timing::LOGIN_TIME, is_absent: false },
         }
     }
 
@@ -230,7 +226,11 @@ impl Avatar {
 
     /// Whether its region should be told that the client is there, and be asked where it is.
     pub fn is_touch_due(&self, now: Moment, grace: Duration, is_in_view: bool) -> bool {
-        let interval = if is_in_view { MAX_TOUCH_INTERVAL.min(grace / 4) } else { SEARCH_INTERVAL };
+        let interval = if is_in_view {
+            timing::MAX_TOUCH_INTERVAL.min(grace / 4)
+        } else {
+            timing::AVATAR_SEARCH
+        };
         self.touched_at.is_none_or(|then| now - then >= interval)
     }
 

@@ -9,17 +9,13 @@ use meridian_protocol::{
 };
 use meridian_relay::FrameHeader;
 use meridian_view::prefetch;
-use meridian_world::{Moment, ServerId};
+use meridian_world::{Moment, ServerId, timing};
 use prost::Message;
 
 use crate::{
     Context, Outlet, Signer, context::Shared, farewell::Farewell, greeter, line::Line,
     session::Session, view_link::Address,
 };
-
-/// A server that may have a fitter peer keeps its Greeting back this long. A client dials several
-/// servers at once, so it gets a fitter one if it can reach any, and this one if it can't.
-const RELUCTANCE: Duration = Duration::from_secs(1);
 
 /// One client's connection.
 pub struct Connection<O> {
@@ -113,7 +109,8 @@ impl<O: Outlet> Connection<O> {
     ) -> Result<(), Farewell> {
         match self.stage {
             Stage::Ungreeted { since }
-                if !cx.balancer.may_have_a_fitter_peer() || cx.now - since >= RELUCTANCE =>
+                if !cx.balancer.may_have_a_fitter_peer()
+                    || cx.now - since >= timing::GREETING_HELD_BACK =>
             {
                 greeter::greet(&mut self.line.notice, cx, shared);
                 self.line.speak(cx.now);

@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use meridian_protocol::{CLIENT_SILENCE, join_notice, wire::Notice};
+use meridian_protocol::{join_notice, wire::Notice};
 use meridian_view::prefetch;
-use meridian_world::Moment;
+use meridian_world::{Moment, limits, timing};
 
-/// A client this far behind gets no more frames until it has caught up, and then the newest state.
-const MAX_BACKLOG_BYTES: usize = 32 << 10;
 /// A client hears something at least this often, so that it can tell when it has lost its server.
 /// It is counted in steps, so that slow steps make no more messages.
 const KEEP_ALIVE_STEPS: u32 = 9;
-/// However slow the steps are, this is well under the silence that a client puts up with.
-const LONGEST_SILENCE: Duration = Duration::from_millis(500);
 
 /// One client's socket.
 pub trait Outlet: Send {
@@ -70,7 +66,7 @@ impl<O> Line<O> {
 
 impl<O: Outlet> Line<O> {
     pub fn is_backed_up(&self) -> bool {
-        self.outlet.backlog_bytes() > MAX_BACKLOG_BYTES
+        self.outlet.backlog_bytes() > limits::MAX_CLIENT_BACKLOG_BYTES
     }
 
     /// Sends the notice now, followed by `frame`, which may be empty.
@@ -100,7 +96,7 @@ impl<O: Outlet> Line<O> {
     pub fn ask_for_patience(&mut self, now: Moment, times: u32) {
         let before = std::mem::replace(&mut self.patience, times);
         if times != before {
-            self.notice.max_silence_ms = times * CLIENT_SILENCE.as_millis() as u32;
+            self.notice.max_silence_ms = times * timing::CLIENT_SILENCE.as_millis() as u32;
         }
         if times > before {
             self.speak(now);
@@ -115,7 +111,7 @@ impl<O: Outlet> Line<O> {
         self.backed_up_since = is_backed_up.then(|| self.backed_up_since.unwrap_or(now));
         let has_waited = self.silent_steps > steps_per_tick;
         let is_due = self.silent_steps > KEEP_ALIVE_STEPS
-            || now - self.spoke_at >= LONGEST_SILENCE
+            || now - self.spoke_at >= timing::SIGN_OF_LIFE
             || has_waited && self.notice != Notice::default();
         if is_due && !is_backed_up {
             self.send(now, &[], buffer);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_mesh::{Health, Work};
 use meridian_protocol::wire::Redirect;
-use meridian_world::{Moment, ServerId, Stamp};
+use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
 use crate::{Context, context::Shared, view_link::ViewLink};
@@ -20,8 +20,6 @@ const LAST_PATIENCE: Duration = Duration::from_secs(160);
 const TRANSFER_LIFE: Duration = Duration::from_secs(3);
 /// A client that ought to leave is reminded this often, each time of other servers.
 const REMINDER: Duration = Duration::from_secs(1);
-/// A client that has just arrived is not sent on for the sake of load.
-const SETTLING_IN: Duration = Duration::from_secs(1);
 /// The most servers in one Redirect.
 const MAX_URLS: usize = 3;
 
@@ -62,7 +60,7 @@ pub(crate) struct Redirects {
 
 impl Redirects {
     pub fn new(now: Moment) -> Self {
-        let stays_until = now + SETTLING_IN;
+        let stays_until = now + timing::SETTLING_IN;
         Self { following: None, patience: FIRST_PATIENCE, transfer: None, stays_until }
     }
 

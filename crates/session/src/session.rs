@@ -11,7 +11,9 @@ use meridian_protocol::{
 use meridian_region::{Answer, Found, Operation};
 use meridian_relay::{FrameHeader, FromView};
 use meridian_view::Observation;
-use meridian_world::{Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World};
+use meridian_world::{
+    Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World, timing,
+};
 use prost::Message;
 
 use crate::{
@@ -33,7 +35,6 @@ const MAX_PLAYER_REQUEST_BYTES: usize = 64 << 10;
 const MAX_HELD_BY_A_PLAYER: usize = 60_000;
 /// An id and a version for each of those, and room for the floor.
 const MAX_NUMBERS_IN_A_WATCH: usize = 2 * MAX_HELD_BY_A_PLAYER + 1024;
-const MAX_BACKED_UP: Duration = Duration::from_secs(15);
 const TIMESTAMP_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Session {
@@ -457,7 +458,7 @@ impl Session {
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
-        if line.backed_up_for(cx.now) > Some(MAX_BACKED_UP) {
+        if line.backed_up_for(cx.now) > Some(timing::MAX_BACKED_UP) {
             let problem = "the client reads too slowly; lower its budget, and connect again";
             return Err(Farewell::new(Reason::TooSlow, problem));
         }

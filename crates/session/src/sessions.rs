@@ -1,13 +1,13 @@
 //! All of one server's connections, and the rounds that it makes of them.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, mem};
 
 use meridian_access::Accounts;
 use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::Answer;
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{Moment, RegionId, ServerId, World};
+use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
@@ -16,21 +16,7 @@ use crate::{
 
 /// So many connections are fetched at a time.
 const LOOKAHEAD: usize = 16;
-/// Each costs two servers a handshake.
-const REDIRECTS_PER_STEP: usize = 10;
-/// How long a client has for its Hello: usually, and while so many others have yet to send theirs.
-const HELLO_TIME: Duration = Duration::from_secs(5);
-const HELLO_TIME_IN_A_FLOOD: Duration = Duration::from_secs(1);
 const FLOOD: usize = 2048;
-/// So many requests waiting for regions are an overload, and so many more are the limit.
-const BACKLOG_REQUESTS: usize = 1 << 17;
-const MAX_WAITING_REQUESTS: usize = 1 << 18;
-/// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
-/// waiting for the other. In pieces, they all work at the same time.
-const CHANGES_PER_STEP: usize = 16_384;
-const MAX_STEPS_OF_INTAKE: usize = 3;
-/// A writer with fewer than this waiting is never pushed back.
-const LIGHT_WRITER_REQUESTS: usize = 64;
 
 /// One server's clients.
 pub struct Sessions<O> {
@@ -64,7 +50,9 @@ impl<O: Outlet> Sessions<O> {
     pub fn handle_connect(&mut self, cx: &mut Context, outlet: O) -> ConnectionId {
         let id = self.table.insert(cx.now, outlet);
         self.strangers.insert(id);
-        self.act(cx, id, |connection, cx, shared| connection.await_hello(HELLO_TIME, cx, shared));
+        self.act(cx, id, |connection, cx, shared| {
+            connection.await_hello(timing::HELLO_TIME, cx, shared)
+        });
         id
     }
 
@@ -137,11 +125,15 @@ impl<O: Outlet> Sessions<O> {
     /// Attends to strangers and unplaced viewers, and reviews one in every `of` sessions: a
     /// different share for each `turn`. So many steps were `missed` before this one.
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
-        self.shared.spare_redirects = REDIRECTS_PER_STEP;
+        self.shared.spare_redirects = limits::REDIRECTS_PER_STEP;
         // Slow steps must not slow the writers too.
-        self.shared.spare_intake = CHANGES_PER_STEP * MAX_STEPS_OF_INTAKE.min(1 + missed);
-        let patience =
-            if self.strangers.len() >= FLOOD { HELLO_TIME_IN_A_FLOOD } else { HELLO_TIME };
+        self.shared.spare_intake =
+            limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
+        let patience = if self.strangers.len() >= FLOOD {
+            timing::HELLO_TIME_IN_A_FLOOD
+        } else {
+            timing::HELLO_TIME
+        };
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(patience, cx, shared));
         }
@@ -187,19 +179,19 @@ impl<O: Outlet> Sessions<O> {
         overload: OverloadLevel,
     ) -> bool {
         let room = if overload < OverloadLevel::PushingBack {
-            MAX_WAITING_REQUESTS
+            limits::MAX_WAITING_REQUESTS
         } else {
-            BACKLOG_REQUESTS
+            limits::BACKLOG_REQUESTS
         };
         let has_room = (gateway.waiting() < room && self.shared.spare_intake > 0)
-            || gateway.waiting_for(id) < LIGHT_WRITER_REQUESTS;
+            || gateway.waiting_for(id) < limits::LIGHT_WRITER_REQUESTS;
         let session = self.table.get(id).and_then(Connection::session);
         has_room && !session.is_some_and(|it| self.shared.accounts.is_ahead_of_rate(now, it.who()))
     }
 
     /// Whether so many requests are waiting for regions that the server counts as overloaded.
     pub fn has_backlog(gateway: &Gateway) -> bool {
-        gateway.waiting() > BACKLOG_REQUESTS
+        gateway.waiting() > limits::BACKLOG_REQUESTS
     }
 
     /// The next message for a view.

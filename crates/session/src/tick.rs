@@ -5,21 +5,13 @@
 use std::time::Duration;
 
 use meridian_view::Config;
-
-/// From a change being submitted until every viewer has it.
-const DEADLINE: Duration = Duration::from_millis(250);
-/// The deadline is promised up to a round trip of 120 ms, and grows with any longer one. This has
-/// room for jitter too.
-const FARTHEST_ROUND_TRIP: Duration = Duration::from_millis(130);
-/// What a change takes inside the cluster, apart from waiting for the viewer's turn: up to a step
-/// until it is read, two until it is committed and mirrored, and the writing of the frame.
-const INSIDE: Duration = Duration::from_millis(75);
+use meridian_world::timing;
 
 /// The steps from one frame to the next, for a viewer at this `round_trip`.
 pub(crate) fn steps_per_tick(config: &Config, round_trip: Duration) -> u32 {
     // The change may come from the farthest writer, wherever the viewer is.
-    let outside = FARTHEST_ROUND_TRIP / 2 + round_trip.min(FARTHEST_ROUND_TRIP) / 2;
-    let wait = DEADLINE - INSIDE - outside;
+    let outside = timing::FARTHEST_ROUND_TRIP / 2 + round_trip.min(timing::FARTHEST_ROUND_TRIP) / 2;
+    let wait = timing::DEADLINE - timing::TIME_INSIDE - outside;
     (1 + wait.div_duration_f32(config.step_length()) as u32).min(config.steps_per_tick)
 }
 

@@ -10,7 +10,7 @@ use meridian_protocol::{
 use meridian_region::{Operation, WriterId};
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ToView, ViewId};
 use meridian_view::{Config, HeldSet, Observation};
-use meridian_world::{Moment, ObjectId, Place, RegionId, ServerId, Stamp};
+use meridian_world::{Moment, ObjectId, Place, RegionId, ServerId, Stamp, timing};
 
 use crate::{
     Context,
@@ -23,14 +23,10 @@ use crate::{
     view_link::{Address, Gap, Live, ViewLink},
 };
 
-/// How long a viewer has to follow its Hello with a Watch, and to close a connection that has moved.
-const HANDSHAKE: Duration = Duration::from_secs(10);
 const MAX_HELD: usize = 250_000;
 /// A view may write this many frames beyond those that have come. That lasts for two polls at the
 /// fastest, and is all that a slow client can have waiting for it between servers.
 const CREDIT_FRAMES: u64 = 12;
-/// A server that has turned a view down is asked again after about a heartbeat.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
 
 /// The part of a session that only a viewer has.
 pub(crate) struct Viewing {
@@ -52,7 +48,7 @@ impl Viewing {
         round_trip: RoundTrip,
         features: Features,
     ) -> Self {
-        let link = ViewLink::Unwatched { until: now + HANDSHAKE };
+        let link = ViewLink::Unwatched { until: now + timing::WATCH_TIME };
         Self {
             connection,
             writer,
@@ -210,7 +206,7 @@ impl Viewing {
                     "no Watch followed the Hello; connect again",
                 ));
             }
-            ViewLink::Moved { since } if cx.now - since > HANDSHAKE => {
+            ViewLink::Moved { since } if cx.now - since > timing::WATCH_TIME => {
                 return Err(Farewell::new(
                     Reason::TooSlow,
                     "the session has moved; close this connection",
@@ -292,7 +288,7 @@ impl Viewing {
         if let ViewLink::Idle { not_before, .. } = &mut self.link
             && !(was_live || is_news || has_advice)
         {
-            *not_before = now + REFUSAL_PAUSE;
+            *not_before = now + timing::VIEW_REFUSAL_PAUSE;
         }
         Ok(())
     }

@@ -1,15 +1,11 @@
 //! The regions that this server mirrors, and since when.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use meridian_balancer::Margins;
 use meridian_feed::Interest;
 use meridian_view::Step;
-use meridian_world::{Land, Moment, Place, RegionId};
-
-/// A region stays mirrored this long after the last need of it. Other servers go on sending views
-/// for a heartbeat or two after it is given up.
-const LINGER: Duration = Duration::from_secs(2);
+use meridian_world::{Land, Moment, Place, RegionId, timing};
 
 pub(crate) struct Coverage {
     margins: Margins,
@@ -42,7 +38,10 @@ impl Coverage {
                 None => new.push(region),
             }
         }
-        let given_up = self.regions.extract_if(.., |_, it| now - it.needed_at >= LINGER).count();
+        let given_up = self
+            .regions
+            .extract_if(.., |_, it| now - it.needed_at >= timing::REGION_LINGER)
+            .count();
         let has_changed = given_up > 0 || !new.is_empty();
         if has_changed {
             let regions = self.regions.keys().chain(&new);

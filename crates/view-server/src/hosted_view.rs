@@ -1,13 +1,13 @@
 //! One view that runs here: its session, its credit, and when it ends.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use meridian_balancer::{Balancer, Verdict};
 use meridian_mesh::Work;
 use meridian_region::WriterId;
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
-use meridian_world::{Moment, Place, ServerId, Stamp, Version};
+use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
 
 use crate::{Conditions, mirror_state::MirrorState};
 
@@ -19,10 +19,6 @@ const FIRST_FRAME_BYTES: usize = 64 << 10;
 const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
 /// What a viewer is taken to cost until its frames say otherwise.
 const NEWCOMER_WORK: Work = 16 << 10;
-/// A view that has just arrived is not shed again.
-const SETTLING_IN: Duration = Duration::from_secs(1);
-/// A view whose session has said nothing for this long is forgotten. It has long had no credit.
-const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct HostedView {
     /// The session's server, and its name for this view.
@@ -171,7 +167,7 @@ impl HostedView {
     }
 
     pub fn is_abandoned(&self, now: Moment) -> bool {
-        now - self.polled.0 > ABANDONED_AFTER
+        now - self.polled.0 > timing::VIEW_ABANDONED_AFTER
     }
 
     /// What its next frame is likely to cost, in bytes.
@@ -239,7 +235,7 @@ impl HostedView {
         let may_go = !self.is_leaving() && (self.frames == 0 || *spare_moves > 0);
         let to = if let Verdict::Belongs(region) = verdict {
             balancer.count(Some(region), self.work);
-            let may_go = may_go && now - self.opened_at > SETTLING_IN;
+            let may_go = may_go && now - self.opened_at > timing::SETTLING_IN;
             may_go.then(|| balancer.shed_viewer(region, self.work, lot)).flatten()
         } else {
             state.coverage.keep(now, self.place);

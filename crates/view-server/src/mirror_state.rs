@@ -1,19 +1,14 @@
 //! The mirror, the index over it, and what keeps both fed.
 
-use std::time::Duration;
-
 use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Found;
 use meridian_view::{Config, DigestKey, Key, Reading, View};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     coverage::Coverage,
     lookups::{Lookup, Lookups},
 };
-
-/// A little less than it takes other servers to give this one up.
-const STALL: Duration = Duration::from_millis(600);
 
 /// All that this server's views share.
 pub(crate) struct MirrorState {
@@ -63,7 +58,7 @@ impl MirrorState {
 
     /// After a long stall the mirror is old, and publishers may have given up on it.
     pub fn note_step(&mut self, now: Moment, clock: Stamp, is_healthy: bool) {
-        if now - self.last_step.0 > STALL {
+        if now - self.last_step.0 > timing::MIRROR_STALL {
             self.outage_ended = self.least_floor(now);
             self.mirror.request_again();
         }
@@ -77,7 +72,11 @@ impl MirrorState {
     pub fn least_floor(&self, now: Moment) -> Stamp {
         let (away, clock) = (now - self.last_step.0, self.last_step.1);
         let about_now = Stamp(clock.0.saturating_add(away.as_micros() as u64));
-        if away > STALL { about_now.max(self.outage_ended) } else { self.outage_ended }
+        if away > timing::MIRROR_STALL {
+            about_now.max(self.outage_ended)
+        } else {
+            self.outage_ended
+        }
     }
 
     /// Returns whether that changed what is mirrored.

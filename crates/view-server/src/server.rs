@@ -9,7 +9,7 @@ use meridian_mesh::Health;
 use meridian_region::{Found, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, limits};
 
 use crate::{
     FrameSink, Threading,
@@ -20,8 +20,6 @@ use crate::{
     view_table::{Name, ViewTable, name_of},
 };
 
-/// The most views that set out in one step while they could stay.
-const MOVES_PER_STEP: usize = 10;
 /// So many views are fetched at a time.
 const LOOKAHEAD: usize = 16;
 
@@ -194,7 +192,7 @@ impl ViewServer {
         balancer: &mut Balancer,
         (turn, of): (usize, usize),
     ) {
-        let (mut spare_moves, mut abandoned) = (MOVES_PER_STEP, Vec::new());
+        let (mut spare_moves, mut abandoned) = (limits::VIEW_MOVES_PER_STEP, Vec::new());
         for view in self.views.share(turn, of) {
             let (server, _) = view.session();
             if view.is_abandoned(conditions.now)

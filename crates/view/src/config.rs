@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use meridian_world::timing;
+
 use crate::Step;
 
 /// How often viewers are served, and how much.
@@ -48,8 +50,8 @@ impl Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            step_ms: 20,
-            steps_per_tick: 5,
+            step_ms: timing::STEP.as_millis() as u32,
+            steps_per_tick: (timing::TICK.as_millis() / timing::STEP.as_millis()) as u32,
             budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S,
             bug: None,
         }

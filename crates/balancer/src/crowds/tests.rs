@@ -1,5 +1,7 @@
 //! Clusters of these rules alone, with no mirrors or sockets.
 
+use std::time::Duration;
+
 use super::*;
 
 const COMFORT: Work = 1000;

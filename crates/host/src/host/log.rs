@@ -5,9 +5,9 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
-use meridian_world::{Moment, ObjectId, RegionId, Version};
+use meridian_world::{Moment, ObjectId, RegionId, Version, timing};
 
-use super::{HURRIED_SLOT, Host, SLOT_PHASE};
+use super::Host;
 use crate::{
     ForFront, ForHost, Message,
     ownership::{Consequences, Ownership},
@@ -38,8 +38,9 @@ impl Host {
                     // Other servers' commands are on their way too. One that has only just missed
                     // its slot still gets it.
                     let slot = self.settings.slot;
-                    let late_until = now.next_beat(slot, SLOT_PHASE + Self::HOP);
-                    let closes = Moment(late_until.0.saturating_sub(Self::HOP.as_micros() as u64));
+                    let late_until = now.next_beat(slot, timing::SLOT_PHASE + timing::HOP);
+                    let closes =
+                        Moment(late_until.0.saturating_sub(timing::HOP.as_micros() as u64));
                     self.next_slot = self.next_slot.max(closes);
                 }
                 ownership.enqueue(command)
@@ -62,8 +63,9 @@ impl Host {
             return self.tell_owner(next, ForHost::Rush(next, command, (id, version)));
         }
         self.enqueue(region, &command, false);
-        self.next_slot =
-            self.next_slot.min(self.timeouts.real_now().next_beat(HURRIED_SLOT, Duration::ZERO));
+        self.next_slot = self
+            .next_slot
+            .min(self.timeouts.real_now().next_beat(timing::HURRIED_SLOT, Duration::ZERO));
     }
 
     pub(super) fn handle_replication(&mut self, event: Event) {

@@ -1,25 +1,16 @@
 //! One connection between two servers: packets with their lengths in front, under mutual TLS.
 
-use std::{
-    io::{self, IoSlice},
-    time::Duration,
-};
+use std::io::{self, IoSlice};
 
 use bytes::Bytes;
 use meridian_socket::{Buffer, Ended, Stream};
-use meridian_world::{Moment, ServerId};
+use meridian_world::{Moment, ServerId, timing};
 use mio::net::TcpStream;
 
 use crate::listener::give_up_after;
 
 /// Far above the snapshot of the fullest region.
 pub const MAX_PACKET_BYTES: usize = 1 << 30;
-
-/// How long bytes may go unacknowledged before the kernel gives the link up.
-///
-/// Left alone, TCP doubles its wait after each loss, and would sleep through the end of a long
-/// partition. A new connection finds the way open at once.
-const PATIENCE: Duration = Duration::from_millis(800);
 
 pub struct Link {
     pub stream: Stream,
@@ -47,7 +38,7 @@ impl Link {
         stage: Stage,
         greeting: &[u8],
     ) -> io::Result<Self> {
-        give_up_after(&tcp, PATIENCE)?;
+        give_up_after(&tcp, timing::LINK_PATIENCE)?;
         let mut stream = Stream::new(tcp, Some(tls))?;
         let mut first = Vec::new();
         append_packet(&mut first, greeting);

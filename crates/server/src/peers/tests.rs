@@ -170,7 +170,7 @@ fn a_peer_that_stops_reading_costs_bounded_memory() {
         a.send(&packet);
         a.turn();
         let backlogs = a.peers.links.iter().map(|(_, link)| link.stream.backlog_bytes());
-        assert!(backlogs.sum::<usize>() < MAX_BACKLOG_BYTES + 2 * packet.len());
+        assert!(backlogs.sum::<usize>() < limits::MAX_PEER_BACKLOG_BYTES + 2 * packet.len());
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use meridian_node::{Host, Inline, ToFront, ToHost};
 use meridian_replication::Saved;
-use meridian_world::{Moment, ServerId, Stamp};
+use meridian_world::{Moment, ServerId, Stamp, timing};
 
 use super::{
     Simulation,
@@ -217,7 +217,7 @@ impl Simulation<'_> {
         thread.bill.add(Work::Request, host.counters().requests - requests_before);
         thread.bill.add(Work::HostTurn, 1);
         let has_work = host.next_timeout() <= now || host.is_hurried();
-        thread.naps_until = if has_work { now } else { now.next_beat(Host::HOP, Duration::ZERO) };
+        thread.naps_until = if has_work { now } else { now.next_beat(timing::HOP, Duration::ZERO) };
         thread.held = Some(outputs);
         let cost = thread.bill.take();
         self.charge(server, Thread::Host, cost);

@@ -1,0 +1,54 @@
+//! The bounds on a server's queues, and on the work of one step, with the order that they must keep.
+
+// From a client to its regions.
+
+/// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
+/// waiting for the other. In pieces, they all work at the same time.
+pub const CHANGES_PER_STEP: usize = 16_384;
+/// A late step takes in changes for up to so many steps.
+pub const MAX_STEPS_OF_INTAKE: usize = 3;
+/// A writer with fewer than this waiting is never pushed back.
+pub const LIGHT_WRITER_REQUESTS: usize = 64;
+/// So many requests waiting for regions are an overload. Merged moves count as one.
+pub const BACKLOG_REQUESTS: usize = 1 << 17;
+/// With so many, heavy writers are not read at all.
+pub const MAX_WAITING_REQUESTS: usize = 2 * BACKLOG_REQUESTS;
+/// The most requests in one batch for a region.
+pub const MAX_BATCH_REQUESTS: usize = 8192;
+/// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
+pub const MAX_REPEATED_OPERATIONS: usize = 8192;
+/// Commands beyond this, for one region's next entry, are dropped. Their senders try again later.
+pub const MAX_WAITING_COMMAND_BYTES: usize = 32 << 20;
+/// The same for a region that is between two owners.
+pub const MAX_KEPT_COMMAND_BYTES: usize = 4 << 20;
+/// A backlog of entries is applied this much at a time, so that heartbeats go on and load sets off
+/// no election.
+pub const APPLIED_BYTES_PER_TURN: usize = 512 << 10;
+
+// Between threads and servers.
+
+/// Batches that may wait between the host and the front, each way.
+pub const QUEUED_BATCHES: usize = 4096;
+/// Packets for a peer that is this far behind are dropped.
+pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
+
+// From a view to its client.
+
+/// A client this far behind gets no more frames until it has caught up, and then the newest state.
+pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
+/// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
+pub const SEND_BUFFER_BYTES: usize = 64 << 10;
+/// The most views that set out in one step while they could stay.
+pub const VIEW_MOVES_PER_STEP: usize = 10;
+/// The most clients that are asked to move in one step. Each costs two servers a handshake.
+pub const REDIRECTS_PER_STEP: usize = 10;
+
+const _: () = {
+    // No one step's intake is an overload by itself.
+    assert!(MAX_STEPS_OF_INTAKE * CHANGES_PER_STEP < BACKLOG_REQUESTS);
+    // Repeats stop long before the queues are full.
+    assert!(MAX_REPEATED_OPERATIONS < BACKLOG_REQUESTS);
+    // Whatever was kept for a new owner fits in its first entry, and any entry fits on a link.
+    assert!(2 * MAX_KEPT_COMMAND_BYTES < MAX_WAITING_COMMAND_BYTES);
+    assert!(MAX_WAITING_COMMAND_BYTES <= MAX_PEER_BACKLOG_BYTES);
+};

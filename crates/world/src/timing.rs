@@ -1,0 +1,200 @@
+//! The timings that depend on each other, in one place, with the order that they must keep.
+//!
+//! The first group goes by the steady clock. All the others go by a [`TimeoutClock`](crate::TimeoutClock),
+//! which slows them down alike while most servers are overloaded, so their order holds then too.
+//! A timing that nothing else depends on stays beside its use.
+
+use std::time::Duration;
+
+// The beat of the work.
+
+/// A front reads its clients and writes frames this often, and a host looks at its timeouts.
+pub const STEP: Duration = ms(20);
+/// The longest that a viewer waits for its turn. Each session and view is also reviewed this often.
+pub const TICK: Duration = times(5, STEP);
+/// The least time between two log entries of a region.
+pub const SLOT: Duration = ms(10);
+/// All fronts begin their steps together, and have sent their changes by this long after. A slot
+/// closes then, which leaves time to commit and publish its entry before the next step.
+pub const SLOT_PHASE: Duration = ms(4);
+/// How long a packet may wait for a host to look at it.
+pub const HOP: Duration = ms(2);
+/// When a region changes owner its writers are already waiting, so for this long nothing is batched.
+pub const HURRY: Duration = ms(150);
+/// The slot meanwhile.
+pub const HURRIED_SLOT: Duration = HOP;
+/// From a change being submitted until every viewer has it.
+pub const DEADLINE: Duration = ms(250);
+/// The deadline is promised up to a round trip of 120 ms, and grows with any longer one. This has
+/// room for jitter too.
+pub const FARTHEST_ROUND_TRIP: Duration = ms(130);
+/// What a change takes inside the cluster, apart from waiting for the viewer's turn: up to a step
+/// until it is read, two until it is committed and mirrored, and the writing of the frame.
+pub const TIME_INSIDE: Duration = ms(75);
+
+// Noticing a failure, from the quickest sign to the slowest.
+
+/// Servers, and the leaders of regions, speak this often. In a large cluster servers speak less often.
+pub const HEARTBEAT: Duration = ms(100);
+/// A link this quiet is bypassed, well before Raft would call an election over it.
+pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
+/// How long a leader may be silent before the first follower stands for election.
+pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
+/// After a gap between steps of this length, publishers may have given the mirror up.
+pub const MIRROR_STALL: Duration = PEER_SILENCE.saturating_sub(HEARTBEAT);
+/// A server this quiet on every path is gone.
+pub const PEER_SILENCE: Duration = times(7, HEARTBEAT);
+/// How long bytes may go unacknowledged before the kernel gives the link up.
+///
+/// Left alone, TCP doubles its wait after each loss, and would sleep through the end of a long
+/// partition. A new connection finds the way open at once.
+pub const LINK_PATIENCE: Duration = PEER_SILENCE.saturating_add(HEARTBEAT);
+/// A client tries other servers after this long without a word, unless it has been told otherwise.
+pub const CLIENT_SILENCE: Duration = ms(1500);
+/// However slow its steps are, a server speaks to each client this often.
+pub const SIGN_OF_LIFE: Duration = part(3, CLIENT_SILENCE);
+/// A front that has announced nothing for this long is stuck, and its clients are leaving.
+pub const FRONT_SILENCE: Duration = CLIENT_SILENCE;
+/// A server that was stalled or cut off for longer has lost its viewers, and has logs to catch up on.
+pub const ABSENCE: Duration = CLIENT_SILENCE;
+/// Deadlines hold again this long after a failure, or after an overload has ended.
+pub const RECOVERY: Duration = ms(5000);
+/// A mirror stops waiting for a region that has had no owner for this long. No failover takes so long.
+pub const FEED_STOPPED_AFTER: Duration = RECOVERY.saturating_sub(ms(500));
+/// A region with no owner for longer than any failover takes has lost its majority.
+pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
+
+// Coming back, and taking on work.
+
+/// A server that has just come back attracts no viewers until it has stayed this long.
+pub const PROBATION: Duration = ms(1500);
+/// After an absence it rests for half as long as it was away, but no longer than this.
+pub const LONGEST_REST_AFTER_ABSENCE: Duration = ms(3000);
+/// A measure of load takes about this long to follow a change.
+pub const LOAD_MEMORY: Duration = ms(500);
+/// A slow machine may look well once it has no work. So it rests this long after it was last
+/// behind, and twice as long each time that it is slow again soon after its return.
+pub const FIRST_REST_WHEN_SLOW: Duration = ms(30_000);
+/// The most that it doubles to.
+pub const LONGEST_REST_WHEN_SLOW: Duration = times(32, FIRST_REST_WHEN_SLOW);
+/// After the whole cluster was overloaded, its measures of work take this long to come down.
+pub const SETTLING_AFTER_OVERLOAD: Duration = ms(3000);
+/// A helper retires only after this long without being needed, and one at a time.
+pub const HELPER_CALM: Duration = ms(3000);
+/// A writer takes this long to show in its new server's load. Half of what a server has above the
+/// mean may go in that time, or one writer.
+pub const WRITER_MOVE: Duration = ms(700);
+/// A region stays mirrored this long after the last need of it. Other servers go on sending views
+/// for a heartbeat or two after it is given up.
+pub const REGION_LINGER: Duration = ms(2000);
+/// A view or a connection that has just arrived is not sent on for the sake of load.
+pub const SETTLING_IN: Duration = ms(1000);
+/// A server that may have a fitter peer keeps its Greeting back this long. A client dials several
+/// servers at once, so it gets a fitter one if it can reach any, and this one if it can't.
+pub const GREETING_HELD_BACK: Duration = ms(1000);
+
+// Trying again.
+
+/// A batch with no answer is sent again after this long. A new owner is usually announced sooner.
+pub const FIRST_BATCH_PATIENCE: Duration = ms(400);
+/// That doubles up to this, which keeps retries from feeding an overload.
+pub const LAST_BATCH_PATIENCE: Duration = ms(3000);
+/// A batch is repeated this soon over a link that is known to be losing envelopes.
+pub const REPEAT_AFTER_LOSS: Duration = ms(90);
+/// A handoff that isn't confirmed is sent again after this long.
+pub const FIRST_HANDOFF_PATIENCE: Duration = ms(150);
+/// That doubles up to this.
+pub const LAST_HANDOFF_PATIENCE: Duration = ms(2000);
+/// Longer than a planned change of owner takes. After that, commands are left to their senders.
+pub const WAIT_FOR_SUCCESSOR: Duration = ms(250);
+/// A subscription or a rewind that has had no effect is repeated this often.
+pub const FEED_RETRY: Duration = HEARTBEAT;
+/// A question that has had no answer is repeated this often.
+pub const FEED_ASK_AGAIN: Duration = times(3, STEP);
+/// A server that has turned a view down is asked again after about a heartbeat.
+pub const VIEW_REFUSAL_PAUSE: Duration = HEARTBEAT;
+/// How often a region is asked where an avatar is that no view has found.
+pub const AVATAR_SEARCH: Duration = TICK;
+
+// Giving up on a client or a view.
+
+/// How long a client has for its Hello.
+pub const HELLO_TIME: Duration = ms(5000);
+/// The same, while thousands of others have yet to send theirs.
+pub const HELLO_TIME_IN_A_FLOOD: Duration = ms(1000);
+/// How long a viewer has to follow its Hello with a Watch, and to close a connection that has moved.
+pub const WATCH_TIME: Duration = ms(10_000);
+/// How long a session may go without its avatar before it has logged in.
+pub const LOGIN_TIME: Duration = ms(10_000);
+/// How long a client may leave what it is sent unread.
+pub const MAX_BACKED_UP: Duration = ms(15_000);
+/// A view whose session has said nothing for this long is forgotten. It has long had no credit.
+pub const VIEW_ABANDONED_AFTER: Duration = ms(10_000);
+/// An avatar's region hears at least this often that its client is there. A session is promised to
+/// hear of a newer login within 2 s.
+pub const MAX_TOUCH_INTERVAL: Duration = ms(1700);
+
+const _: () = {
+    // A change makes four hops between its slot and a mirror, and they leave time for an fsync.
+    rising(&[SLOT_PHASE, SLOT, SLOT_PHASE.saturating_add(times(4, HOP)), STEP]);
+    // The farthest viewer still has a turn that is longer than a step.
+    rising(&[TIME_INSIDE.saturating_add(FARTHEST_ROUND_TRIP).saturating_add(STEP), DEADLINE]);
+    // A broken link is bypassed before it causes an election. A region has its new owner by the time
+    // that views are opened elsewhere, and those are running before any client gives up.
+    rising(&[
+        HEARTBEAT,
+        LINK_SILENCE,
+        ELECTION_TIMEOUT,
+        PEER_SILENCE,
+        CLIENT_SILENCE,
+        FEED_STOPPED_AFTER,
+        RECOVERY,
+    ]);
+    // One lost sign of life doesn't move a client.
+    rising(&[TICK, times(2, SIGN_OF_LIFE), CLIENT_SILENCE]);
+    // A planned change of owner ends before anything is sent twice.
+    rising(&[
+        REPEAT_AFTER_LOSS,
+        WAIT_FOR_SUCCESSOR,
+        FIRST_BATCH_PATIENCE,
+        LAST_BATCH_PATIENCE,
+        REGION_STOPPED_AFTER,
+    ]);
+    rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
+    // A server that is back has heard from all the others before it stands in for any, and is back
+    // at work within the time for recovery.
+    rising(&[
+        PEER_SILENCE,
+        PROBATION,
+        PROBATION.saturating_add(LONGEST_REST_AFTER_ABSENCE),
+        RECOVERY,
+    ]);
+    // The highest load comes down in about three times its memory, which leaves time to catch up.
+    rising(&[times(3, LOAD_MEMORY), SETTLING_AFTER_OVERLOAD, RECOVERY, FIRST_REST_WHEN_SLOW]);
+    // Views may come for a region until everyone has heard that it was given up.
+    rising(&[PEER_SILENCE, REGION_LINGER]);
+    // A view outlasts any silence that its session can recover from.
+    rising(&[RECOVERY, VIEW_ABANDONED_AFTER]);
+};
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn times(count: u32, span: Duration) -> Duration {
+    span.saturating_mul(count)
+}
+
+const fn part(count: u32, span: Duration) -> Duration {
+    span.checked_div(count).expect("a span has some parts")
+}
+
+/// Stops the build unless each span is shorter than the next.
+const fn rising(spans: &[Duration]) {
+    if let [first, rest @ ..] = spans
+        && let [second, ..] = rest
+    {
+        assert!(first.as_nanos() < second.as_nanos(), "these timings are out of order");
+        rising(rest);
+    }
+}
