@@ -37,6 +37,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
 | [Three seconds](three-seconds.md) | A deaf leader is ignored, and a crowd is hurried after a failure. | argued; the choice is measured |
+| [Sessions and views](sessions-and-views.md) | Any server holds a client's connection, and its view runs where the land is mirrored. | measured against the old design; two rivals argued |
 | [Players who are far away](distance.md) | How distance broke the deadlines, what separate sessions and views gained, and what still misses. | measured |
 | [The held set](held-set.md) | A view that moves is told what the client holds, and doesn't send it again. | measured |
 | [Socket moves](socket-moves.md) | The socket follows the view where it can, since relaying costs a fifth more. | measured |
