@@ -55,9 +55,10 @@ impl Outlet for Client {
         if length <= limits::SEND_BUFFER_BYTES {
             return self.socket.send_parts(message);
         }
-        // A crowd's first frame would otherwise trickle out over many steps, a buffer at a time.
+        // A crowd's first frames would otherwise trickle out over many steps, a buffer at a time.
+        // Those before this one are still in the buffer, so it needs room for them too.
         // If the kernel won't make room, that is all that happens.
-        _ = self.socket.set_send_buffer(length.min(MAX_MESSAGE_BYTES));
+        _ = self.socket.set_send_buffer((2 * length).min(MAX_MESSAGE_BYTES));
         self.socket.send_parts(message);
         _ = self.socket.set_send_buffer(limits::SEND_BUFFER_BYTES);
     }
