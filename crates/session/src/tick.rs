@@ -12,7 +12,13 @@ pub(crate) fn steps_per_tick(config: &Config, round_trip: Duration) -> u32 {
     // The change may come from the farthest writer, wherever the viewer is.
     let outside = timing::FARTHEST_ROUND_TRIP / 2 + round_trip.min(timing::FARTHEST_ROUND_TRIP) / 2;
     let wait = timing::DEADLINE - timing::TIME_INSIDE - outside;
-    (1 + wait.div_duration_f32(config.step_length()) as u32).min(config.steps_per_tick)
+    let allowed = 1 + wait.div_duration_f32(config.step_length()) as u32;
+    // A distant viewer's moves arrive out of order with those of what it sees, so for part of each
+    // 100 ms an object at the edge of sight is on the wrong side of it. With a tick as long as the
+    // movers' own, every frame could fall in that part. A shorter one drifts out of it.
+    // Even in the datacentre a round trip measures one step, since a pong waits for the next.
+    let is_distant = round_trip > config.step_length() * 3 / 2;
+    allowed.min(config.steps_per_tick - u32::from(is_distant)).max(1)
 }
 
 #[cfg(test)]
@@ -22,6 +28,6 @@ mod tests {
     #[test]
     fn a_farther_viewer_gets_frames_more_often_up_to_the_promised_distance() {
         let steps = |ms| steps_per_tick(&Config::default(), Duration::from_millis(ms));
-        assert_eq!([0, 45, 85, 125, 5000].map(steps), [5, 5, 4, 3, 3]);
+        assert_eq!([0, 21, 40, 85, 125, 5000].map(steps), [5, 5, 4, 4, 3, 3]);
     }
 }
