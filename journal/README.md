@@ -43,6 +43,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Socket moves](socket-moves.md) | The socket follows the view where it can, since relaying costs a fifth more. | measured |
 | [The tick](tick.md) | Each viewer's tick is fitted to its round trip. | measured |
 | [Arrivals](arrivals.md) | New views wait in line, so that a crowd's logins don't stall its server. | argued; the choice is measured |
+| [Real networks](real-networks.md) | The nearest objects get a frame of their own, and operators widen TCP's first window. | measured, mostly one run each |
 | **Running a cluster** | | |
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |

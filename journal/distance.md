@@ -108,6 +108,7 @@ since such a miss lasts as long as the pair keeps to the edge of sight. We read 
 - **Two things move side by side at the edge of sight.** Each changes ten times a second. By the schedule, A always moves just before B, and every pair of places that
   this gives is in sight. But A is farther from the datacentre, so its move arrives after B's. For part of each 100 ms the cluster has B's new place and A's old one, and those are out of sight.
   A tick of 100 ms can fall in that part every time. A tick of 60 or 80 ms can't, unless that part is nearly the whole.
+  Since these runs, every distant viewer [has such a tick](real-networks.md#a-tick-of-100-ms-locks-step-with-the-movers).
 - **A player rides with cargo that a service moves.** A player 200 ms away is 100 ms behind the service, which is one whole change. So the cluster has the wrong pair nearly all the time, and no tick helps.
   A 13 cm object was missing from its rider's set for 22 s.
 
