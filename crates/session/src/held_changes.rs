@@ -1,14 +1,16 @@
-//! A player's changes that are allowed only for what it can see, and those that came after them.
+//! A player's changes that are allowed only for what it can see, and those that must follow them.
 //!
 //! Only its view knows what it sees, so such a change waits here for the view's word. Later changes
-//! wait behind it, which keeps them in order and each with its own timestamp.
+//! to the same object wait behind it. Each keeps the timestamp of its own Submit.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use meridian_access::Needed;
-use meridian_world::{Change, Moment, ObjectId, Refusal, Stamp, Viewpoint};
+use meridian_world::{Change, HashSet, Moment, ObjectId, Refusal, Stamp, Viewpoint};
 
-/// The player's own moves may be waiting too, so a view that is lost is not waited for long.
+use crate::view_link::Address;
+
+/// By then a view whose server has failed has been opened elsewhere.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// One change, with what its Submit said.
@@ -29,9 +31,10 @@ pub(crate) struct Envelope {
 /// The player's window bounds it.
 #[derive(Default)]
 pub(crate) struct HeldChanges {
-    queue: VecDeque<(Accepted, Check)>,
+    queue: Vec<(Accepted, Check)>,
     /// The last timestamp that the connection named.
     timestamp: Option<Stamp>,
+    asked: Option<Address>,
 }
 
 enum Check {
@@ -40,8 +43,14 @@ enum Check {
 }
 
 impl HeldChanges {
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+    /// Whether a change to `id` is waiting.
+    pub fn has(&self, id: ObjectId) -> bool {
+        self.queue.iter().any(|(accepted, _)| accepted.change.id == id)
+    }
+
+    /// Notes which view is live, and returns whether it has yet to be asked what is waiting.
+    pub fn is_news_to(&mut self, view: Option<Address>) -> bool {
+        !self.queue.is_empty() && std::mem::replace(&mut self.asked, view) != view
     }
 
     /// Fills in the timestamp of a Submit that names none. One that is held back must not be
@@ -53,7 +62,7 @@ impl HeldChanges {
 
     pub fn push(&mut self, now: Moment, change: Accepted, needed: Option<Needed>) {
         let waiting = needed.map(|needed| Check::Waiting { needed, since: now });
-        self.queue.push_back((change, waiting.unwrap_or(Check::Done { veto: None })));
+        self.queue.push((change, waiting.unwrap_or(Check::Done { veto: None })));
     }
 
     /// The objects to ask the view about.
@@ -76,15 +85,26 @@ impl HeldChanges {
         }
     }
 
-    /// The next change that can go on, and why its region must refuse it, if it must. A player that
-    /// `is_blind` has no avatar, and so sees nothing.
-    pub fn pop(&mut self, now: Moment, is_blind: bool) -> Option<(Accepted, Option<Refusal>)> {
-        let veto = match self.queue.front()?.1 {
-            Check::Done { veto } => veto,
-            Check::Waiting { needed, .. } if is_blind => Some(needed.refusal),
-            Check::Waiting { since, .. } if now - since > PATIENCE => Some(Refusal::Unavailable),
-            Check::Waiting { .. } => return None,
-        };
-        self.queue.pop_front().map(|(change, _)| (change, veto))
+    /// Removes the changes that can go on, each with why its region must refuse it, if it must. A
+    /// player that `is_blind` has no avatar, and so sees nothing.
+    pub fn release(&mut self, now: Moment, is_blind: bool) -> Vec<(Accepted, Option<Refusal>)> {
+        let (mut released, mut blocked) = (Vec::new(), HashSet::default());
+        for (accepted, check) in std::mem::take(&mut self.queue) {
+            let verdict = match check {
+                Check::Done { veto } => Some(veto),
+                Check::Waiting { needed, .. } if is_blind => Some(Some(needed.refusal)),
+                Check::Waiting { since, .. } => {
+                    (now - since > PATIENCE).then_some(Some(Refusal::Unavailable))
+                }
+            };
+            match verdict.filter(|_| !blocked.contains(&accepted.change.id)) {
+                Some(veto) => released.push((accepted, veto)),
+                None => {
+                    blocked.insert(accepted.change.id);
+                    self.queue.push((accepted, check));
+                }
+            }
+        }
+        released
     }
 }

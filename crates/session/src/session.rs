@@ -155,7 +155,7 @@ impl Session {
         for (sequence, change) in changes {
             let needed = self.who.grant().needed_sight(&change).zip(self.viewing.as_ref());
             let accepted = Accepted { sequence, change, submit };
-            if needed.is_none() && self.held.is_empty() {
+            if needed.is_none() && !self.held.has(accepted.change.id) {
                 self.forward((accepted, None), notice, cx, shared);
             } else {
                 needed.inspect(|(needed, viewing)| viewing.ask_if_seen(needed.object, shared));
@@ -182,7 +182,7 @@ impl Session {
     /// Sends on the changes that no longer wait for the view's word.
     fn release_changes(&mut self, notice: &mut Notice, cx: &mut Context, shared: &mut Shared) {
         let is_blind = self.viewing().is_some_and(|viewing| viewing.avatar.is_gone());
-        while let Some((accepted, veto)) = self.held.pop(cx.now, is_blind) {
+        for (accepted, veto) in self.held.release(cx.now, is_blind) {
             self.requests.begin(accepted.submit, [].into_iter(), cx);
             self.forward((accepted, veto), notice, cx, shared);
         }
@@ -436,16 +436,20 @@ impl Session {
         self.attend(line, cx, shared)
     }
 
-    /// Does what can't wait for a review, if the viewer has no view or no avatar.
+    /// Does what can't wait for a review, if the viewer has a new view, no view or no avatar.
     pub fn attend<O: Outlet>(
         &mut self,
         line: &Line<O>,
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
-        let Some(viewing) = self.viewing.as_mut().filter(|it| it.needs_attention()) else {
+        let Some(viewing) = &mut self.viewing else { return Ok(()) };
+        if self.held.is_news_to(viewing.link().live().map(|live| live.at)) {
+            self.held.questions().for_each(|id| viewing.ask_if_seen(id, shared));
+        }
+        if !viewing.needs_attention() {
             return Ok(());
-        };
+        }
         viewing.steer(line.is_backed_up(), cx, shared);
         viewing.mind_avatar(cx)
     }

@@ -6,6 +6,7 @@
 mod chatter;
 pub(crate) mod faults;
 pub(crate) mod overload;
+pub(crate) mod players;
 pub(crate) mod rights;
 mod subscriptions;
 pub(crate) mod workload;
@@ -168,8 +169,14 @@ impl Scenario {
             rights::add(&mut Dice::new(*luck ^ 1), world, OPENING..quiet, roles);
             subscriptions::add(&mut Dice::new(*luck ^ 3), &world.land, OPENING..quiet, roles);
             chatter::add(&mut Dice::new(*luck ^ 2), world, roles);
+            players::add(&mut Dice::new(*luck ^ 9), world, OPENING..quiet, roles);
         }
         scenario
+    }
+
+    /// Whether any client is a player, so that the servers ask for tokens.
+    pub(crate) fn has_players(&self) -> bool {
+        self.roles.iter().any(|role| role.grant.is_some())
     }
 
     /// The path between the servers and the client that plays the role at `client`, if any does.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
+use meridian_access::Grant;
 use meridian_world::{
     Change, Data, Edit, MAX_HEIGHT_MM, MAX_SIZE_MM, Moment, ObjectId, Patch, Place, Pose, Rotation,
     World,
@@ -13,6 +14,8 @@ use crate::dice::Dice;
 #[derive(Debug, Default)]
 pub(crate) struct Role {
     pub avatar: Option<(ObjectId, Place)>,
+    /// What its token allows, if it is a player. Any other client is a service.
+    pub grant: Option<Grant>,
     /// When another session logs in as the same avatar.
     pub replaced: Option<Moment>,
     /// It keeps its connection where it is, so its frames are relayed wherever its view goes.

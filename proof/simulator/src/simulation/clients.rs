@@ -18,7 +18,10 @@ use super::{
     pipes::{Segment, Way},
     url,
 };
-use crate::scenario::workload::{Cue, Role};
+use crate::scenario::{
+    players,
+    workload::{Cue, Role},
+};
 
 pub(super) struct Clients<'a> {
     /// One for each role, and then the auditor, who reads the world back.
@@ -96,7 +99,9 @@ impl Simulation<'_> {
         (client.open_login, client.has_rival) = (login, has_rival);
         let follows_view = !role.is_some_and(|role| role.ignores_transfers);
         let patience = Duration::from_secs(3600);
-        let config = Config { avatar, follows_view, patience, ..Config::new(urls) };
+        let token = || players::token(&self.scenario.world, role.and_then(|it| it.grant.as_ref()));
+        let token = self.scenario.has_players().then(token).unwrap_or_default();
+        let config = Config { avatar, token, follows_view, patience, ..Config::new(urls) };
         client.session = Some(Session::new(config, self.dice.any(), self.agenda.now));
         client.sights = avatar.map(|(id, _)| self.recorder.witness(id, self.agenda.now));
         let latency = self.scenario.latency(index);
@@ -264,6 +269,13 @@ impl Simulation<'_> {
         client.open_login.take_if(|_| sequence == 1);
         match outcome {
             Ok(version) => {
+                if client.role.is_some_and(|role| role.grant.is_some()) {
+                    self.count("players' changes accepted", 1);
+                    self.complaints.extend(
+                        (id == players::HIDDEN)
+                            .then(|| "a player has claimed a hidden object".into()),
+                    );
+                }
                 let newest = self.clients.newest.entry(id).or_default();
                 *newest = version.max(*newest);
             }
@@ -280,6 +292,9 @@ impl Simulation<'_> {
     }
 
     fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>) {
+        if result.as_ref().is_ok_and(|found| found.id == players::HIDDEN) {
+            self.complaints.push("a player has read a hidden object".into());
+        }
         let oldest = self.clients.all[index].reads.remove(&request);
         if let Some(Object { id, version, .. }) =
             result.ok().filter(|found| Some(found.version) < oldest)

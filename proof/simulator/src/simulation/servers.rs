@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use meridian_access::Caps;
 use meridian_node::{Front, Host, Inline, Settings, ToFront, ToHost};
 use meridian_replication::{MemoryDisk, Write};
 use meridian_world::{Moment, ServerId, Stamp};
@@ -15,6 +16,7 @@ use super::{
     pipes::{Segment, Spout, Way},
     threads::{HostInput, Threads},
 };
+use crate::scenario::players;
 use crate::{dice::Dice, scenario::faults::Fault};
 
 /// Where wall clocks start: some time in 2027.
@@ -86,6 +88,9 @@ impl Simulation<'_> {
         tracing::debug!(server, "starts");
         let mut settings = Settings::new(ServerId(server as u32), incarnation, [7; 32]);
         settings.replication.min_log_bytes = self.scenario.min_log_bytes;
+        if self.scenario.has_players() {
+            (settings.token_keys, settings.caps) = (vec![players::token_key()], Caps::NONE);
+        }
         if let Some(bytes) = self.scenario.comfortable_load_bytes {
             settings.comfortable_load_bytes = bytes;
         }
