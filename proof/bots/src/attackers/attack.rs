@@ -9,14 +9,17 @@ use std::time::Duration;
 use meridian_access::Caps;
 use meridian_protocol::wire;
 use meridian_world::{
-    Area, Change, Edit, Emission, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Patch, Place, Pose,
-    Version,
+    Access, Area, Change, ControlChange, Data, Edit, Emission, Extras as ObjectExtras, ExtrasPatch,
+    Layer, Layers, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Patch, Place, Pose, Tenure, Version,
 };
 
 use super::wire::{Claim, Introduction};
 
 /// How many objects an attacker may try to create. Their ids follow its avatar's.
 pub const OBJECTS: u64 = 8;
+/// So many of a built-in workload's ids, from 1, are tried.
+const HONEST_IDS: u64 = 500;
+const OWN_LAYER: Layer = Layer(4_000_000_000);
 
 /// One way to hurt other players.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -41,6 +44,10 @@ pub enum Attack {
     Shouting,
     HeavyProperties,
     FalseSubscriptions,
+    RestlessThresholds,
+    BlinkingLayers,
+    FalseClaims,
+    Hiding,
 }
 
 /// How an attack uses extra connections.
@@ -75,7 +82,7 @@ pub(super) struct Loot {
 }
 
 impl Attack {
-    pub(super) const ALL: [Self; 18] = [
+    pub(super) const ALL: [Self; 22] = [
         Self::RefusedTeleports,
         Self::FalseHellos,
         Self::ManyWriters,
@@ -94,6 +101,10 @@ impl Attack {
         Self::Shouting,
         Self::HeavyProperties,
         Self::FalseSubscriptions,
+        Self::RestlessThresholds,
+        Self::BlinkingLayers,
+        Self::FalseClaims,
+        Self::Hiding,
     ];
 
     pub(super) fn extras(self) -> Extras {
@@ -102,7 +113,8 @@ impl Attack {
         let life = Some(Duration::from_millis(500));
         match self {
             Self::RefusedTeleports => Extras { changes_per_s: 45, ..viewers },
-            Self::FalseSubscriptions => Extras { changes_per_s: 5, ..viewers },
+            Self::FalseClaims => Extras { changes_per_s: 1000, ..viewers },
+            Self::FalseSubscriptions | Self::Hiding => Extras { changes_per_s: 5, ..viewers },
             Self::FalseHellos => {
                 Extras { per_server: 8, dials_per_s: 163, life, have_false_places: true, ..viewers }
             }
@@ -149,6 +161,10 @@ impl Attack {
     /// The change with this `sequence` for an extra connection. No server can accept it.
     pub(super) fn futile_change(self, avatar: ObjectId, sequence: u64, place: Place) -> Change {
         let (id, edit) = match self {
+            // Nothing but the right that they lack stops these, so the checker sees if that fails.
+            Self::FalseClaims | Self::Hiding => {
+                return self.forbidden_change(avatar, sequence, place);
+            }
             Self::UnknownIds => (ObjectId(avatar.0 + OBJECTS + sequence), Edit::Delete),
             Self::ManyWriters => (ObjectId(avatar.0 + 1), go(place)),
             Self::FalseSubscriptions => {
@@ -159,6 +175,47 @@ impl Attack {
             _ => (avatar, go(place)),
         };
         Change { id, edit, expected: Some(Version(1 << 40)) }
+    }
+
+    fn forbidden_change(self, avatar: ObjectId, sequence: u64, place: Place) -> Change {
+        let update =
+            |extras: ExtrasPatch| Edit::Update(Patch { place: Some(place), ..extras.into() });
+        let tenure = Tenure { avatar, term: Version(sequence / HONEST_IDS % 4) };
+        let (id, edit) = match (self, sequence % 3) {
+            (Self::FalseClaims, kind) => {
+                let unborn = Tenure { term: Version(1 << 40), ..tenure };
+                let control = Some(if kind == 0 {
+                    ControlChange::Claim(unborn)
+                } else {
+                    ControlChange::Use(tenure)
+                });
+                (
+                    ObjectId(1 + sequence % HONEST_IDS),
+                    update(ExtrasPatch { control, ..ExtrasPatch::default() }),
+                )
+            }
+            (_, 0) => {
+                let data = Data::default()
+                    .with_extras(ObjectExtras { layer: Layer::CAMERA, ..ObjectExtras::NONE });
+                (avatar, Edit::Login(Pose { place, size_mm: 1, ..Pose::default() }, data))
+            }
+            (_, 1) => {
+                (avatar, update(ExtrasPatch { layer: Some(Layer(1)), ..ExtrasPatch::default() }))
+            }
+            _ => (
+                avatar,
+                update(ExtrasPatch {
+                    access: Some(Access::Grant(Layer(1))),
+                    ..ExtrasPatch::default()
+                }),
+            ),
+        };
+        Change { id, edit, expected: None }
+    }
+
+    /// The private layers that its token grants.
+    pub(super) fn layers(self) -> Layers {
+        (self == Self::BlinkingLayers).then_some(OWN_LAYER).into_iter().collect()
     }
 
     /// The main connection's change for this `turn` of the attack, if it has any.
@@ -203,6 +260,15 @@ impl Attack {
                 };
                 let patch = Patch::of_properties([(number, vec![(turn / OBJECTS) as u8; bytes])]);
                 (1 + turn % OBJECTS, Edit::Update(Patch { place: Some(place), ..patch }))
+            }
+            (Self::RestlessThresholds, _) => {
+                let threshold = Some("1000000".parse().ok().filter(|_| turn.is_multiple_of(2)));
+                (0, Edit::Update(ExtrasPatch { threshold, ..ExtrasPatch::default() }.into()))
+            }
+            (Self::BlinkingLayers, 0) => (1, create(caps.size_mm?)),
+            (Self::BlinkingLayers, _) => {
+                let layer = Some(if turn.is_multiple_of(2) { Layer::PUBLIC } else { OWN_LAYER });
+                (1, Edit::Update(ExtrasPatch { layer, ..ExtrasPatch::default() }.into()))
             }
             _ => return None,
         };

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, io, net::TcpStream, time::Duration};
 
 use meridian_checker::ChangeLog;
 use meridian_socket::Inbox;
-use meridian_world::{Change, Edit, Moment, ObjectId, Outcome, Place, Pose};
+use meridian_world::{Change, Data, Edit, Moment, ObjectId, Outcome, Place, Pose};
 use mio::{Events, Poll, Token};
 
 use super::{
@@ -168,7 +168,10 @@ impl Attacker {
                     self.tally.welcomed += 1;
                     self.loot.ticket = ticket;
                     let pose = Pose { place, size_mm: 1800, ..Pose::default() };
-                    let edit = Edit::Login(pose, Default::default());
+                    // The server would add these anyway, but the history must have them.
+                    let mut data = Data::default();
+                    data.edit_extras(|extras| extras.settings.layers = self.attack.layers());
+                    let edit = Edit::Login(pose, data);
                     self.submit(now, Change { id: self.avatar, edit, expected: None }, log);
                 }
                 News::Answer { sequence, outcome } => {

@@ -84,6 +84,7 @@ impl Attackers {
             let grant = Grant {
                 avatar: Some(avatar),
                 objects: Some((ObjectId(avatar.0 + 1), ObjectId(avatar.0 + IDS_EACH - 1))),
+                layers: attack.layers(),
                 ..Grant::new(format!("attacker {number}"), Role::Player)
             };
             let token = key.mint(&world, &Claims { grant, expires_s, starts_s: 0 })?;
