@@ -204,3 +204,16 @@ a version that has leapt above the one held, so now only such an object is spare
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the
 cure applied everywhere. The narrower cures pass the same seeds, so the extra width had bought nothing.
+
+## The checker and the attackers' test know of layers and control
+
+`every_attack_is_played_and_breaks_nothing` now plays all 22 attacks, where it played the first 15. Its assertions are the same, and two more attacks must be refused.
+
+With layers, the checker's rules gained cases that apply only to histories that use them. They came in the commit "Layers, cameras, a viewer's own threshold and control, from regions to frames":
+
+- A version that no change accounts for is allowed if it ends the control of a holder whose avatar may be absent.
+- An update that only grants or revokes a layer may be accepted for an id that is not in use.
+- After a forced recovery, an object that was ever on a private layer may leave at any time, one that was ever under control may end at a later version than its last change made,
+  and a leave is judged by the coarsest threshold that the viewer ever asked for.
+
+**A second reader has yet to check it.**

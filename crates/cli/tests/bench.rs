@@ -310,15 +310,21 @@ fn a_mistake_is_named_before_anything_starts() {
 
 #[test]
 fn every_attack_is_played_and_breaks_nothing() {
-    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 15";
+    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 22";
     let figures = check_in(tempdir().unwrap().path(), words);
     let attacks = figures["attacks"].as_object().unwrap();
-    assert_eq!(attacks.len(), 15);
+    assert_eq!(attacks.len(), 22);
     assert!(attacks.values().all(|tally| tally["welcomed"] != 0), "{attacks:?}");
     assert!(attacks["heavy_objects"]["accepted"].as_u64() > Some(1), "{attacks:?}");
-    for attack in
-        ["refused_teleports", "unknown_ids", "invisible_avatar", "giants", "restless_views"]
-    {
+    for attack in [
+        "refused_teleports",
+        "unknown_ids",
+        "invisible_avatar",
+        "giants",
+        "restless_views",
+        "false_claims",
+        "hiding",
+    ] {
         assert_ne!(attacks[attack]["refused"], 0, "{attacks:?}");
     }
     assert!(attacks["no_hellos"]["dials"].as_u64() > Some(100), "{attacks:?}");
