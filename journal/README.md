@@ -44,6 +44,11 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The tick](tick.md) | Each viewer's tick is fitted to its round trip. | measured |
 | [Arrivals](arrivals.md) | New views wait in line, so that a crowd's logins don't stall its server. | argued; the choice is measured |
 | [Real networks](real-networks.md) | The nearest objects get a frame of their own, and operators widen TCP's first window. | measured, mostly one run each |
+| **What a world is made of** | | |
+| [Extras](extras.md) | All the new state is behind one pointer in an object's data. | argued; the choice is measured |
+| [Properties](properties.md) | The view finds what changed, by comparing. | argued; the choice is measured |
+| [Events](events.md) | An event is a change that takes no version, and a handoff repeats the last few. | two rivals simulated, the rest argued |
+| [Subscriptions](subscriptions.md) | A subscriber is a camera in the middle of a region, with another rule. | argued |
 | **Running a cluster** | | |
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |

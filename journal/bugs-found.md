@@ -80,3 +80,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A Hello that was held up for 4 s took the view from a client that had given the move up, which then had to reconnect. | simulator, seeds 111217064 and 111016442 | A transfer is good for 3 s |
 | A read by id waited a step before it was sent, so a deletion that a snapshot had hidden was shown late. | simulator, calm seed 110010513 | It leaves in the step that asks for it. That [wasn't all of it](aimed-faults.md#what-still-fails) |
 | Two servers with different maps each left a region to the other, and a viewer had no view for 180 ms. | simulator, calm seed 113301514 | If nobody offers the region, the session follows the last view's advice |
+| After a teleport, a viewer was sent the last second's events from its new place. | simulator, `leaked` in seed 1000000000184 when there were fewer features | [events.md](events.md#wrong-guesses) |
+| A new subscriber was sent events of an object that wasn't in its set. The mirror had just lost it. | simulator, `stream` in seed 1000000003922 with `--links internet`, one of 2,000 then | The same. `view/tests/view/events.rs` holds both, since those seeds have changed |

@@ -1,0 +1,58 @@
+# An event is a change that takes no version
+
+## Problem
+
+Each event must arrive at most once and in its emitter's order, whatever fails. In normal time none may be missed, though the emitter
+crosses a border and the viewer changes server. Nothing else in the system had to arrive: feeds and frames skip versions freely, and two
+regions' feeds reach a mirror in either order.
+
+## Options
+
+How an event gets to the mirrors:
+
+1. **Around the log**, from the writer's server to the mirrors. It saves a commit, about 10 ms of the 250. But permission, control and the emitter's
+   place are known only to its region, and retries and order across a failover would need a second mechanism.
+2. **As state.** Each event takes a version, and the object holds its last few. Nothing new is carried, but every line of chat sends the whole
+   tail to each mirror, fails other writers' guarded changes, and is there for reads and latecomers.
+3. **Through the log, with no version.** It has a receipt like any change, and goes out beside the feed's changes.
+
+How a mirror keeps order when the emitter crosses a border:
+
+4. **Take what comes**, and drop an event that a later one has overtaken.
+5. **Hold the later one back**, until the old region's feed has passed its stamp. Then a dead region silences objects that have left it.
+6. **Repeat.** A record carries its last second of events, and the region that takes it over says them again. So does a snapshot.
+
+How a new view knows what the last one sent:
+
+7. **The floor.** Everything below the client's floor counts as sent. But the old mirror may have been behind on one region.
+8. **A list**, passed on with [the held set](held-set.md): the newest event of each object that has emitted in the last second.
+
+We ran 4 and 7 as planted bugs, over the same 1,000 seeds with distant clients:
+
+| | runs that broke a promise |
+| --- | --- |
+| no repeats (4) | @IGN@ |
+| the floor alone (7) | @FLOOR@ |
+| **repeats and the list** | **@NONE@** |
+
+    simulate 1000000010000 --count 1000 --links internet --bug ignore-repeated-events
+    simulate 1000000010000 --count 1000 --links internet --bug hear-by-floor
+
+## Choice
+
+3, 6 and 8. An event is ordered by its entry's stamp, and stamps rise across handoffs. A mirror keeps one log of the last second, which turns away
+copies. Each viewer has only a position in that log, so a world without events pays one comparison a frame.
+
+An event is considered once, in the first frame after it came, and is sent then or counted as dropped. Nothing queues.
+
+The limits that follow:
+
+- An event is in the log until that is trimmed, and in a snapshot that is taken within a second or so. No read, scan or export has it.
+- A handoff repeats at most 32 events, and 8 kB. An object that emits more during one handoff may have some overtaken and left out.
+- A view that dies leaves no list. The next goes by the floor, so the client may miss events, and is never sent one twice.
+
+## Wrong guesses
+
+- We first let a new view send all that the list didn't name. After a teleport it sent the last second's events from the new place, which the old mirror
+  had never had. So a view also passes over what its own mirror had well before the client's last frame.
+- Testing the emitter's place looked like a cheap way to tell that it is in the set. An object that a mirror has just lost is in no set, wherever it last was.
