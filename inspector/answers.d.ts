@@ -49,6 +49,8 @@ export interface Mirrored {
   layer: number;
   control: { holder: number | null; is_claimable: boolean; term: number };
   settings: { threshold: string | null; layers: number[] };
+  /** What it subscribes to. */
+  area: Area | null;
   is_avatar: boolean;
   /** Each number, and its value with escapes for what isn't printable. */
   properties: [number, string][];

@@ -85,7 +85,7 @@ export function object({ objectId, object, viewServer, isAnswered }, { regions, 
 
 /** An object's layer and control, and an avatar's settings, where it has any.
  * @param {import("./answers.js").Mirrored} object */
-function rights({ layer, control, settings }) {
+function rights({ layer, control, settings, area }) {
   const holder = control.holder === null ? "Nobody" : `Avatar ${control.holder}`;
   const facts = {
     Layer: layer === CAMERA_LAYER ? "None: it is a camera" : layer && `${layer}`,
@@ -94,6 +94,8 @@ function rights({ layer, control, settings }) {
       `${holder} since version ${control.term}${control.is_claimable ? ", claimable" : ""}`,
     Threshold: settings.threshold,
     "Sees layers": settings.layers.join(", "),
+    "Subscribes to":
+      area && `${area.min.map(length).join(", ")} to ${area.max.map(length).join(", ")}`,
   };
   return Object.entries(facts).flatMap(([name, value]) => (value ? [fact(name, value)] : []));
 }

@@ -26,7 +26,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters", "own_threshold"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters", "subscribers", "own_threshold"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -46,6 +46,9 @@ pub struct Args {
     /// How many avatars each chat once a second. In a concert or crowd they are fans.
     #[arg(long, value_name = "N", default_value_t = 0)]
     chatters: u32,
+    /// Adds a service for each region, which subscribes to it.
+    #[arg(long)]
+    subscribers: bool,
     /// A coarser threshold for every avatar to ask for.
     #[arg(long, value_name = "DECIMAL")]
     own_threshold: Option<meridian_world::Threshold>,
@@ -197,9 +200,21 @@ impl Args {
         if let Some(folder) = &self.script {
             return Ok((Script::read(folder)?, None));
         }
-        let Self { workload, side, scale, seconds, fans, chatters, own_threshold, .. } = *self;
+        let Self {
+            workload, side, scale, seconds, fans, chatters, subscribers, own_threshold, ..
+        } = *self;
         let workload = workload.context("name a workload")?;
-        let recipe = Recipe { workload, side, scale, seed, seconds, fans, chatters, own_threshold };
+        let recipe = Recipe {
+            workload,
+            side,
+            scale,
+            seed,
+            seconds,
+            fans,
+            chatters,
+            subscribers,
+            own_threshold,
+        };
         Ok((recipe.generate()?, recipe.surge_ms()))
     }
 

@@ -30,7 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for (number, value) in data.extras().properties.iter() {
         writeln!(out, "property  {number}: \"{}\"", value.escape_ascii())?;
     }
-    let Extras { layer, control, settings, .. } = data.extras();
+    let Extras { layer, control, settings, area, .. } = data.extras();
     if *layer != Layer::PUBLIC {
         writeln!(
             out,
@@ -47,6 +47,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let threshold = settings.threshold.unwrap_or(world.threshold);
         let layers = Vec::from_iter(settings.layers.iter().map(|it| it.0));
         writeln!(out, "sees      by threshold {threshold}, the public layer and {layers:?}")?;
+    }
+    if let Some(meridian_world::Area { min, max }) = area {
+        writeln!(out, "sees      everything from {min:?} to {max:?}")?;
     }
 
     // The state is worth showing even while the directory is down.

@@ -58,6 +58,7 @@ pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
             "layer": root.data.extras().layer,
             "control": data.extras().control,
             "settings": data.extras().settings,
+            "area": data.extras().area,
             "region": world.land.region_at(root.pose.place),
             "parent": data.parent(),
             "offset": data.parent().map(|_| Offset::from(own.place)),

@@ -171,6 +171,19 @@ fn properties_and_events_are_encoded_as_the_vectors_say() {
 }
 
 #[test]
+fn areas_are_encoded_as_the_vectors_say() {
+    let area = meridian_world::Area { min: [0, 1], max: [300, u32::MAX] };
+    check("submit_area", &submit_of([Edit::resubscribe(area, POSE.place)]));
+
+    let data = Data::from(&[5][..]).with_extras(Extras { area: Some(area), ..Extras::NONE });
+    let camera = Object { id: ObjectId(7), version: Version(2), pose: POSE, data };
+    let reading = wire::Reading { request: 1, refusal: 0, object: Some((&camera).into()) };
+    let mut message = Vec::new();
+    join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
+    check("reading_with_area", &message);
+}
+
+#[test]
 fn notices_are_encoded_as_the_vectors_say() {
     let config = "name = 'town'\nregions = [4, 2]\nregion_side_m = 256\nthreshold = 0.02";
     let world = Some((&World::from_toml(config).unwrap()).into());

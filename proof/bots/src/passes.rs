@@ -51,17 +51,18 @@ impl Credentials {
     }
 }
 
-/// A player's grant, with the layers that its login starts with.
+/// A player's grant, with the layers that its login starts with. A subscriber is a service.
 fn grant_for(track: &Track) -> Grant {
     let extras = match track.changes().next().map(|first| first.change.edit) {
         Some(Edit::Login(_, data)) => data.extras().clone(),
         _ => Extras::NONE,
     };
+    let role = if extras.area.is_some() { Role::Service } else { Role::Player };
     Grant {
         avatar: Some(track.id),
         camera: extras.layer == Layer::CAMERA,
         layers: extras.settings.layers,
-        ..Grant::new(format!("bot {}", track.id), Role::Player)
+        ..Grant::new(format!("bot {}", track.id), role)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, str::FromStr};
 
-use meridian_workloads::{Key, Kind, Script, Step, Track};
+use meridian_workloads::{Act, Key, Kind, Script, Step, Track};
 use meridian_world::{HashMap, HashSet, ObjectId, Place};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
@@ -49,7 +49,10 @@ impl Witnesses {
             |it: &Track| legs(it, &|from, to| to.step != Step::Jump && region(from) != region(to));
         let logs_in_late = |it: &Track| usize::from(it.keys.first().is_some_and(is_timed));
 
-        let mut chosen = HashSet::default();
+        let subscribes =
+            |it: &&&Track| it.actions.iter().any(|it| matches!(it.act, Act::Subscribe(_)));
+        let subscribers = avatars.iter().filter(subscribes).take(self.0 / ONE_IN);
+        let mut chosen = HashSet::from_iter(subscribers.map(|track| track.id));
         let difficulties: [&dyn Fn(&Track) -> usize; 4] =
             [&crowding, &teleports, &crossings, &logs_in_late];
         for difficulty in difficulties {

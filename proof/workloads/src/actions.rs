@@ -3,7 +3,8 @@
 use std::fmt;
 
 use meridian_world::{
-    Edit, Emission, Extras, MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES, ObjectId, Patch,
+    Area, Edit, Emission, Extras, ExtrasPatch, Layer, MAX_DATA_BYTES, MAX_PROPERTIES,
+    MAX_PROPERTY_BYTES, ObjectId, Patch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,8 @@ pub enum Act {
     },
     /// Has to do with layers, a viewer's own threshold, or control.
     Right(Right),
+    /// At an avatar's spawn: it is a service that subscribes to this area.
+    Subscribe(Area),
 }
 
 impl Action {
@@ -49,7 +52,12 @@ impl Action {
 impl Act {
     /// Makes it a part of a spawn that is due at the same time, unless it can't be one.
     pub(crate) fn add_to_spawn(self, extras: &mut Extras) -> bool {
-        matches!(self, Self::Right(right) if right.add_to(extras))
+        match self {
+            Self::Right(right) => return right.add_to(extras),
+            Self::Subscribe(area) => (extras.layer, extras.area) = (Layer::CAMERA, Some(area)),
+            Self::Emit { .. } | Self::SetProperty { .. } => return false,
+        }
+        true
     }
 
     /// The edit that this makes to `id`. A `salt` tells it from the track's other actions.
@@ -57,6 +65,9 @@ impl Act {
         let made_up = |bytes| data(id, salt, bytes).bytes().clone();
         match self {
             Self::Right(right) => right.edit(),
+            Self::Subscribe(area) => {
+                Edit::Update(ExtrasPatch { area: Some(area), ..ExtrasPatch::default() }.into())
+            }
             Self::Emit { bytes, radius_mm } => {
                 Edit::Emit(Emission { payload: made_up(bytes), radius_mm, tenure: None }.into())
             }
@@ -80,6 +91,13 @@ impl Act {
                 number: number("a property's number", which, 0..=MAX_PROPERTIES - 1)?,
                 bytes: number("bytes", bytes, 0..=MAX_PROPERTY_BYTES as u16)?,
             },
+            ["subscribe", min_x, min_y, max_x, max_y] => {
+                let mm = |text| number("a corner's coordinate", text, 0..=u32::MAX);
+                Self::Subscribe(Area {
+                    min: [mm(min_x)?, mm(min_y)?],
+                    max: [mm(max_x)?, mm(max_y)?],
+                })
+            }
             _ => Self::Right(
                 Right::parse(fields)?
                     .ok_or_else(|| format!("no action has the form `{}`", fields.join(",")))?,
@@ -92,6 +110,9 @@ impl fmt::Display for Act {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Right(right) => right.fmt(f),
+            Self::Subscribe(Area { min: [min_x, min_y], max: [max_x, max_y] }) => {
+                write!(f, "subscribe,{min_x},{min_y},{max_x},{max_y}")
+            }
             Self::Emit { bytes, radius_mm: None } => write!(f, "emit,{bytes}"),
             Self::Emit { bytes, radius_mm: Some(radius) } => write!(f, "emit,{bytes},{radius}"),
             Self::SetProperty { number, bytes } => write!(f, "property,{number},{bytes}"),

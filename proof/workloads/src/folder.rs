@@ -54,7 +54,7 @@ impl Script {
         let file = folder.join(MOVES_FILE);
         let moves = BufReader::new(File::open(&file).map_err(ScriptError::io(&file))?);
         script.tracks = read_moves(&file, moves, &script.world.land)?;
-        actions::read(&folder.join(ACTIONS_FILE), &mut script.tracks)?;
+        actions::read(&folder.join(ACTIONS_FILE), &script.world.land, &mut script.tracks)?;
         Ok(script)
     }
 

@@ -58,6 +58,33 @@ fn what_was_read_is_written_back_to_the_byte() {
 }
 
 #[test]
+fn actions_are_written_back_to_the_byte_and_their_mistakes_are_named() {
+    const ACTIONS: &str = "id,t_ms,action,arguments\n3,5,emit,40,20000\n8,300,property,63,1\n\
+                           9,0,subscribe,0,0,112499,99999\n";
+    let folder = tempdir().unwrap();
+    let script = read(WORLD, &format!("{MOVES}9,avatar,spawn,0,50000,50000,0,1,0\n")).unwrap();
+    script.write(folder.path()).unwrap();
+    let file = folder.path().join("actions.csv");
+    assert!(!file.exists());
+    for (good, bad, expected) in [
+        ("3,5,", "3,700,", "line 2: t_ms, within the id's life, must be"),
+        ("40,", "1025,", "line 2: bytes must be"),
+        ("8,300", "7,300", "line 3: id 7 is never spawned"),
+        ("property", "flag", "line 3: no action has the form"),
+        ("112499", "112500", "line 4: an area is at most"),
+        (",0,0,", ",100000,0,", "line 4: this subscriber must spawn at x = 150000"),
+        ("9,0,", "3,0,", "line 4: this action is for an avatar that never moves"),
+    ] {
+        fs::write(&file, ACTIONS.replace(good, bad)).unwrap();
+        let error = Script::read(folder.path()).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    fs::write(&file, ACTIONS).unwrap();
+    Script::read(folder.path()).unwrap().write(folder.path()).unwrap();
+    assert_eq!(fs::read_to_string(&file).unwrap(), ACTIONS);
+}
+
+#[test]
 fn a_mistake_is_named_with_its_file_and_line() {
     for (good, bad, expected) in [
         ("0.05", "0", "world.toml, line 4: the threshold"),

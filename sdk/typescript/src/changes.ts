@@ -27,6 +27,8 @@ export function normalised(change: Change): Change {
   const isLayer = (it: number) => isWhole(it) && it <= CAMERA_LAYER;
   if (![layer, access?.layer ?? 0, ...layers].every(isLayer)) refuse("BAD_LAYER");
   if (threshold != null && !isThreshold(threshold)) refuse("BAD_THRESHOLD");
+  if (!Object.values(change.area ?? {}).every((mm) => isWhole(mm) && mm < 2 ** 32))
+    refuse("BAD_AREA");
   if (!isWhole(control?.avatar ?? 0)) refuse("BAD_ID");
   if (!isWhole(control?.term ?? 0)) refuse("NOT_IN_CONTROL");
   return {

@@ -1,3 +1,4 @@
+import { type Area, cameraPlace } from "./areas.js";
 import { isWhole, normalised } from "./changes.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
@@ -32,11 +33,14 @@ export class Client {
   #moves = new Moves((move) => this.#submit(move));
   #login?: Promise<number>;
   #connected?: Promise<void>;
+  /** A subscriber logs in only once it knows how large the regions are. */
+  #firstArea?: Area;
 
   /** Prepares a client, so that listeners can be added before `connect` brings the first frame. */
   constructor({ camera, ...options }: Options) {
     if (camera) options.avatar = { ...camera, sizeMm: 1, layer: CAMERA_LAYER };
     this.#session = new Session(options);
+    this.#firstArea = options.subscription?.area;
     if (options.avatar) {
       this.#login = this.#write({ ...options.avatar, verb: "login" });
       // Its failure is reported by `connect`.
@@ -46,13 +50,7 @@ export class Client {
 
   /** Resolves once a server has welcomed the client and its avatar, if any, is logged in. */
   connect(): Promise<void> {
-    return (this.#connected ??= Promise.all([this.#session.start(), this.#login]).then(
-      () => {},
-      (error) => {
-        this.close();
-        throw error;
-      },
-    ));
+    return (this.#connected ??= this.#connect());
   }
 
   /** Adds a listener, and returns the function that removes it. */
@@ -141,6 +139,11 @@ export class Client {
     return this.#write({ verb: "update", id, control: this.#inTerm("release", term) });
   }
 
+  /** Gives a connected subscriber another area, anywhere on the land. */
+  setArea(area: Area): Promise<number> {
+    return this.#writeArea({ verb: "update" }, area);
+  }
+
   /** Deletes an object. */
   delete(id: number, condition?: Condition): Promise<number> {
     return this.#write({ ...condition, verb: "delete", id });
@@ -181,6 +184,23 @@ export class Client {
   /** Disconnects at once. The avatar stays for the world's grace period. */
   close(): void {
     this.#session.finish(new StoppedError("the session was ended by its own client"));
+  }
+
+  async #connect(): Promise<void> {
+    try {
+      await Promise.all([this.#session.start(), this.#login]);
+      const camera = { verb: "login", sizeMm: 1, layer: CAMERA_LAYER } as const;
+      if (this.#firstArea) await this.#writeArea(camera, this.#firstArea);
+    } catch (error) {
+      this.close();
+      throw error;
+    }
+  }
+
+  async #writeArea(change: Omit<Change, "id">, area: Area): Promise<number> {
+    const { avatar: id, world } = this.#session;
+    if (!world) throw new RefusedError("BAD_AREA", "a client that is not yet connected");
+    return this.#write({ ...change, id, area, place: cameraPlace(world, area) });
   }
 
   #inTerm(verb: ControlChange["verb"], term: number | undefined): ControlChange | undefined {

@@ -31,6 +31,7 @@ const REFUSALS = {
   ],
   BAD_PROPERTY: [23, "properties are numbered from 0 to 63"],
   PROPERTIES_TOO_LONG: [24, "an object's properties come to at most 4,096 bytes; clear some first"],
+  BAD_AREA: [25, "a subscriber's area is at most one region and a margin, in whole millimetres"],
 } as const;
 
 const CLOSE_REASONS = {

@@ -1,3 +1,4 @@
+export type { Area, Subscription } from "./areas.js";
 export { Client } from "./client.js";
 export type { Socket } from "./connection.js";
 export {

@@ -1,5 +1,6 @@
 // What a server sends, but for frames. The field numbers are those of meridian.proto.
 
+import { type Area, readArea } from "./areas.js";
 import {
   type CloseReason,
   closeReasonOf,
@@ -189,7 +190,7 @@ function readObject(message: Reader): WorldObject {
     isAvatar: false,
     properties,
   };
-  const rights: { layer?: number; control?: Control; settings?: ViewSettings } = {};
+  const rights: { layer?: number; control?: Control; settings?: ViewSettings; area?: Area } = {};
   const addSettings = (more: object) =>
     (rights.settings = { layers: [], ...rights.settings, ...more });
   message.fields({
@@ -214,6 +215,7 @@ function readObject(message: Reader): WorldObject {
     10: (field) => (rights.control = readControlMessage(field)),
     14: (field) => addSettings({ threshold: field.string() }),
     15: (field) => addSettings({ layers: field.varints() }),
+    16: (field) => (rights.area = readArea(field)),
     11: (field) => {
       let [number, value] = [0, NO_BYTES];
       field.fields({

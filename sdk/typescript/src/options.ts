@@ -1,3 +1,4 @@
+import type { Subscription } from "./areas.js";
 import type { Socket } from "./connection.js";
 import type { Camera, NewObject } from "./world.js";
 
@@ -11,6 +12,8 @@ export interface Options {
   avatar?: NewObject;
   /** In place of `avatar`: a viewer that nobody sees. A player's token must allow it. */
   camera?: Camera;
+  /** In place of `avatar`, for a service: sees every object in an area, and hears its events. */
+  subscription?: Subscription;
   /** The most that this viewer wants to be sent. The server has a default. */
   budgetBytesPerS?: number;
   /** How long to look for a server before ending with an `UnreachableError`. 30 s by default. */

@@ -1,5 +1,6 @@
 // What a client sends. The field numbers are those of meridian.proto.
 
+import type { Area } from "./areas.js";
 import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
@@ -70,7 +71,15 @@ export function change(sequence: number, it: Change): Encoded {
     ),
     ...rights(it),
     ...optional(25, it.radiusMm),
+    ...(it.area ? area(26, it.area) : []),
   ]);
+}
+
+function area(field: number, { minX, minY, maxX, maxY }: Area): Encoded {
+  return message(
+    field,
+    [minX, minY, maxX, maxY].flatMap((mm, at) => number(at + 1, mm)),
+  );
 }
 
 /** What a change says of layers, control and a viewer's settings. */

@@ -63,7 +63,7 @@ export class Session {
   #end?: MeridianError;
 
   constructor(options: Options) {
-    this.avatar = options.avatar?.id ?? 0;
+    this.avatar = (options.avatar ?? options.subscription)?.id ?? 0;
     this.#token = options.token ?? "";
     this.#budgetBytesPerS = options.budgetBytesPerS ?? 0;
     this.#roster = new Roster(options.servers);

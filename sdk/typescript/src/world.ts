@@ -1,3 +1,4 @@
+import type { Area } from "./areas.js";
 import type { Access, Control, ControlChange, ViewSettings } from "./rights.js";
 
 /** A point in the world, in whole millimetres. `x` and `y` lie on the land, and `z` is height. */
@@ -38,6 +39,8 @@ export interface WorldObject extends Pose {
   readonly control?: Control;
   /** An avatar's own threshold and layers, in a read by a service or by that player. */
   readonly settings?: ViewSettings;
+  /** What a subscriber's camera sees, in a read by a service. */
+  readonly area?: Area;
 }
 
 /** What is fixed when a world is created. */
@@ -101,6 +104,7 @@ export interface Change extends Patch, Condition, Reach {
   readonly layers?: readonly number[];
   readonly access?: Access;
   readonly control?: ControlChange;
+  readonly area?: Area;
 }
 
 /** All that one region stores. */

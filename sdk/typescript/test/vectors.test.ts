@@ -19,6 +19,8 @@ const POSE = {
   rotation: { yaw: 65_535, pitch: 0, roll: 3 },
 };
 
+const AREA = { minX: 0, minY: 1, maxX: 300, maxY: 2 ** 32 - 1 };
+
 const RIGHTS: Partial<Change>[] = [
   {
     verb: "login",
@@ -126,6 +128,11 @@ test("requests are encoded as the vectors say", () => {
       timestamp: undefined,
       isResent: false,
     }),
+    submit_area: requests.submit(0, {
+      changes: [requests.change(1, { verb: "update", id: 7, place: POSE.place, area: AREA })],
+      timestamp: undefined,
+      isResent: false,
+    }),
     first_watch: requests.watch({ floor: bytes(), held: [] }),
     submit: requests.submit(8, {
       changes: changes.map((change, index) => requests.change(index + 1, change)),
@@ -166,6 +173,9 @@ test("notices are decoded as the vectors say", () => {
   };
   assert.deepEqual(readNotice(unhex(vector("reading_with_properties"))).readings, [
     { number: 1, outcome: avatar },
+  ]);
+  assert.deepEqual(readNotice(unhex(vector("reading_with_area"))).readings, [
+    { number: 1, outcome: { ...object, area: AREA } },
   ]);
   const control = { holder: 0, isClaimable: true, term: 2 };
   const owned = [

@@ -124,6 +124,19 @@ fn a_new_view_sends_what_the_last_one_did_not_whichever_mirror_is_ahead() {
 }
 
 #[test]
+fn a_new_view_passes_over_what_its_mirror_had_long_before_the_last_frame() {
+    let (old, mut client) = scene();
+    let mut new = old.twin();
+    furnish(&mut new);
+    ring(&mut new, 10);
+    (0..20).for_each(|_| new.step([]));
+    let held = HeldSet { floor: Stamp(99), ..old.export(&client) };
+    new.open(&mut client, &held);
+    new.step([&mut client]);
+    assert!(client.heard.is_empty());
+}
+
+#[test]
 fn a_crowd_keeps_to_a_quarter_of_the_budget_and_the_farthest_are_dropped() {
     let (mut stage, mut client) = scene();
     // The nearest have the highest ids, and speak last.

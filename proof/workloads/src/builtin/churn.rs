@@ -8,6 +8,7 @@ use super::{
     path::{Body, Gait, MAX_PHASE_MS, Path},
     rooms,
     site::{Fence, Site},
+    subscribers,
 };
 use crate::{Kind, Step};
 
@@ -33,6 +34,7 @@ pub fn add(site: &mut Site) {
     }
     chatter::add_mischief(site);
     rooms::add_mischief(site);
+    (0..site.per_region(0.5).max(3)).for_each(|_| subscribers::add_restless(site));
 }
 
 /// An avatar with many short sessions. Each logs out, or is taken over while it is still moving.

@@ -9,11 +9,12 @@ mod crowd;
 mod path;
 mod rooms;
 mod site;
+mod subscribers;
 
 use std::{fmt, ops::Range};
 
 use clap::ValueEnum;
-use meridian_world::{Land, Threshold, World};
+use meridian_world::{Threshold, World};
 use serde::{Deserialize, Serialize};
 
 use self::{city::Pace, site::Site};
@@ -84,6 +85,9 @@ pub struct Recipe {
     /// How many avatars each chat once a second. In a concert or crowd they are fans.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub chatters: u32,
+    /// Adds a service for each region, which subscribes to it.
+    #[arg(long)]
+    pub subscribers: bool,
     /// A coarser threshold for every avatar to ask for.
     #[arg(long, value_name = "DECIMAL")]
     pub own_threshold: Option<Threshold>,
@@ -105,6 +109,7 @@ impl Recipe {
             seconds: None,
             fans: None,
             chatters: 0,
+            subscribers: false,
             own_threshold: None,
         }
     }
@@ -117,7 +122,7 @@ impl Recipe {
         self.populate(&mut site);
         let world = World {
             name: self.workload.to_string(),
-            land: Land { columns: side, rows: side, region_side_mm: REGION_M as u32 * 1000 },
+            land: site.regions(),
             threshold: THRESHOLD.parse().expect("the threshold is a plain decimal"),
             avatar_grace_ms: World::DEFAULT_AVATAR_GRACE_MS,
         };
@@ -166,5 +171,8 @@ impl Recipe {
         }
         chatter::add_chat(site, self.chatters);
         self.own_threshold.into_iter().for_each(|it| rooms::add_threshold(site, it));
+        if self.subscribers {
+            subscribers::add_to_each_region(site);
+        }
     }
 }

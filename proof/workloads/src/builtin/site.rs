@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use meridian_world::ObjectId;
+use meridian_world::{Land, ObjectId};
 use rand::{
     RngExt, SeedableRng,
     distr::{uniform::SampleUniform, weighted::WeightedIndex},
@@ -69,6 +69,10 @@ impl Site {
         Self { side, land, duration_ms, scale, rng, venues, popularity, tracks: Vec::new() }
     }
 
+    pub fn regions(&self) -> Land {
+        Land { columns: self.side, rows: self.side, region_side_mm: REGION_M as u32 * 1000 }
+    }
+
     /// Adds a track with a new id.
     pub fn add(&mut self, kind: Kind, path: Path) {
         let id = ObjectId(self.tracks.last().map_or(1, |last| last.id.0 + 1));
@@ -84,6 +88,11 @@ impl Site {
     /// The positions of the tracks so far that are `wanted`.
     pub fn tracks_where(&self, wanted: impl Fn(&Track) -> bool) -> Vec<usize> {
         (0..self.tracks.len()).filter(|&at| wanted(&self.tracks[at])).collect()
+    }
+
+    /// The position of the track that was added last.
+    pub fn last_track(&self) -> usize {
+        self.tracks.len() - 1
     }
 
     pub fn track(&self, position: usize) -> &Track {

@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use meridian_world::ObjectId;
+use meridian_world::{Area, Land, ObjectId};
 
 use super::{ScriptError, number};
 use crate::{Act, Action, Kind, Step, Track};
@@ -14,21 +14,28 @@ use crate::{Act, Action, Kind, Step, Track};
 const HEADER: &str = "id,t_ms,action,arguments";
 
 /// Gives `tracks` their actions, if there is such a file.
-pub(super) fn read(file: &Path, tracks: &mut [Track]) -> Result<(), ScriptError> {
+pub(super) fn read(file: &Path, land: &Land, tracks: &mut [Track]) -> Result<(), ScriptError> {
     match fs::read_to_string(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        text => parse(file, &text.map_err(ScriptError::io(file))?, tracks),
+        text => parse(file, &text.map_err(ScriptError::io(file))?, land, tracks),
     }
 }
 
-pub(super) fn parse(file: &Path, text: &str, tracks: &mut [Track]) -> Result<(), ScriptError> {
+pub(super) fn parse(
+    file: &Path,
+    text: &str,
+    land: &Land,
+    tracks: &mut [Track],
+) -> Result<(), ScriptError> {
     let mut lines = text.lines();
     if lines.next().unwrap_or_default().trim_start_matches('\u{feff}').trim() != HEADER {
         return Err(ScriptError::invalid(file, 1, format!("the header must be `{HEADER}`")));
     }
     let mut rows = Vec::new();
     for (text, line) in lines.zip(2..).filter(|(text, _)| !text.trim().is_empty()) {
-        rows.push(row(text, tracks).map_err(|problem| ScriptError::invalid(file, line, problem))?);
+        rows.push(
+            row(text, land, tracks).map_err(|problem| ScriptError::invalid(file, line, problem))?,
+        );
     }
     rows.sort_by_key(|(track, action)| (*track, action.order()));
     for own in rows.chunk_by(|one, next| one.0 == next.0) {
@@ -38,7 +45,7 @@ pub(super) fn parse(file: &Path, text: &str, tracks: &mut [Track]) -> Result<(),
 }
 
 /// An action, and the position of its track.
-fn row(text: &str, tracks: &[Track]) -> Result<(usize, Action), String> {
+fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), String> {
     let fields: Vec<&str> =
         text.trim_end_matches([',', ' ']).split(',').map(str::trim_ascii).collect();
     let [id, t_ms, ref act @ ..] = fields[..] else {
@@ -52,10 +59,27 @@ fn row(text: &str, tracks: &[Track]) -> Result<(usize, Action), String> {
     let life = keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1);
     let t_ms = number("t_ms, within the id's life,", t_ms, life)?;
     let act = Act::parse(act)?;
-    if let Act::Right(right) = act {
-        right.check(tracks[track].kind == Kind::Avatar, t_ms == keys[0].t_ms)?;
+    match act {
+        Act::Right(it) => it.check(tracks[track].kind == Kind::Avatar, t_ms == keys[0].t_ms)?,
+        Act::Subscribe(area) => check_subscription(&tracks[track], t_ms, area, land)?,
+        _ => {}
     }
     Ok((track, Action { t_ms, act }))
+}
+
+fn check_subscription(track: &Track, t_ms: u32, area: Area, land: &Land) -> Result<(), String> {
+    let (spawn, later) = (track.keys[0], &track.keys[1..]);
+    let moves = later.iter().any(|key| key.step != Step::Leave);
+    if track.kind != Kind::Avatar || t_ms != spawn.t_ms || moves {
+        return Err(
+            "this action is for an avatar that never moves, at the time of its spawn".into()
+        );
+    }
+    let place = land.subscription_place(area).ok_or("an area is at most a region and a margin")?;
+    if (place.x, place.y) != (spawn.place.x, spawn.place.y) {
+        return Err(format!("this subscriber must spawn at x = {}, y = {}", place.x, place.y));
+    }
+    Ok(())
 }
 
 /// Leaves no file if there are no actions, so that such a script stays in the common format.
