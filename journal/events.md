@@ -27,16 +27,19 @@ How a new view knows what the last one sent:
 7. **The floor.** Everything below the client's floor counts as sent. But the old mirror may have been behind on one region.
 8. **A list**, passed on with [the held set](held-set.md): the newest event of each object that has emitted in the last second.
 
-We ran 4 and 7 as planted bugs, over the same 1,000 seeds with distant clients:
+We ran 4 and 7 behind a switch, in commit 1e99609. These 1,000 seeds with distant clients owe 236,000 events:
 
 | | runs that broke a promise |
 | --- | --- |
-| no repeats (4) | @IGN@ |
-| the floor alone (7) | @FLOOR@ |
-| **repeats and the list** | **@NONE@** |
+| no repeats (4) | 0 |
+| the floor alone (7) | 20, with 51 events missed or late |
+| **repeats and the list** | **0** |
 
     simulate 1000000010000 --count 1000 --links internet --bug ignore-repeated-events
     simulate 1000000010000 --count 1000 --links internet --bug hear-by-floor
+
+**The simulator gives no case for the repeats.** They matter only when one feed falls behind another by more than a handoff takes. There that happens only in a fault, which excuses the loss.
+We kept them because a busy host's feed does so in normal time, and the handoff model has that order.
 
 ## Choice
 

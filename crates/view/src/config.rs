@@ -75,10 +75,6 @@ pub enum Bug {
     KeepClearedProperties,
     /// An event is sent whichever layer its object was on when it emitted it.
     IgnoreLayersOfEvents,
-    /// A new view passes over every event below the client's floor.
-    HearByFloor,
-    /// The events that a handoff or a snapshot repeats are ignored.
-    IgnoreRepeatedEvents,
     /// A subscriber sees what any camera would.
     SubscribeByRule,
 }

@@ -207,8 +207,8 @@ impl View {
                 let stamps = self.events.since(0).map(|(_, logged)| logged.event.order.stamp);
                 Heard::below(stamps.fold(held.floor, Stamp::max))
             }
-            Some(heard) if !self.config.has(Bug::HearByFloor) => heard.clone(),
-            _ => Heard::below(held.floor),
+            Some(heard) => heard.clone(),
+            None => Heard::below(held.floor),
         }
     }
 
@@ -453,9 +453,7 @@ impl Scene for View {
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        if !(is_repeat && self.config.has(Bug::IgnoreRepeatedEvents)) {
-            self.events.push(Logged { id, event, came: self.now + 1, is_repeat });
-        }
+        self.events.push(Logged { id, event, came: self.now + 1, is_repeat });
     }
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {

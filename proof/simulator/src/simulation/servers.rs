@@ -322,8 +322,6 @@ fn plant(bug: crate::Bug, settings: &mut Settings) {
         }
         crate::Bug::RepeatEvents => settings.view.bug = Some(ViewBug::RepeatEvents),
         crate::Bug::SubscribeByRule => settings.view.bug = Some(ViewBug::SubscribeByRule),
-        crate::Bug::HearByFloor => settings.view.bug = Some(ViewBug::HearByFloor),
-        crate::Bug::IgnoreRepeatedEvents => settings.view.bug = Some(ViewBug::IgnoreRepeatedEvents),
         crate::Bug::SkipEvents => settings.view.bug = Some(ViewBug::SkipEvents),
         crate::Bug::KeepClearedProperties => {
             settings.view.bug = Some(ViewBug::KeepClearedProperties)
