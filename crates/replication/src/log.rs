@@ -102,6 +102,7 @@ impl Log {
         if let Some(last) = last_dropped {
             self.base = self.entries[last].position;
             self.entries.drain(..=last);
+            self.entries.shrink_to(2 * self.entries.len());
         }
         self.snapshot = Some(snapshot);
     }
