@@ -9,6 +9,9 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backfill;
+mod config;
+mod edition;
 mod history;
 mod interest;
 mod large_objects;
@@ -19,13 +22,16 @@ mod observation;
 mod publisher;
 mod snapshots;
 mod stream;
+mod subscriber;
 #[cfg(test)]
 mod tests;
 mod withheld;
 
+pub use config::Config;
+pub use edition::Edition;
 pub use interest::Interest;
 pub use merge::{Orphan, Scene, Source};
 pub use message::{Ask, Delivery, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;
-pub use publisher::{Edition, Publisher};
+pub use publisher::Publisher;

@@ -124,6 +124,8 @@ struct Mirrored<K> {
 struct Progress {
     passed: Stamp,
     snapshots: u32,
+    /// Whether some of the newest snapshot is still to come.
+    is_in_snapshot: bool,
     /// The objects whose teller it is, so that a snapshot costs its own size and not the mirror's.
     told: HashSet<ObjectId>,
 }
@@ -171,7 +173,10 @@ impl<K: Copy> Merge<K> {
     pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = page.kind == PageKind::Snapshot;
-        self.regions[page.region.index()].snapshots += u32::from(is_snapshot);
+        let progress = &mut self.regions[page.region.index()];
+        progress.snapshots += u32::from(is_snapshot);
+        let is_of_snapshot = is_snapshot || progress.is_in_snapshot;
+        progress.is_in_snapshot = is_of_snapshot && page.is_partial;
         let mut unread = page.events(self.land).peekable();
         let mut events = Vec::with_capacity(LOOKAHEAD);
         while unread.peek().is_some() {
@@ -187,13 +192,16 @@ impl<K: Copy> Merge<K> {
             }
             events.drain(..).for_each(|event| self.take_event(now, page, event, scene));
         }
-        if is_snapshot {
+        if is_of_snapshot && !page.is_partial {
             self.orphan(self.left_out(page.region), page.stamp, scene);
         }
         self.orphan(self.admitted_unseen(page), page.stamp, scene);
         self.regions[page.region.index()].passed = page.stamp;
         self.release(page, scene);
-        scene.set_passed(page.region, page.stamp);
+        // Until a snapshot ends, the scene may have objects that are older than its first page.
+        if !self.regions[page.region.index()].is_in_snapshot {
+            scene.set_passed(page.region, page.stamp);
+        }
         true
     }
 

@@ -32,6 +32,11 @@ pub enum ToPublisher {
         /// How many rewinds there had been when it was missed. One is enough for each loss.
         rewinds: u32,
     },
+    /// I have room for another slice of what you have yet to tell me.
+    Grant {
+        /// How many publishers share that room.
+        shared_by: u32,
+    },
     /// Send a page of each of these regions, even an empty one.
     Ask(Vec<(RegionId, Ask)>),
 }
@@ -65,12 +70,15 @@ pub struct Delivery {
     pub(crate) rewinds: u32,
     /// With this delivery, the mirror has everything for this revision of its interest.
     pub(crate) revision: u64,
+    /// Or it will have, once it has granted and taken some more slices.
+    pub(crate) is_partial: bool,
     pub(crate) pages: Vec<Page>,
 }
 
 impl Delivery {
     pub(crate) fn first(subscription: u64, stream: u64, revision: u64) -> Self {
-        Self { subscription, stream, number: 0, rewinds: 0, revision, pages: Vec::new() }
+        let pages = Vec::new();
+        Self { subscription, stream, number: 0, rewinds: 0, revision, is_partial: false, pages }
     }
 
     /// The size of its events.
@@ -87,6 +95,8 @@ pub(crate) struct Page {
     pub kind: PageKind,
     /// The revision of the interest by which it was made.
     pub revision: u64,
+    /// Some of the last snapshot, or of the last change of interest, is still to come.
+    pub is_partial: bool,
     /// Encoded one by one, so that a change bound for many servers is encoded once.
     pub events: Bytes,
     /// For each source asked about, how many of its handoffs have been admitted.
@@ -95,7 +105,8 @@ pub(crate) struct Page {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum PageKind {
-    /// All that reaches the interest. The sender is the region's owner from here on.
+    /// All that reaches the interest, together with the pages up to the first that isn't partial.
+    /// The sender is the region's owner from here on.
     Snapshot,
     /// What happened since the last page.
     Changes,
@@ -129,6 +140,12 @@ impl<'a> Event<'a> {
     #[inline]
     pub fn repeat(&Transition { id, events, .. }: &Transition<'a>, page: &mut Vec<u8>) {
         events.iter().for_each(|event| Self::Repeated(id, Cow::Borrowed(event)).append_to(page));
+    }
+
+    /// Appends all that a mirror must know of an object, whatever it knew before.
+    pub fn restate(transition: &Transition<'a>, reaches: bool, page: &mut Vec<u8>) {
+        Self::of(transition, false, reaches).append_to(page);
+        Self::repeat(transition, page);
     }
 
     /// How `transition` looks to a mirror that it reached before, or reaches now, or both.
@@ -178,7 +195,8 @@ impl<'a> Event<'a> {
 
 impl Page {
     pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: Vec<u8>) -> Self {
-        Self { region, stamp, kind, revision: 0, events: events.into(), admitted: Vec::new() }
+        let (events, admitted) = (events.into(), Vec::new());
+        Self { region, stamp, kind, revision: 0, is_partial: false, events, admitted }
     }
 
     /// The events in order. One that is garbled, or can't happen on `land`, is `None`, and the last.

@@ -39,6 +39,8 @@ struct Feed {
     asked_at: Option<Moment>,
     /// The newest revision of the interest for which the scene has all of the region.
     revision: Option<u64>,
+    /// Whether its last page left some of a snapshot, or of a change of interest, to come.
+    is_partial: bool,
     /// When an owner was last heard from, or else when one was first missed.
     heard_at: Option<Moment>,
     /// Whether its owner's stream ended long ago.
@@ -166,7 +168,9 @@ impl<K: Copy> Mirror<K> {
                 feed.claimant = Some(sender);
                 return true;
             }
-            PageKind::Continued(from) if (from, Some(page.revision)) != (passed, revision) => {
+            PageKind::Continued(from)
+                if feed.is_partial || (from, Some(page.revision)) != (passed, revision) =>
+            {
                 return false;
             }
             PageKind::Snapshot | PageKind::Continued(_) => {
@@ -186,10 +190,14 @@ impl<K: Copy> Mirror<K> {
             _ => return true,
         }
         (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
+        let was_partial = std::mem::replace(&mut feed.is_partial, page.is_partial);
         if page.kind == PageKind::Snapshot {
-            feed.revision = None;
+            // While slices come, the scene still has what it had, however old.
+            feed.revision = feed.revision.min(Some(page.revision)).filter(|_| page.is_partial);
+            self.told.remove(&page.region);
         }
-        if feed.revision.is_none() || revision != Some(page.revision) {
+        let is_news = was_partial || feed.revision.is_none() || revision != Some(page.revision);
+        if is_news && !page.is_partial {
             self.told.insert(page.region, page.revision);
         }
         self.merge.apply(now, page, scene)
@@ -216,6 +224,14 @@ impl<K: Copy> Mirror<K> {
     /// Whether either has been called since the last [`Mirror::poll_requests`].
     pub fn has_awaited_stamps(&self) -> bool {
         !self.awaited.is_empty()
+    }
+
+    /// Shares out the room for one slice. Call it once for each step in which deliveries are taken, so
+    /// that a mirror gets new ground only as fast as it takes it in.
+    pub fn grants(&self) -> impl Iterator<Item = (ServerId, ToPublisher)> {
+        let partial = || self.streams.iter().filter(|(_, stream)| stream.is_partial);
+        let shared_by = partial().count() as u32;
+        partial().map(move |(&server, _)| (server, ToPublisher::Grant { shared_by }))
     }
 
     /// What to tell publishers now. Each speaks at least once in any `silence` while it is well.

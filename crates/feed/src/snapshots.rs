@@ -1,10 +1,11 @@
-//! Pages that bring a mirror up to date at once, and how many of them an owner can afford.
+//! The pages that begin to bring a mirror up to date, and how many of them an owner can afford.
 
 use meridian_region::{Region, Transition};
 use meridian_world::{HashMap, Land, RegionId};
 
 use crate::{
     Interest,
+    backfill::{Backfill, is_root},
     interest::Ruler,
     large_objects::LargeObjects,
     message::{Event, Page, PageKind},
@@ -16,21 +17,27 @@ const SNAPSHOT_BYTES_A_TICK: i64 = 2 << 20;
 const SNAPSHOT_BYTES_AT_ONCE: i64 = 8 << 20;
 /// Looking at an object costs about as much as sending this does.
 const LOOK_BYTES: i64 = 2;
+/// So does leaving one for a later slice.
+const DEFERRAL_BYTES: i64 = 12;
+/// The first page comes unasked, and from several regions at once. So it is this part of a slice.
+const FIRST_PAGES_A_SLICE: usize = 4;
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
     land: Land,
     ruler: Ruler,
+    first_page_bytes: usize,
     large_objects: HashMap<RegionId, LargeObjects>,
     /// A page's size isn't known until it is made, so this may be overdrawn.
     allowance_bytes: i64,
 }
 
 impl Snapshots {
-    pub fn new(land: Land, ruler: Ruler) -> Self {
+    pub fn new(land: Land, ruler: Ruler, slice_bytes: usize) -> Self {
         Self {
             land,
             ruler,
+            first_page_bytes: slice_bytes / FIRST_PAGES_A_SLICE,
             large_objects: HashMap::default(),
             allowance_bytes: SNAPSHOT_BYTES_AT_ONCE,
         }
@@ -54,21 +61,27 @@ impl Snapshots {
         self.allowance_bytes > 0
     }
 
-    /// Includes the outbox, so that an object in mid-handoff doesn't flicker.
-    pub fn whole(&mut self, region: &Region, interest: &Interest) -> Page {
+    /// Includes the outbox, so that an object in mid-handoff doesn't flicker. What doesn't fit the
+    /// page is left to the `rest`.
+    pub fn whole(&mut self, region: &Region, interest: &Interest, rest: &mut Backfill) -> Page {
         let objects = self.that_may_reach(region, interest).chain(region.departed());
-        let events = self.events_between(objects, None, interest);
+        let events = self.events_between(objects, (None, interest), rest);
         Page::new(region.id(), region.stamp(), PageKind::Snapshot, events)
     }
 
-    pub fn difference(&mut self, region: &Region, old: &Interest, new: &Interest) -> Page {
+    pub fn difference(
+        &mut self,
+        region: &Region,
+        (old, new): (&Interest, &Interest),
+        rest: &mut Backfill,
+    ) -> Page {
         let ruler = self.ruler;
         // What has departed may be new to the mirror. That it is gone is not this region's to say.
         let is_reached =
             |it: &Transition| new.is_reached_by(it.bounds_after().map(|it| ruler.reach(it)));
         let owned = self.that_may_reach(region, &old.contrast(new));
         let objects = owned.chain(region.departed().filter(is_reached));
-        let events = self.events_between(objects, Some(old), new);
+        let events = self.events_between(objects, (Some(old), new), rest);
         Page::new(region.id(), region.stamp(), PageKind::Changes, events)
     }
 
@@ -90,17 +103,26 @@ impl Snapshots {
     fn events_between<'a>(
         &mut self,
         objects: impl Iterator<Item = Transition<'a>>,
-        old: Option<&Interest>,
-        new: &Interest,
+        (old, new): (Option<&Interest>, &Interest),
+        rest: &mut Backfill,
     ) -> Vec<u8> {
-        let mut events = Vec::new();
+        let (mut events, mut is_full) = (Vec::new(), false);
         for object in objects {
             self.allowance_bytes -= LOOK_BYTES;
             let reach = object.bounds_after().map(|it| self.ruler.reach(it));
-            let reached = old.is_some_and(|old| old.is_reached_by(reach));
-            if reached != new.is_reached_by(reach) {
-                Event::of(&object, reached, !reached).append_to(&mut events);
-                Event::repeat(&object, &mut events);
+            let reaches = new.is_reached_by(reach);
+            if reaches == old.is_some_and(|old| old.is_reached_by(reach)) {
+                continue;
+            }
+            is_full |= events.len() > self.first_page_bytes && is_root(&object);
+            if object.departure.is_some() {
+                Event::restate(&object, reaches, &mut events);
+            } else if is_full {
+                self.allowance_bytes -= DEFERRAL_BYTES;
+                rest.defer(&object);
+            } else {
+                rest.take(object.id);
+                Event::restate(&object, reaches, &mut events);
             }
         }
         self.allowance_bytes -= events.len() as i64;

@@ -13,6 +13,8 @@ pub(crate) struct Stream {
     position: Option<(u64, u64)>,
     /// The newest revision of the interest that has been delivered in full.
     pub revision: Option<u64>,
+    /// Whether the publisher has slices to send.
+    pub is_partial: bool,
     pub heard_at: Moment,
     /// When the publisher was last sent the subscription, unless that is due now.
     requested_at: Option<Moment>,
@@ -37,6 +39,7 @@ impl Stream {
             subscription,
             position: None,
             revision: None,
+            is_partial: false,
             heard_at: now,
             requested_at: None,
             missing: None,
@@ -58,7 +61,10 @@ impl Stream {
             Arrival::Stale
         } else {
             self.position = Some((stream, number + 1));
-            self.revision = Some(delivery.revision);
+            self.is_partial = delivery.is_partial;
+            if !delivery.is_partial {
+                self.revision = Some(delivery.revision);
+            }
             (self.heard_at, self.missing) = (now, None);
             Arrival::Next
         }

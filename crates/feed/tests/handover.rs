@@ -1,6 +1,6 @@
 //! A region is handed from one server to another, whose feed carries on where the first left off.
 
-use meridian_feed::{Interest, Mirror, Observation, Publisher, Scene, Source, ToPublisher};
+use meridian_feed::{Config, Interest, Mirror, Observation, Publisher, Scene, Source, ToPublisher};
 use meridian_region::{Entry, Region, Unheard};
 use meridian_world::*;
 
@@ -31,7 +31,7 @@ impl Stage {
         let world = World::from_toml(config).unwrap();
         let mut stage = Self {
             region: Region::new(RegionId(0), world.land),
-            publishers: [1, 2].map(|seed| Publisher::new(&world, seed)),
+            publishers: [1, 2].map(|seed| Publisher::new(&world, Config::default(), seed)),
             mirror: Mirror::new(&world, 0),
         };
         stage.mirror.set_publishers(Moment(0), &[OLD, NEW]);
@@ -135,7 +135,9 @@ fn a_region_that_was_recovered_by_force_with_an_older_stamp_is_asked_to_catch_up
                     region.apply(&Entry::encode(ask.past, &[]), &mut Unheard);
                     publisher.ask(VIEW_SERVER, &region, ask);
                 }
-                ToPublisher::Rewind { .. } => panic!("nothing was lost"),
+                ToPublisher::Rewind { .. } | ToPublisher::Grant { .. } => {
+                    panic!("nothing was lost")
+                }
             }
         }
     }

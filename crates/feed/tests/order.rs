@@ -8,7 +8,8 @@ use std::{
 };
 
 use meridian_feed::{
-    Delivery, Edition, Interest, Mirror, Observation, Orphan, Publisher, Scene, Source, ToPublisher,
+    Config, Delivery, Edition, Interest, Mirror, Observation, Orphan, Publisher, Scene, Source,
+    ToPublisher,
 };
 use meridian_region::{
     Admission, Answer, Batch, Command, Effects, Entry, Found, Operation, Region, Request,
@@ -18,6 +19,9 @@ use meridian_world::*;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 const IDS: u64 = 6;
+/// Slices of this size hold any snapshot here, and those of the next hold one object.
+const WHOLE: usize = 1 << 26;
+const SINGLE: usize = 0;
 
 /// What the mirror has shown, held to the truth as it comes.
 #[derive(Default)]
@@ -113,11 +117,15 @@ const VIEW_SERVER: ServerId = ServerId(9);
 
 impl Run {
     fn new(seed: u64) -> Self {
+        Self::with_slices(seed, WHOLE)
+    }
+
+    fn with_slices(seed: u64, slice_bytes: usize) -> Self {
         let config = "name = 'row'\nregions = [3, 1]\nregion_side_m = 1\nthreshold = 0.5";
         let world = World::from_toml(config).unwrap();
         let owners = world.land.regions().map(|id| Owner {
             region: Region::new(id, world.land),
-            publisher: Publisher::new(&world, seed),
+            publisher: Publisher::new(&world, Config { slice_bytes }, seed),
             requests: VecDeque::new(),
             deliveries: VecDeque::new(),
             stalled_until: Moment(0),
@@ -217,7 +225,8 @@ impl Run {
 
     fn exchange(&mut self) {
         self.now = self.now + Duration::from_millis(50);
-        for (server, request) in self.mirror.poll_requests(self.now, Duration::from_millis(300)) {
+        let requests = self.mirror.poll_requests(self.now, Duration::from_millis(300));
+        for (server, request) in requests.into_iter().chain(self.mirror.grants()) {
             self.owners[server.0 as usize].requests.push_back(request);
         }
         for at in 0..3 {
@@ -233,13 +242,15 @@ impl Run {
                     ToPublisher::Rewind { stream, number, rewinds } => {
                         publisher.rewind(VIEW_SERVER, stream, number, rewinds);
                     }
+                    ToPublisher::Grant { shared_by } => publisher.grant(VIEW_SERVER, shared_by),
                     ToPublisher::Ask(mut asks) => {
                         must_commit |= publisher.ask(VIEW_SERVER, region, asks.remove(0).1);
                     }
                 }
             }
             owner.publisher.keep_alive();
-            (0..self.ticks_an_exchange).for_each(|_| owner.publisher.handle_tick(|_| None));
+            (0..self.ticks_an_exchange)
+                .for_each(|_| owner.publisher.handle_tick(|_| Some(&owner.region)));
             let deliveries = std::iter::from_fn(|| owner.publisher.poll_delivery());
             owner.deliveries.extend(deliveries.map(|(_, delivery)| delivery));
             while let Some(next) = owner.deliveries.pop_front_if(|_| is_flowing) {
@@ -292,7 +303,10 @@ impl Run {
 /// `before_exchange` is called in each round.
 fn play(seed: u64, ticks_an_exchange: u32, before_exchange: impl Fn(&mut Run)) {
     println!("seed {seed}, with {ticks_an_exchange} ticks");
-    let mut run = Run { ticks_an_exchange, ..Run::new(seed) };
+    play_out(Run { ticks_an_exchange, ..Run::new(seed) }, before_exchange);
+}
+
+fn play_out(mut run: Run, before_exchange: impl Fn(&mut Run)) {
     for round in 0..500 {
         if round < 300 {
             (0..3).for_each(|_| run.change_something());
@@ -309,6 +323,14 @@ fn play(seed: u64, ticks_an_exchange: u32, before_exchange: impl Fn(&mut Run)) {
 #[test]
 fn a_mirror_never_goes_backward_and_ends_up_exact() {
     (0..3000).for_each(|seed| [0, 100].into_iter().for_each(|ticks| play(seed, ticks, |_| {})));
+}
+
+#[test]
+fn nor_does_one_that_is_told_one_object_at_a_time() {
+    for (seed, ticks_an_exchange) in (0..3000).zip([1, 100].into_iter().cycle()) {
+        println!("seed {seed}");
+        play_out(Run { ticks_an_exchange, ..Run::with_slices(seed, SINGLE) }, |_| {});
+    }
 }
 
 #[test]
@@ -455,4 +477,61 @@ fn a_distant_interest_gets_all_that_reaches_it_though_only_large_objects_are_loo
         let shown: Vec<_> = run.shown.objects.values().map(|o| (o.id, o.version)).collect();
         assert_eq!(shown, run.visible_from_the_interest(), "round {round}");
     }
+}
+
+/// A mirror that has none of the 300 small objects in the first region, and takes 10 or so at a time.
+fn before_new_ground() -> Run {
+    let mut run = Run { ticks_an_exchange: 1, ..Run::with_slices(0, 200) };
+    run.mirror.set_interest(Interest::default());
+    reach(&mut run, &[0, 1, 2], 100);
+    let ids = (1..).map(ObjectId).filter(|&id| run.world.land.home_of(id) == RegionId(0));
+    for id in Vec::from_iter(ids.take(300)) {
+        let edit = Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::default());
+        run.submit(0, Change { id, edit, expected: None });
+    }
+    run
+}
+
+#[test]
+fn new_ground_comes_a_slice_at_a_time_and_is_complete_only_with_the_last() {
+    let mut run = before_new_ground();
+    run.mirror.set_interest(Interest::new([run.interest]));
+    while run.shown.objects.len() < 300 {
+        let before = run.shown.objects.len();
+        assert!(!run.mirror.is_complete());
+        run.exchange();
+        assert!((1..20).contains(&(run.shown.objects.len() - before)));
+    }
+    assert!(run.mirror.is_complete());
+}
+
+#[test]
+fn no_slice_is_sent_to_a_mirror_that_takes_no_steps_but_changes_are() {
+    let mut run = before_new_ground();
+    run.mirror.set_interest(Interest::new([run.interest]));
+    run.exchange();
+    let Owner { region, publisher, .. } = &mut run.owners[0];
+    (0..50).for_each(|_| publisher.handle_tick(|_| Some(region)));
+    assert!(publisher.poll_delivery().is_none());
+
+    let id = region.owned().map(|it| it.id).find(|id| !run.shown.objects.contains_key(id)).unwrap();
+    let edit = Edit::Update(Patch { place: Some(Place::new(5, 0, 0)), ..Patch::default() });
+    run.submit(0, Change { id, edit, expected: None });
+    let (_, delivery) = run.owners[0].publisher.poll_delivery().unwrap();
+    run.mirror.handle_delivery(run.now, ServerId(0), &delivery, &mut run.shown);
+    assert_eq!(run.shown.objects[&id].pose.place.x, 5);
+}
+
+#[test]
+fn an_object_that_is_deleted_while_ground_is_given_up_leaves_the_mirror() {
+    let mut run = before_new_ground();
+    run.mirror.set_interest(Interest::new([run.interest]));
+    reach(&mut run, &[0, 1, 2], 3000);
+    run.interest = run.world.land.area_of(RegionId(2));
+    run.mirror.set_interest(Interest::new([run.interest]));
+    run.exchange();
+    let id = *run.shown.objects.keys().next().unwrap();
+    run.submit(0, Change { id, edit: Edit::Delete, expected: None });
+    reach(&mut run, &[0, 1, 2], 3000);
+    assert!(run.shown.objects.is_empty());
 }

@@ -36,6 +36,8 @@ pub struct Config {
     pub slot: Duration,
     /// How Raft is timed.
     pub replication: meridian_replication::Config,
+    /// How feeds are published.
+    pub feed: meridian_feed::Config,
     /// A bug for the simulator to catch.
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<meridian_region::Bug>,
@@ -127,7 +129,7 @@ impl Host {
             owned: BTreeMap::new(),
             successions: Successions::default(),
             owners: vec![None; map.world.land.region_count()],
-            publisher: Publisher::new(&map.world, settings.incarnation),
+            publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
             presence: Presence::default(),
             announced_at: now,
             reachable: Vec::new(),
@@ -453,6 +455,7 @@ impl Host {
             ToPublisher::Rewind { stream, number, rewinds } => {
                 self.publisher.rewind(server, stream, number, rewinds);
             }
+            ToPublisher::Grant { shared_by } => self.publisher.grant(server, shared_by),
             ToPublisher::Ask(asks) => {
                 for (region, ask) in asks {
                     let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);

@@ -11,6 +11,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use meridian_balancer::{Balancer, OverloadLevel};
+use meridian_feed::ToPublisher;
 use meridian_gateway::{ConnectionId, Order};
 use meridian_host::{ForFront, ForHost, Instruction, News, Peers, ToFront, ToHost};
 use meridian_mesh::{Health, Load, beat_interval};
@@ -177,6 +178,8 @@ impl<O: Outlet> Front<O> {
         views.view_mut().set_overload(overload.is_overloaded().then_some(slowdown));
         views.note_step(now, *clock, balancer.health());
         views.take_feeds(now);
+        let grants = Vec::from_iter(views.mirror().grants());
+        self.tell_feeds(grants);
         self.forward(real_now);
         self.steps += 1;
         let missed = self.keep_time(real_now);
@@ -277,7 +280,12 @@ impl<O: Outlet> Front<O> {
 
     fn ask_feeds(&mut self, now: Moment) {
         let silence = 3 * beat_interval(self.parts.map.members.len());
-        for (server, request) in self.parts.views.poll_requests(now, silence) {
+        let requests = self.parts.views.poll_requests(now, silence);
+        self.tell_feeds(requests);
+    }
+
+    fn tell_feeds(&mut self, requests: Vec<(ServerId, ToPublisher)>) {
+        for (server, request) in requests {
             self.tell_host(Instruction::Send(server, ForHost::Feed(request)));
         }
     }

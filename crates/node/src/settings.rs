@@ -26,6 +26,8 @@ pub struct Settings {
     pub comfortable_load_bytes: u64,
     /// How Raft is timed.
     pub replication: meridian_replication::Config,
+    /// How feeds are published.
+    pub feed: meridian_feed::Config,
     /// How viewers are served.
     pub view: meridian_view::Config,
     /// A bug to switch on.
@@ -55,6 +57,7 @@ impl Settings {
             slot: timing::SLOT,
             comfortable_load_bytes: 24 << 20,
             replication: meridian_replication::Config::new(me, incarnation),
+            feed: meridian_feed::Config::default(),
             view: meridian_view::Config::default(),
             #[cfg(feature = "planted-bugs")]
             bug: None,
@@ -68,6 +71,7 @@ impl Settings {
             incarnation: self.incarnation,
             slot: self.slot,
             replication: self.replication.clone(),
+            feed: self.feed,
             #[cfg(feature = "planted-bugs")]
             bug: if let Some(Bug::InRegion(bug)) = self.bug { Some(bug) } else { None },
         }

@@ -2,8 +2,8 @@
 
 use meridian_checker::Promise;
 use meridian_simulator::{
-    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY, Links,
-    Scenario, Weather,
+    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
+    FIRST_SEED_WITH_LARGE_FEEDS, Links, Scenario, Weather,
 };
 use rayon::prelude::*;
 
@@ -41,6 +41,11 @@ fn the_first_seeds_with_forced_recovery_lose_nothing_afterwards() {
 #[test]
 fn the_first_seeds_with_features_keep_every_promise() {
     check((FIRST_SEED_WITH_FEATURES..).take(100).collect());
+}
+
+#[test]
+fn the_first_seeds_with_large_feeds_keep_every_promise() {
+    check((FIRST_SEED_WITH_LARGE_FEEDS..).take(100).collect());
 }
 
 #[test]

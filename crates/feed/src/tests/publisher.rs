@@ -7,12 +7,14 @@ use meridian_world::*;
 
 use super::world;
 use crate::{
-    Ask, Delivery, Interest, Publisher,
+    Ask, Config, Delivery, Interest, Publisher,
     history::History,
     message::{Page, PageKind},
 };
 
 const MIRROR: ServerId = ServerId(9);
+/// Every snapshot here fits one page.
+const WHOLE: Config = Config { slice_bytes: 1 << 26 };
 
 fn region(id: u32) -> Region {
     Region::new(RegionId(id), world().land)
@@ -46,7 +48,7 @@ fn interest_in(region: u32) -> Interest {
 
 /// A publisher with no region yet, whose subscribers have had their first delivery.
 fn publisher(subscribers: &[ServerId], interest: Interest) -> Publisher {
-    let mut publisher = Publisher::new(&world(), 0);
+    let mut publisher = Publisher::new(&world(), WHOLE, 0);
     for &server in subscribers {
         publisher.subscribe(server, (1, 1, interest.clone()), iter::empty());
     }

@@ -28,6 +28,8 @@ pub const FIRST_SEED_WITH_CROWDS: u64 = 1_000_000;
 pub const FIRST_SEED_WITH_FORCED_RECOVERY: u64 = 100_000_000;
 /// From this seed on, clients use more than loose, public objects.
 pub const FIRST_SEED_WITH_FEATURES: u64 = 1_000_000_000_000;
+/// From this seed on, feeds work as they would in a much larger world.
+pub const FIRST_SEED_WITH_LARGE_FEEDS: u64 = 100_000_000_000_000;
 
 /// One run's world, clients and faults.
 #[derive(Debug)]
@@ -44,6 +46,7 @@ pub struct Scenario {
     pub(crate) min_log_bytes: usize,
     /// With a crowd, low enough that a few viewers are too many for one server.
     pub(crate) comfortable_load_bytes: Option<u64>,
+    pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
     pub(crate) most_fsync_us: u32,
     pub(crate) roles: Vec<Role>,
@@ -145,6 +148,7 @@ impl Scenario {
             machines,
             min_log_bytes: dice.scale(1 << 10..=1 << 17) as usize,
             comfortable_load_bytes: None,
+            feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             most_fsync_us: dice.scale(200..=8000),
             faults,
@@ -166,6 +170,10 @@ impl Scenario {
             subscriptions::add(&mut Dice::new(*luck ^ 3), &world.land, OPENING..quiet, roles);
             chatter::add(&mut Dice::new(*luck ^ 2), world, roles);
             players::add(&mut Dice::new(*luck ^ 9), world, OPENING..quiet, roles);
+        }
+        if seed >= FIRST_SEED_WITH_LARGE_FEEDS {
+            let mut dice = Dice::new(scenario.luck ^ 18);
+            scenario.feed.slice_bytes = dice.scale(200..=4000) as usize;
         }
         scenario
     }
@@ -214,6 +222,9 @@ impl fmt::Display for Scenario {
         }
         if let Some(bytes) = self.comfortable_load_bytes {
             writeln!(f, "A crowd, and servers that want help above a load of {bytes} bytes")?;
+        }
+        if self.feed != meridian_feed::Config::default() {
+            writeln!(f, "Feeds: {:?}", self.feed)?;
         }
         if let Some(Overload { weight, load_percent, .. }) = &self.overload {
             writeln!(

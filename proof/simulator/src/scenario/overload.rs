@@ -69,6 +69,7 @@ impl Scenario {
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 16,
             comfortable_load_bytes: None,
+            feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=1000),
             most_fsync_us: dice.scale(200..=4000),
             faults,

@@ -91,6 +91,7 @@ impl Simulation<'_> {
         if self.scenario.has_players() {
             (settings.token_keys, settings.caps) = (vec![players::token_key()], Caps::NONE);
         }
+        settings.feed = self.scenario.feed;
         if let Some(bytes) = self.scenario.comfortable_load_bytes {
             settings.comfortable_load_bytes = bytes;
         }

@@ -1,0 +1,14 @@
+//! A publisher's settings.
+
+/// How a publisher spreads its work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// How much new ground a mirror takes in one step. The default is about 4,000 objects.
+    pub slice_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { slice_bytes: 256 << 10 }
+    }
+}
