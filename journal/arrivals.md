@@ -3,7 +3,7 @@
 ## Problem
 
 The first `concert --servers 8` with sessions apart from views never got going. It took 17 GB, was 27 s behind, and hadn't settled when the bench read the world back.
-50ae1f8 had been at most 0.6 s behind on the same machine. We read every server's metrics through the set-up of another run, in which 24,688 players log in.
+50ae1f8 had had a sight lag of at most 0.6 s on the same machine. We read every server's metrics through the set-up of another run, in which 24,688 players log in.
 
 | seconds | views on each server, in hundreds | views given up since the last reading | longest mean step, ms |
 | --- | --- | --- | --- |
@@ -27,3 +27,6 @@ which stalled in its turn. The simulator's crowds are too small to show this.
 The third. One step's first frames name about 200,000 objects, going by the sets that last arrived: 200 views in a city, and 10 to 20 in a crowd. A viewer that
 already holds a set goes before a login. A server with a line is sent no views by its team, and while the line is over half a second long its logins are refused with a time to retry.
 A view that has had no frame costs nothing to pass to a helper. Those that have now go at most ten in a step.
+
+With the line, and the overload rules of the same day (b17bc17), all 24,688 players were in after 17 s. No server's mean step was over 132 ms until then, and at most 367 views were given up between two
+readings. That machine's host was short of CPU, the servers were rationing afterwards, and the run was cut off before its check. So it shows that the set-up no longer collapses, and nothing about deadlines.
