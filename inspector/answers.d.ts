@@ -57,6 +57,10 @@ export interface Mirrored {
   /** Its events of the last second, oldest first, with the same escapes. */
   events: string[];
   region: number;
+  parent: number | null;
+  offset: Place | null;
+  root: number;
+  children: number[];
   sight_mm: number;
   edges: { line: Area; level: number }[];
 }

@@ -63,16 +63,15 @@ export function object({ objectId, object, viewServer, isAnswered }, { regions, 
   if (!objectId) return [hint("Click any dot to see its owner, its boundary and its edges.")];
   if (!object)
     return [hint(isAnswered ? `No server that answers has object ${objectId}.` : "Asking…")];
-  const { place, edges } = object;
+  const { place, edges, parent, offset, root, children } = object;
   const level = edges[0]?.level ? ` at level ${edges[0].level}` : "";
   return [
     fact("Owner", named(regions[object.region]?.owner), `, region ${object.region}`),
     ...(viewServer === undefined ? [] : [fact("View on", named(servers.get(viewServer)))]),
     fact("Version", count(object.version)),
-    fact(
-      "Place",
-      `${[place.x, place.y, place.z].map((mm) => (mm / 1000).toFixed(1)).join(", ")} m`,
-    ),
+    fact("Place", metres(place)),
+    ...(offset ? [fact("Hangs from", `#${parent} at ${metres(offset)}, root #${root}`)] : []),
+    ...(children.length ? [fact("Carries", children.map((id) => `#${id}`).join(" "))] : []),
     fact("Size", `${length(object.size_mm)}, with ${plural(object.data_bytes, "byte")}`),
     fact("Kind", object.is_avatar ? "An avatar" : "An object"),
     ...object.properties.map(([number, value]) => fact(`Property ${number}`, abridged(value))),
@@ -100,6 +99,11 @@ function rights({ layer, control, settings, area }) {
   return Object.entries(facts).flatMap(([name, value]) => (value ? [fact(name, value)] : []));
 }
 
+/** @param {import("./meridian.js").Place} place */
+function metres({ x, y, z }) {
+  return `${[x, y, z].map((mm) => (mm / 1000).toFixed(1)).join(", ")} m`;
+}
+
 /** The steps by which an object gets into a set, and at which one this one stops.
  * @param {Pick} pick @param {Cluster} cluster */
 export function why({ viewerId, viewer, object, isNear, isVisible, isAnswered }, { servers }) {
@@ -121,7 +125,8 @@ export function why({ viewerId, viewer, object, isNear, isVisible, isAnswered },
   const margin = `${length(Math.abs((viewer.sight_mm ?? object.sight_mm) - awayMm))} ${isNear ? "inside" : "outside"}`;
   const [isMirrored, isLate] = [object.server === viewer.server, isVisible !== viewer.is_held];
   const sent = viewer.is_held ? `It is in the set of ${sees}` : `It is not in the set of ${sees}`;
-  const late = isVisible ? ", and is about to enter" : ", and is about to leave";
+  const kept = object.children.length ? ", for what hangs from it" : ", and is about to leave";
+  const late = isVisible ? ", and is about to enter" : kept;
   return [
     element(
       `div.verdict.${isVisible ? "good" : "bad"}`,

@@ -84,7 +84,8 @@ export class Walker {
     const floats = new Float64Array(1 + (ids.length * ROW) / 2);
     const words = new Int32Array(floats.buffer, 8);
     for (let dot = 0; dot < ids.length; dot++) {
-      const { id, place, sizeMm } = /** @type {WorldObject} */ (objects.get(ids[dot] ?? 0));
+      const id = ids[dot] ?? 0;
+      const { place, sizeMm } = /** @type {WorldObject} */ (this.client.worldPoseOf(id));
       floats[1 + (dot * ROW) / 2] = id;
       words[dot * ROW + X] = place.x;
       words[dot * ROW + Y] = place.y;
@@ -105,6 +106,8 @@ export class Walker {
 
   /** @param {WorldObject} object @param {boolean} hasEntered */
   #note(object, hasEntered) {
+    // In mid-frame its parent may be missing, so only a group's root is noted.
+    if (object.parent) return;
     const awayMm = distance(object.place, this.place);
     if (object.id !== this.id)
       this.moves.push({ object, hasEntered, awayMm, at: performance.now() });

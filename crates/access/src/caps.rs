@@ -23,7 +23,8 @@ pub struct Caps {
     pub giants: u64,
     /// How many objects a player may have: it creates only with the first so many of its ids.
     pub objects: Option<u64>,
-    /// How many objects a player may hang from an avatar, and so bring aboard a vehicle.
+    /// How many objects a player may hang from its avatar or from one of its objects. One move
+    /// takes them all over a border, or into a viewer's sight.
     pub carried: Option<u32>,
     /// How many bytes of properties a player may put on one object. Every viewer is sent them.
     pub property_bytes: Option<u32>,

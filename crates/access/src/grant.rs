@@ -70,7 +70,7 @@ impl Grant {
 
     /// Whether it may read `id` without seeing it.
     pub fn may_read(&self, id: ObjectId) -> bool {
-        self.may_scan() || self.avatar == Some(id) || self.rank_of(id).is_some()
+        self.may_scan() || self.owns(id)
     }
 
     /// Whether it may read whole regions.
@@ -90,9 +90,9 @@ impl Grant {
             Role::Operator => return Err(Refusal::Forbidden),
             Role::Player => {}
         }
-        // Its avatar may ride anything. Its objects may not be hung on other people's.
-        let is_own = |id| self.avatar == Some(id) || self.rank_of(id).is_some();
-        if change.edit.parent().is_some_and(|parent| !is_own(parent)) {
+        // Its avatar may ride whatever it sees. Its objects may not be hung on other people's.
+        let is_boarding = self.avatar == Some(change.id) && matches!(change.edit, Edit::Update(_));
+        if !is_boarding && change.edit.parent().is_some_and(|parent| !self.owns(parent)) {
             return Err(Refusal::Forbidden);
         }
         let is_creation = matches!(change.edit, Edit::Create(..));
@@ -134,7 +134,13 @@ impl Grant {
 
     /// What a player's view must confirm before a change that [`Self::permit`] allows is made.
     pub fn needed_sight(&self, change: &Change) -> Option<Needed> {
-        let avatar = self.avatar.filter(|&it| self.role == Role::Player && it != change.id)?;
+        let avatar = self.avatar.filter(|_| self.role == Role::Player)?;
+        if avatar == change.id {
+            let object = change.edit.parent().filter(|&it| !self.owns(it) && it.is_legal())?;
+            let is_boarding = matches!(change.edit, Edit::Update(_));
+            let needed = Needed { object, layer: Layer::PUBLIC, refusal: Refusal::UnknownParent };
+            return is_boarding.then_some(needed);
+        }
         if let Some(ControlChange::Claim(_)) = change.edit.control() {
             return Some(Needed {
                 object: change.id,
@@ -151,6 +157,10 @@ impl Grant {
         if let (Role::Player, Edit::Login(_, data)) = (self.role, &mut change.edit) {
             data.edit_extras(|extras| extras.settings.layers.clone_from(&self.layers));
         }
+    }
+
+    fn owns(&self, id: ObjectId) -> bool {
+        self.avatar == Some(id) || self.rank_of(id).is_some()
     }
 
     /// How many of the player's ids come before `id`, if it is one of them.

@@ -3,11 +3,11 @@
 //! Regions are scanned one after another, so an object may cross from one not yet scanned into one
 //! that was, and be seen by neither. But its id's home always knows that it exists.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error, Scan};
-use meridian_world::{HashMap, HashSet, Layers, Object, ObjectId, Refusal, RegionId};
+use meridian_world::{HashSet, Land, ObjectId, Refusal, RegionId};
 
 use crate::{Backup, Item, patiently};
 
@@ -25,28 +25,25 @@ pub async fn export(client: &Client, on_progress: impl Fn(u64)) -> Result<Backup
     census.scan(client, land.regions(), on_progress).await?;
     let mut missed = std::mem::take(&mut census.known_to_homes);
     for _ in 0..PURSUITS {
-        missed.retain(|id| !census.is_avatar.contains_key(id));
-        // A read gives a missed object's state, but only a scan says whether it is an avatar.
+        missed.retain(|id| !census.scanned.contains(id));
+        // A read gives a missed object's state, but only a scan gives its revocations.
         let regions = census.read(client, &missed).await?;
         census.scan(client, regions, |_| ()).await?;
         // One that was deleted is settled once its home, which has its revocations, no longer misses it.
         let away: HashSet<_> = std::mem::take(&mut census.known_to_homes).into_iter().collect();
         missed.retain(|id| !census.deleted.remove(id) || away.contains(id));
     }
-    let Census { objects, is_avatar, revoked, .. } = census;
-    let item = |(id, object)| (id, Item::new(object, is_avatar.get(&id) == Some(&true)));
-    Ok(Backup { items: objects.into_iter().map(item).collect(), revoked })
+    Ok(census.backup)
 }
 
 #[derive(Default)]
 struct Census {
-    objects: BTreeMap<ObjectId, Object>,
-    /// For each object that a scan has shown with its owner.
-    is_avatar: HashMap<ObjectId, bool>,
+    backup: Backup,
+    /// The objects that a scan has shown with their owners.
+    scanned: HashSet<ObjectId>,
     known_to_homes: Vec<ObjectId>,
     /// Those that the last reads did not find.
     deleted: HashSet<ObjectId>,
-    revoked: BTreeMap<ObjectId, Layers>,
 }
 
 impl Census {
@@ -59,21 +56,18 @@ impl Census {
         let scans = stream::iter(regions).map(|region| patiently(move || client.scan(region)));
         let mut scans = scans.buffer_unordered(SCANS_AT_ONCE).zip(stream::iter(1..));
         while let Some((scan, done)) = scans.next().await {
-            self.count(*scan?);
+            self.count(*scan?, &client.world().land);
             on_progress(done);
         }
         Ok(())
     }
 
     /// Only an owner's copy is known to be current: one in an outbox may since have been deleted.
-    fn count(&mut self, scan: Scan) {
-        let avatars: HashSet<_> = scan.avatars.into_iter().collect();
-        for object in scan.owned {
-            self.is_avatar.insert(object.id, avatars.contains(&object.id));
-            self.keep(object);
-        }
+    fn count(&mut self, scan: Scan, land: &Land) {
+        self.scanned.extend(scan.owned.iter().map(|object| object.id));
+        Item::of_groups(&scan.owned, land).for_each(|item| self.backup.keep_newest(item));
         self.known_to_homes.extend(scan.away);
-        self.revoked.extend(scan.revoked);
+        self.backup.revoked.extend(scan.revoked);
     }
 
     /// Returns the regions that have their records.
@@ -83,14 +77,15 @@ impl Census {
         ids: &[ObjectId],
     ) -> Result<BTreeSet<RegionId>, Error> {
         let mut reads = stream::iter(ids)
-            .map(async |&id| (id, patiently(move || client.read(id)).await))
+            .map(async |&id| (id, patiently(move || client.read_with_ancestors(id)).await))
             .buffer_unordered(READS_AT_ONCE);
         let (land, mut regions) = (client.world().land, BTreeSet::new());
         while let Some((id, read)) = reads.next().await {
             match read {
-                Ok(object) => {
-                    regions.insert(land.region_at(object.pose.place));
-                    self.keep(object);
+                Ok(chain) => {
+                    regions.extend(chain.last().map(|root| land.region_at(root.pose.place)));
+                    let own = Item::of_groups(&chain, &land).take(1);
+                    own.for_each(|item| self.backup.keep_newest(item));
                 }
                 Err(Error::Refused(Refusal::UnknownId)) => {
                     regions.insert(land.home_of(id));
@@ -100,11 +95,5 @@ impl Census {
             }
         }
         Ok(regions)
-    }
-
-    fn keep(&mut self, object: Object) {
-        if self.objects.get(&object.id).is_none_or(|seen| seen.version < object.version) {
-            self.objects.insert(object.id, object);
-        }
     }
 }

@@ -8,8 +8,8 @@ use std::{
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object, ObjectId, Place,
-    Pose, Rotation, Version, World,
+    Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object, ObjectId, Offset,
+    Place, Pose, Rotation, Version, World,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -57,10 +57,25 @@ struct Line {
     avatar: bool,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     properties: BTreeMap<u8, String>,
+    /// Like the place and rotation, it is what an attached object would have if it were detached.
     #[serde(default, skip_serializing_if = "is_default")]
     layer: Layer,
     #[serde(default, skip_serializing_if = "is_default")]
     claimable: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    attached: Option<Attached>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Attached {
+    parent: ObjectId,
+    offset: [i32; 3],
+    #[serde(default)]
+    rotation: [u16; 3],
+    /// Its own, which doesn't count while it is attached.
+    #[serde(default, skip_serializing_if = "is_default")]
+    layer: Layer,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -158,8 +173,13 @@ impl<R: BufRead> Lines<R> {
 }
 
 impl From<&Item> for Line {
-    fn from(Item { object, is_avatar }: &Item) -> Self {
-        let Pose { place, size_mm, rotation } = object.pose;
+    fn from(Item { object, is_avatar, world, layer }: &Item) -> Self {
+        let Pose { place, size_mm, rotation } = *world;
+        let attached = object.data.parent().map(|parent| {
+            let (Offset { x, y, z }, own) = (object.pose.place.into(), object.pose.rotation);
+            let (rotation, layer) = ([own.yaw, own.pitch, own.roll], object.data.extras().layer);
+            Attached { parent, offset: [x, y, z], rotation, layer }
+        });
         Self {
             id: object.id,
             version: object.version,
@@ -171,8 +191,9 @@ impl From<&Item> for Line {
             properties: (object.data.extras().properties.iter())
                 .map(|(number, value)| (number, BASE64_STANDARD.encode(value)))
                 .collect(),
-            layer: object.data.extras().layer,
+            layer: *layer,
             claimable: object.data.extras().control.is_claimable,
+            attached,
         }
     }
 }
@@ -194,11 +215,21 @@ impl Line {
                 (self.layer, Control::new(None, self.claimable, Version(0)));
         });
         let mut object = Object { id, version, pose, data };
-        let make = if self.avatar { Edit::Login } else { Edit::Create };
-        let create = Change { id, edit: make(pose, object.data.clone()), expected: None };
-        create.validate(land).map_err(|refusal| refusal.to_string())?;
+        let validate = |Object { pose, data, .. }: &Object| {
+            let make = if self.avatar { Edit::Login } else { Edit::Create };
+            let create = Change { id, edit: make(*pose, data.clone()), expected: None };
+            create.validate(land).map_err(|refusal| refusal.to_string())
+        };
+        validate(&object)?;
+        if let Some(Attached { parent, offset: [x, y, z], rotation, layer }) = self.attached {
+            let [yaw, pitch, roll] = rotation;
+            object.pose.place = Offset { x, y, z }.into();
+            object.pose.rotation = Rotation { yaw, pitch, roll };
+            object.data.edit_extras(|extras| (extras.parent, extras.layer) = (Some(parent), layer));
+            validate(&object)?;
+        }
         object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
-        Ok(Item { object, is_avatar: self.avatar })
+        Ok(Item { object, is_avatar: self.avatar, world: pose, layer: self.layer })
     }
 }
 
@@ -207,7 +238,7 @@ mod tests {
     use super::*;
 
     const FILE: &str = r#"{"format":1,"objects":2}
-{"id":7,"place":[1,2,3],"size_mm":100,"properties":{"0":"AQ==","63":"AgM="}}
+{"id":7,"place":[1,2,3],"size_mm":100,"properties":{"0":"AQ==","63":"AgM="},"attached":{"parent":9,"offset":[-4,5,6]}}
 {"id":9,"version":4,"place":[255999,0,0],"size_mm":1800,"rotation":[1,2,3],"data":"AP8=","avatar":true}
 "#;
 
@@ -233,6 +264,7 @@ mod tests {
             (r#""objects":2"#, r#""objects":3"#, 4, "ends after 2 objects"),
             (r#""size_mm":100"#, r#""size":100"#, 2, "unknown field `size`"),
             (r#""size_mm":100"#, r#""size_mm":0"#, 2, "sizes run from"),
+            (r#""parent":9"#, r#""parent":7"#, 2, "can't hang from itself"),
             ("255999", "256000", 3, "off the land"),
             (r#""id":9"#, r#""id":7"#, 3, "has the id 7 too"),
             (r#""63""#, r#""64""#, 2, "numbered from 0 to 63"),

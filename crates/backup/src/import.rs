@@ -2,9 +2,9 @@
 
 use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error};
-use meridian_world::{Access, Change, Edit, Object, ObjectId};
+use meridian_world::{Access, Change, Edit, Object, ObjectId, Refusal};
 
-use crate::{Backup, export, patiently};
+use crate::{Backup, Item, export, patiently};
 
 /// Enough to keep every region's slots full, and too few to crowd out other writers.
 const CREATES_AT_ONCE: usize = 16_384;
@@ -15,6 +15,8 @@ const REGIONS_AT_ONCE: u32 = 32;
 pub struct Imported {
     /// Objects that it created.
     pub created: usize,
+    /// Those of them that had a parent, and were put where they had been in the world instead.
+    pub detached: usize,
     /// Objects that the world held already, in the very same state.
     pub present: usize,
     /// Avatars, which it left out.
@@ -44,12 +46,12 @@ pub async fn import(
 ) -> Result<Imported, ImportError> {
     let world = export(client, |_| ()).await.map_err(ImportError::Unreadable)?;
     let mut imported = Imported::default();
-    let mut wanted: Vec<&Object> = Vec::new();
+    let mut wanted: Vec<(usize, &Item)> = Vec::new();
     for (id, item) in &backup.items {
         match world.items.get(id).map(|there| &there.object) {
             _ if item.is_avatar => imported.avatars += 1,
-            None => wanted.push(&item.object),
-            Some(there) if (there.pose, &there.data) == (item.object.pose, &item.object.data) => {
+            None => wanted.push((backup.depth_of(&item.object), item)),
+            Some(there) if is_same(there, &item.object) || is_same(there, &item.detached()) => {
                 imported.present += 1;
             }
             Some(_) => return Err(ImportError::Conflict(*id)),
@@ -71,21 +73,40 @@ pub async fn import(
     // A creation is a handoff from the id's home to the object's region. In any other order, every
     // region of a large land would commit an entry in every slot, for one object or two.
     let land = client.world().land;
-    wanted.sort_by_cached_key(|object| {
-        [land.region_at(object.pose.place), land.home_of(object.id)]
-            .map(|it| it.0 / REGIONS_AT_ONCE)
+    wanted.sort_by_cached_key(|(depth, item)| {
+        let regions = [land.region_at(item.world.place), land.home_of(item.object.id)];
+        (*depth, regions.map(|it| it.0 / REGIONS_AT_ONCE))
     });
-    let creates = stream::iter(wanted).map(|&Object { id, pose, ref data, .. }| {
-        let create = patiently(move || {
-            client.write(Change { id, edit: Edit::Create(pose, data.clone()), expected: None })
-        });
-        async move { create.await.map_err(|error| ImportError::Interrupted(id, error)) }
-    });
-    let mut creates = creates.buffer_unordered(CREATES_AT_ONCE);
-    while let Some(created) = creates.next().await {
-        created?;
-        imported.created += 1;
-        on_progress((imported.created + imported.present + imported.avatars) as u64);
+    for level in wanted.chunk_by(|one, next| one.0 == next.0) {
+        let creates = stream::iter(level).map(|&(depth, item)| create(client, item, depth > 0));
+        let mut creates = creates.buffer_unordered(CREATES_AT_ONCE);
+        while let Some(is_detached) = creates.next().await {
+            imported.detached += usize::from(is_detached?);
+            imported.created += 1;
+            on_progress((imported.created + imported.present + imported.avatars) as u64);
+        }
     }
     Ok(imported)
+}
+
+fn is_same(one: &Object, other: &Object) -> bool {
+    (one.pose, &one.data) == (other.pose, &other.data)
+}
+
+/// Returns whether the object had to do without its parent.
+async fn create(client: &Client, item: &Item, has_parent: bool) -> Result<bool, ImportError> {
+    let create = |Object { id, pose, data, .. }: Object| {
+        let change = Change { id, edit: Edit::Create(pose, data), expected: None };
+        patiently(move || client.write(change.clone()))
+    };
+    let interrupted = |error| ImportError::Interrupted(item.object.id, error);
+    if has_parent {
+        match create(item.object.clone()).await {
+            // Objects that were never aboard at the same time may be too many for one group.
+            Err(Error::Refused(Refusal::GroupTooLarge)) => {}
+            outcome => return outcome.map(|_| false).map_err(interrupted),
+        }
+    }
+    create(item.detached()).await.map_err(interrupted)?;
+    Ok(item.object.data.parent().is_some())
 }

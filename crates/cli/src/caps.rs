@@ -40,7 +40,7 @@ pub struct CapFlags {
     /// How many objects a player may have [default: 100]
     #[arg(long, value_name = "N", value_parser = |text: &str| cap(text, |it| Ok(it.parse::<u64>()?)))]
     max_objects: Option<Cap<u64>>,
-    /// How many objects a player may hang from an avatar [default: 16]
+    /// How many objects a player may hang from its avatar, or from one of its objects [default: 16]
     #[arg(long, value_name = "N", value_parser = |text: &str| cap(text, |it| Ok(it.parse::<u32>()?)))]
     max_carried: Option<Cap<u32>>,
     /// How many bytes of properties a player may put on one object [default: 1024]

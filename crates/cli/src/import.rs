@@ -27,9 +27,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Ok(meridian_backup::import(&client, &backup, |done| bar.set_position(done)).await?)
     });
     bar.finish_and_clear();
-    let Imported { created, present, avatars } = imported?;
+    let Imported { created, detached, present, avatars } = imported?;
     println!(
         "Created {created} objects. {present} were there already; {avatars} avatars are left out."
     );
+    if detached > 0 {
+        println!("{detached} could not have their parents, and are where they were in the world.");
+    }
     Ok(())
 }

@@ -3,7 +3,9 @@
 use std::io::{self, Write};
 
 use anyhow::Context;
-use meridian_world::{Control, Extras, Layer, Object, ObjectId, Place, Rotation, ViewSettings};
+use meridian_world::{
+    Control, Extras, Layer, Object, ObjectId, Offset, Place, Rotation, ViewSettings, world_pose,
+};
 
 use crate::connection::Connection;
 
@@ -16,14 +18,26 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (world, Object { id, version, pose, data }) = args.connection.run(async |client| {
-        let object = client.read(ObjectId(args.id)).await;
-        Ok((client.world(), object.with_context(|| format!("object {}", args.id))?))
+    let (world, chain) = args.connection.run(async |client| {
+        let chain = client.read_with_ancestors(ObjectId(args.id)).await;
+        Ok((client.world(), chain.with_context(|| format!("object {}", args.id))?))
     })?;
+    let (Object { id, version, pose: own, data }, root) =
+        (chain[0].clone(), &chain[chain.len() - 1]);
+    let pose = world_pose(&chain[0], &world.land, |id| chain.iter().find(|it| it.id == id));
+    let pose = pose.context("its group changed while it was being read; try again")?;
     let (Place { x, y, z }, Rotation { yaw, pitch, roll }) = (pose.place, pose.rotation);
     let sight_mm = world.threshold.sight(pose.size_mm).radius_mm();
     let mut out = io::stdout();
     writeln!(out, "object    {id}\nversion   {version}\nplace     {x}, {y}, {z} mm")?;
+    if let Some(parent) = data.parent() {
+        let Offset { x, y, z } = own.place.into();
+        writeln!(
+            out,
+            "parent    {parent}, at an offset of {x}, {y}, {z} mm; the root is {}",
+            root.id
+        )?;
+    }
     writeln!(out, "size      {} mm, seen from up to {sight_mm} mm", pose.size_mm)?;
     writeln!(out, "rotation  yaw {yaw}, pitch {pitch}, roll {roll}")?;
     writeln!(out, "data      {} bytes: \"{}\"", data.len(), data.escape_ascii())?;
@@ -55,7 +69,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The state is worth showing even while the directory is down.
     let ledger = args.connection.directory.open()?.ledger().ok();
     let ledger = ledger.filter(|ledger| ledger.world == world);
-    let regions = [("region", world.land.region_at(pose.place)), ("home", world.land.home_of(id))];
+    let regions =
+        [("region", world.land.region_at(root.pose.place)), ("home", world.land.home_of(id))];
     for (role, region) in regions {
         let placed = ledger.as_ref().map(|ledger| {
             let name = |server| ledger.listings[server].profile.name.as_str();

@@ -7,7 +7,7 @@ use meridian_backup::{Backup, Item};
 use meridian_directory::lock_folder;
 use meridian_region::{Contents, Region, Unheard};
 use meridian_replication::{Disk, OnDamage};
-use meridian_world::HashSet;
+use meridian_world::Land;
 
 use crate::console;
 
@@ -26,16 +26,16 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
     ensure!(data.join("log").is_dir(), "{folder} is not a server's data folder");
     let _lock = lock_folder(&data)?;
     let (_, stored) = Disk::open(&data, OnDamage::Refuse)?;
+    let world = console.open()?.status()?.world;
     let (mut backup, mut copies) = (Backup::default(), 0);
     for (snapshot, entries) in stored.kept_copies() {
         let mut region = Region::restore(snapshot);
         entries.for_each(|entry| region.apply(entry, &mut Unheard));
-        add_newest(&mut backup, region.into_contents());
+        add_newest(&mut backup, region.into_contents(), &world.land);
         copies += 1;
     }
     ensure!(copies > 0, "{folder} holds no copy that was set aside; `meridian recover` lists them");
 
-    let world = console.open()?.status()?.world;
     let write = || backup.write(&world, BufWriter::new(File::create(&file)?));
     write().with_context(|| format!("can't write {}", file.display()))?;
     let objects = backup.items.len();
@@ -43,13 +43,9 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn add_newest(backup: &mut Backup, Contents { owned, departed, avatars, revoked, .. }: Contents) {
-    backup.revoked.extend(revoked);
-    let avatars = HashSet::from_iter(avatars);
-    for object in owned.into_iter().chain(departed) {
-        if backup.items.get(&object.id).is_none_or(|seen| seen.object.version < object.version) {
-            let is_avatar = avatars.contains(&object.id);
-            backup.items.insert(object.id, Item::new(object, is_avatar));
-        }
+fn add_newest(backup: &mut Backup, contents: Contents, land: &Land) {
+    backup.revoked.extend(contents.revoked);
+    for objects in [contents.owned, contents.departed] {
+        Item::of_groups(&objects, land).for_each(|item| backup.keep_newest(item));
     }
 }

@@ -28,7 +28,7 @@ pub use holder::Holder;
 pub use meridian_protocol::frame::Set;
 pub use meridian_world::{
     Access, Area, Blob, Change, Control, Data, Edit, Emission, Extras, ExtrasPatch, Layer, Layers,
-    Object, ObjectId, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Tenure,
+    Object, ObjectId, Offset, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Tenure,
     Threshold, Version, ViewSettings, World,
 };
 #[cfg(feature = "tokio")]

@@ -4,9 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
-use meridian_world::{
-    Bounds, Data, Emitted, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version,
-};
+use meridian_world::{Bounds, Data, Emitted, Land, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation};
@@ -154,11 +152,7 @@ impl<'a> Event<'a> {
         match after.filter(|_| reaches) {
             None => Self::Gone(
                 id,
-                Observation {
-                    version,
-                    pose: transition.placed(),
-                    layer: after.map_or(Layer::PUBLIC, |(_, data)| data.extras().layer),
-                },
+                Observation { version, pose: transition.placed(), layer: transition.layer() },
                 transition.bounds_after(),
             ),
             Some((pose, data)) => {

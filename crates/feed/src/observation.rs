@@ -11,14 +11,15 @@ pub struct Observation {
     pub version: Version,
     /// Where it was in the world and how large, or `None` if that version deleted it.
     pub pose: Option<Pose>,
-    /// Its layer, unless it was deleted.
+    /// Its group's layer, unless it was deleted.
     pub layer: Layer,
 }
 
 impl Observation {
     /// What a read of one id has found.
     pub fn of_read(found: Option<&Found>) -> Self {
-        Self { pose: found.map(|it| it.world), ..Self::of(found.map(|it| &it.object)) }
+        let own = Self::of(found.map(|it| &it.object));
+        found.map_or(own, |it| Self { pose: Some(it.world), layer: it.layer, ..own })
     }
 
     /// That of an object with no parent, or of none.

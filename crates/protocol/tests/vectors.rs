@@ -10,8 +10,8 @@ use meridian_protocol::{
 };
 use meridian_world::{
     Access, Change, Control, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
-    Layers, Object, ObjectId, Patch, Place, Pose, Refusal, Rotation, Tenure, Version, ViewSettings,
-    World,
+    Layers, Object, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation, Tenure, Version,
+    ViewSettings, World,
 };
 use prost::Message;
 
@@ -50,13 +50,15 @@ fn describe(event: Event) -> String {
         Event::Emitted(id, payload) => return format!("event {id} [{}]", hex(payload)),
         Event::Dropped(count) => return format!("dropped {count}"),
     };
-    let Pose { place: Place { x, y, z }, size_mm, rotation: Rotation { yaw, pitch, roll } } = pose;
+    let Pose { place, size_mm, rotation: Rotation { yaw, pitch, roll } } = pose;
+    let Offset { x, y, z } = (*place).into();
     let mut text = format!(
         "{word} {id} v{version} ({x} {y} {z}) {size_mm} ({yaw} {pitch} {roll}) [{}]",
         hex(data)
     );
     let extras = data.extras();
     text.extend(extras.is_avatar.then_some(" avatar"));
+    text.extend(data.parent().map(|parent| format!(" on {parent}")));
     text.extend(
         extras.properties.iter().map(|(number, value)| format!(" {number}=[{}]", hex(value))),
     );

@@ -1,7 +1,7 @@
 //! What a region's log holds, and what a region answers.
 
 use meridian_world::{
-    Bounds, Change, Land, Layers, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId,
+    Bounds, Change, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId,
     ServerId, Stamp,
 };
 use serde::{Deserialize, Serialize};
@@ -266,7 +266,7 @@ pub enum Lead {
 pub struct PlayerLimits {
     /// The first and last of its ids. Its deletions spare all other children.
     pub objects: Option<(ObjectId, ObjectId)>,
-    /// The most objects that may hang from an avatar.
+    /// The most objects that may hang from its avatar, or from one of its objects.
     pub most_carried: Option<u32>,
 }
 
@@ -327,12 +327,19 @@ pub struct Found {
     pub world: Pose,
     /// Those of its group.
     pub bounds: Bounds,
+    /// Its root's layer, which counts instead of its own.
+    pub layer: Layer,
 }
 
 impl From<Object> for Found {
     /// For an object on its own.
     fn from(object: Object) -> Self {
-        Self { world: object.pose, bounds: object.pose.into(), object }
+        Self {
+            world: object.pose,
+            bounds: object.pose.into(),
+            layer: object.data.extras().layer,
+            object,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What applying an entry means for the rest of the cluster.
 
 use meridian_world::{
-    Bounds, Data, Emitted, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
+    Bounds, Data, Emitted, Layer, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,8 @@ pub struct InGroup {
     pub before: Option<Bounds>,
     /// Its place in the world and its group's bounds after, unless it was deleted.
     pub after: Option<(Place, Bounds)>,
+    /// Its root's layer after, which counts instead of its own.
+    pub layer: Layer,
     /// Only another object of its group has changed.
     pub is_unchanged: bool,
     /// It has just come to this region for an attachment, from anywhere on the land.
@@ -89,6 +91,12 @@ impl Transition<'_> {
     pub fn bounds_after(&self) -> Option<Bounds> {
         let own = self.after.map(|(pose, _)| pose.into());
         self.group.map_or(own, |group| group.after.map(|(_, bounds)| bounds))
+    }
+
+    /// The layer on which it is seen after the step.
+    pub fn layer(&self) -> Layer {
+        let own = || self.after.map_or(Layer::PUBLIC, |(_, data)| data.extras().layer);
+        self.group.map_or_else(own, |group| group.layer)
     }
 
     /// Its pose after the step, with its place in the world.

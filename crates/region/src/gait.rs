@@ -5,13 +5,16 @@
 
 use std::num::NonZeroU32;
 
-use meridian_world::{Place, Stamp};
+use meridian_world::{Place, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::format1;
 
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
+/// What is this near may be swung about freely, so that turning on the spot costs nothing.
+const ARMS_LENGTH_MM: u32 = 5000;
+const ANGLES_A_RADIAN: u64 = 10_430;
 
 /// The caps on one move, and when it was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,15 +45,16 @@ impl Gait {
         Self { place, walked_until: Stamp(0), teleported_at: Stamp(0) }
     }
 
-    /// Walks to `to` if there has been time, or else teleports if that is allowed again.
-    pub fn try_move(&mut self, to: Place, pace: Pace) -> bool {
+    /// Walks to `to` if there has been time, or else teleports if that is allowed again. The way
+    /// counts as `swing_mm` longer than it is.
+    pub fn try_move(&mut self, to: Place, swing_mm: u64, pace: Pace) -> bool {
         let now = pace.at.0;
         // Or a clock that once ran ahead would pin the avatar until the others caught up.
         self.walked_until = self.walked_until.min(pace.at);
         self.teleported_at = self.teleported_at.min(pace.at);
 
         let set_out = self.walked_until.0.max(now.saturating_sub(SAVED_UP_US));
-        let distance_mm = self.place.distance_squared(to).isqrt();
+        let distance_mm = self.place.distance_squared(to).isqrt() + swing_mm;
         let walk_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
         let gap_us = u64::from(pace.teleport_gap_s) * 1_000_000;
         if walk_us <= now - set_out {
@@ -65,6 +69,14 @@ impl Gait {
         self.place = to;
         true
     }
+}
+
+/// How far a turn may swing what hangs from an object, if that is up to `radius_mm` from it.
+pub(crate) fn swing_mm(from: Rotation, to: Rotation, radius_mm: u32) -> u64 {
+    let angles = [(from.yaw, to.yaw), (from.pitch, to.pitch), (from.roll, to.roll)];
+    let turn = angles.map(|(from, to)| (to.wrapping_sub(from) as i16).unsigned_abs());
+    let lever_mm = u64::from(radius_mm.saturating_sub(ARMS_LENGTH_MM));
+    lever_mm * turn.into_iter().map(u64::from).sum::<u64>() / ANGLES_A_RADIAN
 }
 
 impl From<format1::Gait> for Gait {
@@ -88,7 +100,11 @@ mod tests {
         for &(second, x_m, is_allowed) in moves {
             let at = Stamp((1000 + second) * 1_000_000);
             let pace = Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
-            assert_eq!(gait.try_move(Place::new(x_m * 1000, 0, 0), pace), is_allowed, "{second} s");
+            assert_eq!(
+                gait.try_move(Place::new(x_m * 1000, 0, 0), 0, pace),
+                is_allowed,
+                "{second} s"
+            );
         }
     }
 

@@ -2,8 +2,8 @@
 //! table, or one handoff.
 
 use meridian_world::{
-    Bounds, HashMap, Land, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Offset, Place, Pose,
-    Rotation, Transform,
+    Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Offset, Place,
+    Pose, Rotation, Transform,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub(crate) struct Links {
     /// In rising order.
     pub children: Vec<ObjectId>,
     /// For a root: no descendant is larger, or farther away. They may be loose until the group
-    /// next gains or loses an object.
+    /// next gains or loses an object. Any other has its radius measured just before it is changed.
     pub size_mm: u32,
     pub radius_mm: u32,
     /// How often it has been handed off in a group, which takes no version.
@@ -33,6 +33,8 @@ pub(crate) struct Former {
     pub parent: ObjectId,
     pub offset: Offset,
     pub rotation: Rotation,
+    /// Its own, which it may have exchanged for its group's meanwhile.
+    pub layer: Layer,
     /// The low bits of its version, which a census keeps. Any later change is left to stand.
     pub version: u32,
 }
@@ -162,6 +164,7 @@ impl Group {
     pub fn dissolve(self, land: &Land) -> Vec<(ObjectId, Record)> {
         let Self(mut members) = self;
         let Some(root) = members[0].1.pose() else { return members };
+        let layer = members[0].1.layer();
         let area = land.area_of(land.region_at(root.place));
         let poses = Vec::from_iter(placed(members.iter().map(|(id, it)| (*id, it))).map(|it| it.2));
         for ((_, record), transform) in members.iter_mut().zip(poses) {
@@ -169,6 +172,7 @@ impl Group {
                 parent,
                 offset: pose.place.into(),
                 rotation: pose.rotation,
+                layer: record.layer(),
                 version: record.version.0 as u32,
             });
             record.links_mut().children.clear();
@@ -176,6 +180,7 @@ impl Group {
             let Place { x, y, z } = transform.place(land);
             let [x, y] = [(x, 0), (y, 1)].map(|(at, n)| at.clamp(area.min[n], area.max[n]));
             record.hang(None, Place { x, y, z }, transform.rotation());
+            record.inherit(layer);
             record.links_mut().former = former;
         }
         members
@@ -203,11 +208,11 @@ fn arrivals<'a>(
     departure: Option<Departure>,
     land: Land,
 ) -> impl Iterator<Item = Transition<'a>> {
-    let mut bounds: Option<Bounds> = None;
+    let mut of_root: Option<(Option<Bounds>, Layer)> = None;
     placed(members).map(move |(id, record, transform)| {
-        bounds = bounds.or_else(|| record.bounds());
+        let (bounds, layer) = *of_root.get_or_insert_with(|| (record.bounds(), record.layer()));
         let place = transform.map(|it| it.place(&land));
-        let group = InGroup { after: place.zip(bounds), ..InGroup::default() };
+        let group = InGroup { after: place.zip(bounds), layer, ..InGroup::default() };
         Transition { group: Some(group), ..record.arrival(id, departure) }
     })
 }

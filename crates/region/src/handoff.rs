@@ -55,11 +55,11 @@ pub(crate) struct Visit {
 
 impl Visit {
     /// Two groups that each look for a parent in the other pass each other on the way. They are
-    /// allowed different numbers of hops, so that one soon goes back and is found.
+    /// allowed one more hop or three, as if by a coin, so that one soon goes back and is found.
     pub fn new(request: Request, sent: Stamp, collected: Version) -> Self {
-        let is_lower = matches!(&request.operation,
-            Operation::Change { change, .. } if Some(change.id) < change.edit.parent());
-        let hops_left = 1 + ((sent.0 + u64::from(is_lower)) % 2) as u8 * 2;
+        let Operation::Change { change, .. } = &request.operation else { unreachable!() };
+        let stir = |it: u64| (it ^ it >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let hops_left = 1 + 2 * (stir(stir(change.id.0) ^ sent.0) >> 63) as u8;
         Self { request, sent, collected, hops_left }
     }
 

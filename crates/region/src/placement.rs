@@ -1,7 +1,7 @@
 //! Works out where a change leaves an object that hangs, or is to hang, and whether it may.
 
 use meridian_world::{
-    Attachment, Change, Edit, Land, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM,
+    Attachment, Change, Edit, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM,
     ObjectId, Offset, Place, Refusal, Rotation, Transform,
 };
 
@@ -30,6 +30,15 @@ impl Placement {
                 unreachable!("it has no placement")
             }
         };
+        // It would be seen, on its group's layer.
+        let layer = if let Edit::Update(_) = change.edit {
+            Some(record.layer())
+        } else {
+            change.edit.layer()
+        };
+        if parent.is_some() && layer == Some(Layer::CAMERA) {
+            return Err(Refusal::WrongKind);
+        }
         // A writer that is wrong about whether the object hangs would send it somewhere absurd.
         let place = match (parent, change.edit.place(), offset) {
             (Some(_), Some(_), _) | (None, _, Some(_)) => return Err(Refusal::WrongParent),
@@ -74,12 +83,24 @@ impl Placement {
         if count_with(root.id) > MAX_GROUP_OBJECTS {
             return Err(Refusal::GroupTooLarge);
         }
-        // Only an avatar can bring a player's objects into somebody else's group.
-        let Some(PlayerLimits { most_carried: Some(most), .. }) = player else { return Ok(()) };
-        let avatars = forest.upward(parent).filter(|it| it.record.is_avatar());
-        let own = forest.0[&id].is_avatar().then(|| forest.downward(id).count());
-        let carried = avatars.map(|it| count_with(it.id)).chain(own).max().unwrap_or(1) - 1;
-        if carried > *most as usize { Err(Refusal::OverLimit) } else { Ok(()) }
+        let Some(player) = player else { return Ok(()) };
+        let carrier = if forest.0[&id].is_avatar() {
+            if forest.upward(parent).any(|it| it.record.is_avatar()) {
+                // The other player would have no way to be rid of it.
+                return Err(Refusal::Forbidden);
+            }
+            // Only an avatar can bring a player's objects into somebody else's group.
+            forest.downward(id).count()
+        } else {
+            let own =
+                forest.upward(parent).filter(|it| it.record.is_avatar() || player.owns(it.id));
+            own.last().map_or(0, |it| count_with(it.id))
+        };
+        if player.most_carried.is_some_and(|most| carrier > 1 + most as usize) {
+            Err(Refusal::OverLimit)
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -8,8 +8,13 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Departure, Operation, Pace, Request, Transition, WriterId, format1, gait::Gait, group::Links,
-    handoff::MAX_HANDOFFS, placement::Placement, receipts::Receipts, recent_events::RecentEvents,
+    Departure, Operation, Pace, Request, Transition, WriterId, format1,
+    gait::{self, Gait},
+    group::Links,
+    handoff::MAX_HANDOFFS,
+    placement::Placement,
+    receipts::Receipts,
+    recent_events::RecentEvents,
     revocations::Revocations,
 };
 
@@ -114,7 +119,9 @@ impl Record {
         let are_sound = |links: &Links| {
             (self.body.is_some() || links.children.is_empty())
                 && links.handoffs < MAX_HANDOFFS
-                && links.former.is_none_or(|it| it.offset.length_mm() <= MAX_GROUP_RADIUS_MM)
+                && links.former.is_none_or(|it| {
+                    it.offset.length_mm() <= MAX_GROUP_RADIUS_MM && it.layer != Layer::CAMERA
+                })
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
             && self.links.as_deref().is_none_or(are_sound)
@@ -207,11 +214,7 @@ impl Record {
         let revocations = access.map(|access| self.revocations.after(access)).transpose()?;
         // What a player's object carries along would otherwise escape the caps.
         if let Some(pace) = pace.as_deref().filter(|_| as_avatar || !self.children().is_empty()) {
-            let (from, to) = match in_group {
-                Some((from, placement)) => (from, Some(placement.world)),
-                None => (self.pose().map(|pose| pose.place), change.edit.place()),
-            };
-            to.map_or(Ok(()), |to| self.travel(from, to, *pace))?;
+            self.travel(&change.edit, in_group, *pace)?;
         }
         match (&change.edit, &mut self.body) {
             (Edit::Create(pose, data), _) => self.body = Some(Body::new(*pose, data.clone(), None)),
@@ -249,11 +252,33 @@ impl Record {
     }
 
     /// Holds a move to the caps. A service or a vehicle may have taken the object anywhere since its
-    /// last, so that is counted `from` where it is, or else from where it was deleted.
-    fn travel(&mut self, from: Option<Place>, to: Place, pace: Pace) -> Result<(), Refusal> {
+    /// last, so that is counted from where it is, or else from where it was deleted.
+    fn travel(
+        &mut self,
+        edit: &Edit,
+        in_group: Option<(Option<Place>, Placement)>,
+        pace: Pace,
+    ) -> Result<(), Refusal> {
+        let (from, to) = match in_group {
+            Some((from, placement)) => (from, Some(placement.world)),
+            None => (self.pose().map(|pose| pose.place), edit.place()),
+        };
+        let swing_mm = self.swing_mm(edit);
+        let Some(to) = to.or(from.filter(|_| swing_mm > 0)) else { return Ok(()) };
         let gait = self.gait.get_or_insert_with(|| Gait::new(to).into());
         gait.place = from.unwrap_or(gait.place);
-        if gait.try_move(to, pace) { Ok(()) } else { Err(Refusal::OverLimit) }
+        if gait.try_move(to, swing_mm, pace) { Ok(()) } else { Err(Refusal::OverLimit) }
+    }
+
+    /// How far `edit` may move the object's descendants by turning it.
+    fn swing_mm(&self, edit: &Edit) -> u64 {
+        let (Some(links), Some(from)) = (&self.links, self.pose()) else { return 0 };
+        let to = match edit {
+            Edit::Update(patch) => patch.applied_to(from),
+            Edit::Login(pose, _) => *pose,
+            _ => from,
+        };
+        gait::swing_mm(from.rotation, to.rotation, links.radius_mm)
     }
 
     /// Deletes an object that has neither parent nor children, and returns the deletion's version.
@@ -275,6 +300,23 @@ impl Record {
         body.pose = Pose { place, rotation, ..body.pose };
         if body.data.parent() != parent {
             body.data.edit_extras(|extras| extras.parent = parent);
+        }
+    }
+
+    /// Its own layer, which counts only while it has no parent.
+    pub fn layer(&self) -> Layer {
+        self.body.as_ref().map_or(Layer::PUBLIC, |body| body.data.extras().layer)
+    }
+
+    pub fn set_layer(&mut self, layer: Layer) {
+        self.body.iter_mut().for_each(|body| body.data.edit_extras(|extras| extras.layer = layer));
+    }
+
+    /// It has been taken off a group on this layer. What was hidden stays so, but a rider is as it was
+    /// before it boarded.
+    pub fn inherit(&mut self, layer: Layer) {
+        if layer.is_private() && !self.is_avatar() {
+            self.set_layer(layer);
         }
     }
 

@@ -71,6 +71,8 @@ pub enum Bug {
     ForgetRevocations,
     /// A change is made whichever term of control it names.
     IgnoreTerms,
+    /// A pointer to an object that was carried away is no newer than the last.
+    UncountedGroupHandoffs,
 }
 
 /// Changes to one object that have been made, and that nobody has been told of yet.
@@ -299,9 +301,8 @@ impl Region {
 
     fn read(&self, id: ObjectId) -> Option<Found> {
         let (object, forest) = (self.records.get(&id)?.object(id)?, self.forest());
-        let (world, bounds) =
-            (forest.world_pose(id, &self.land)?, forest.root_of(id).record.bounds()?);
-        Some(Found { object, world, bounds })
+        let (world, root) = (forest.world_pose(id, &self.land)?, forest.root_of(id).record);
+        Some(Found { object, world, bounds: root.bounds()?, layer: root.layer() })
     }
 
     /// A record that is known to be here.

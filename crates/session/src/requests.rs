@@ -113,10 +113,6 @@ impl Requests {
         let as_avatar = avatar.is_some();
         who.grant().add_layers(&mut change);
         change.validate(&cx.map.world.land)?;
-        if change.edit.parent().is_some() {
-            // Attachments stay switched off until the simulator has judged them.
-            return Err(Refusal::Forbidden);
-        }
         if change.edit.threshold().flatten().is_some_and(|own| own < cx.map.world.threshold) {
             return Err(Refusal::BadThreshold);
         }

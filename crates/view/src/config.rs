@@ -77,4 +77,6 @@ pub enum Bug {
     IgnoreLayersOfEvents,
     /// A subscriber sees what any camera would.
     SubscribeByRule,
+    /// A new view takes no notice of which held objects hang from which.
+    ForgetHeldParents,
 }

@@ -109,6 +109,7 @@ impl Groups {
         let place =
             above.map_or(pose.place, |(_, it, _)| it.place_at(pose.place.into(), &self.land));
         index.carry(key, above.map(|(parent, ..)| parent), place, pose.size_mm);
+        above.into_iter().for_each(|(parent, ..)| index.set_layer(key, index.layer(parent)));
         if self.children.contains_key(&id) {
             let (own, room) = match above {
                 None => (Transform::of_root(&pose), MAX_GROUP_DEPTH),
@@ -141,7 +142,7 @@ impl Groups {
         room: usize,
         index: &mut Index,
     ) -> u64 {
-        let (children, mut ride) = (&self.children[&id], 0);
+        let (children, layer, mut ride) = (&self.children[&id], index.layer(parent), 0);
         children.iter().for_each(|child| index.prefetch(child.key));
         for child in children {
             if room == 0 {
@@ -155,6 +156,7 @@ impl Groups {
                 ride = ride.max(index.place_of(child.key).map_or(0, way));
             }
             index.carry(child.key, Some(parent), place, child.pose.size_mm);
+            index.set_layer(child.key, layer);
             if child.has_children && self.children.contains_key(&child.id) {
                 let own = transform.of_child(&child.pose);
                 ride = ride.max(self.carry_children((child.key, child.id), &own, room - 1, index));

@@ -175,12 +175,14 @@ impl View {
     /// A viewer for a client that has `held`. It starts with the default budget and tick.
     pub fn add_viewer(&mut self, avatar: ObjectId, held: &HeldSet) -> Viewer {
         self.viewer_count += 1;
+        let loose = || HeldSet { parents: Vec::new(), ..held.clone() };
+        let loose = self.config.has(Bug::ForgetHeldParents).then(loose);
         Viewer {
             avatar,
             avatar_key: None,
             avatar_slot: 0,
             features: Features::ALL,
-            admission: Admission::new(held, self.now),
+            admission: Admission::new(loose.as_ref().unwrap_or(held), self.now),
             ration: Ration::new(self.config, 0, self.now),
             hearing: Hearing::new(
                 self.heard_by(held),
@@ -332,7 +334,9 @@ impl View {
     }
 
     fn index_layer(&mut self, key: Key) {
-        let layer = self.objects.entry(key).object.data.extras().layer;
+        let data = &self.objects.entry(key).object.data;
+        // One that has a parent gets its root's when it is placed.
+        let (None, layer) = (data.parent(), data.extras().layer) else { return };
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
@@ -390,8 +394,8 @@ impl Scene for View {
             self.property_changes.forget(key);
             key
         };
-        self.place(key);
         self.index_layer(key);
+        self.place(key);
         key
     }
 

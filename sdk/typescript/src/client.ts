@@ -7,13 +7,16 @@ import type { Options } from "./options.js";
 import * as requests from "./requests.js";
 import { CAMERA_LAYER, type ControlChange, type ViewSettings } from "./rights.js";
 import { Session } from "./session.js";
+import { worldPose } from "./transform.js";
 import type {
   Change,
   Condition,
   InTerm,
+  NewChild,
   NewObject,
   Patch,
   Place,
+  Pose,
   Reach,
   Rotation,
   Scan,
@@ -68,6 +71,11 @@ export class Client {
     return this.#session.set.settings;
   }
 
+  /** Where in the world an object in the set is. Ask between frames, or when one has been applied. */
+  worldPoseOf(id: number): Pose | undefined {
+    return worldPose(id, (id) => this.objects.get(id), this.world);
+  }
+
   /** The land, the threshold and the grace period, once connected. */
   get world(): World | undefined {
     return this.#session.world;
@@ -79,7 +87,7 @@ export class Client {
   }
 
   /** Makes an object whose id is not in use. */
-  create(object: NewObject): Promise<number> {
+  create(object: NewObject | NewChild): Promise<number> {
     const control = object.isClaimable ? ({ verb: "set", isClaimable: true } as const) : undefined;
     return this.#write({ ...object, control, verb: "create" });
   }
@@ -144,9 +152,10 @@ export class Client {
     return this.#writeArea({ verb: "update" }, area);
   }
 
-  /** Deletes an object. */
-  delete(id: number, condition?: Condition): Promise<number> {
-    return this.#write({ ...condition, verb: "delete", id });
+  /** Deletes an object. What hangs from it stays where it is, or goes too `withChildren`. */
+  delete(id: number, options?: Condition & { readonly withChildren?: boolean }): Promise<number> {
+    const verb = options?.withChildren ? "deleteWithChildren" : "delete";
+    return this.#write({ ...options, verb, id });
   }
 
   /** Reads one object, no older than any change that was acknowledged before this call. */

@@ -15,6 +15,13 @@ const REFUSALS = {
   FORBIDDEN: [10, "this login may not do that"],
   OVER_LIMIT: [11, "the change is beyond a limit that the operator has set for players"],
   FORGOTTEN: [12, "the retry is too old to recognise, and may have taken effect; read the object"],
+  UNKNOWN_PARENT: [13, "there is no such parent; create it first"],
+  WRONG_PARENT: [14, "an object with a parent takes an offset, and one without takes a place"],
+  CYCLE: [15, "an object can't hang from itself, or from anything that hangs from it"],
+  GROUP_TOO_LARGE: [
+    16,
+    "a group has at most 256 objects, 8 levels and 500 m of offsets below its root",
+  ],
   BAD_LAYER: [18, "layers run from 0, which can't be granted or revoked, to 2^32 - 2"],
   TOO_MANY_LAYERS: [
     19,

@@ -7,9 +7,9 @@ import { MAX_PROPERTIES, NO_PROPERTIES, type WorldObject } from "./world.js";
 
 /** The mask is above the length, in the same number. */
 const LENGTH_BITS = 11;
-const [AVATAR, PROPERTIES] = [0x01, 0x04];
+const [AVATAR, PARENT, PROPERTIES] = [0x01, 0x02, 0x04];
 const [LAYER, CONTROL] = [0x08, 0x10];
-const KNOWN = AVATAR | PROPERTIES | LAYER | CONTROL;
+const KNOWN = AVATAR | PARENT | PROPERTIES | LAYER | CONTROL;
 
 /** All that a frame replaces together. */
 export type Data = Omit<WorldObject, "id" | "version" | "place" | "sizeMm" | "rotation">;
@@ -21,6 +21,7 @@ export function readData(frame: Reader): Data {
   return {
     data: frame.bytes(head % 2 ** LENGTH_BITS),
     isAvatar: !!(mask & AVATAR),
+    parent: mask & PARENT ? frame.varint() : undefined,
     properties: mask & PROPERTIES ? applied(NO_PROPERTIES, readProperties(frame)) : NO_PROPERTIES,
     ...(mask & LAYER ? { layer: frame.varint() } : {}),
     ...(mask & CONTROL ? { control: readControl(frame) } : {}),

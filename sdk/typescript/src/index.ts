@@ -20,6 +20,7 @@ export type {
   Camera,
   Condition,
   InTerm,
+  NewChild,
   NewObject,
   Patch,
   Place,

@@ -1,4 +1,5 @@
 import type { Client } from "./client.js";
+import { type Hanging, worldPose } from "./transform.js";
 import type { Pose, WorldObject } from "./world.js";
 
 /** The usual time between updates. Glides are no shorter, even where frames come faster. */
@@ -18,7 +19,7 @@ export interface InterpolatorOptions {
 
 interface Glide {
   from: Pose;
-  to: Pose;
+  to: Hanging;
   began: number;
   durationMs: number;
 }
@@ -27,7 +28,8 @@ interface Glide {
  * Turns ten updates a second into smooth motion.
  *
  * Each object glides from where it is being drawn to its newest pose, over about the time between
- * its updates. So it trails by one update, and never overshoots through a wall.
+ * its updates. So it trails by one update, and never overshoots through a wall. An attached object
+ * glides relative to its parent, and is drawn on that wherever that is being drawn.
  */
 export class Interpolator {
   #glides = new Map<number, Glide>();
@@ -45,10 +47,12 @@ export class Interpolator {
     ];
   }
 
-  /** Where to draw an object now, if it is in the set. The numbers may be fractions. */
+  /** Where in the world to draw an object now, if it is in the set. The numbers may be fractions. */
   poseOf(id: number, now = this.#options.now()): Pose | undefined {
-    const glide = this.#glides.get(id);
-    return glide && poseAt(glide, now);
+    return worldPose(id, (id) => {
+      const glide = this.#glides.get(id);
+      return glide && poseAt(glide, now);
+    });
   }
 
   /** Stops listening to the client. */
@@ -61,7 +65,8 @@ export class Interpolator {
     const { teleportMm, longestGlideMs } = this.#options;
     const began = this.#options.now();
     const last = this.#glides.get(to.id);
-    const from = last && distanceMm(last.to, to) <= teleportMm ? poseAt(last, began) : to;
+    const isNear = last && last.to.parent === to.parent && distanceMm(last.to, to) <= teleportMm;
+    const from = isNear ? poseAt(last, began) : to;
     const gapMs = Math.max(began - (last?.began ?? began), TICK_MS);
     this.#glides.set(to.id, {
       from,
@@ -76,7 +81,7 @@ function distanceMm({ place: a }: Pose, { place: b }: Pose): number {
   return Math.hypot(a.x - b.x, a.y - b.y, a.z - b.z);
 }
 
-function poseAt({ from, to, began, durationMs }: Glide, now: number): Pose {
+function poseAt({ from, to, began, durationMs }: Glide, now: number): Hanging {
   const part = Math.max((now - began) / durationMs, 0);
   if (part >= 1 || from === to) return to;
   const mix = (a: number, b: number) => a + (b - a) * part;
@@ -84,6 +89,7 @@ function poseAt({ from, to, began, durationMs }: Glide, now: number): Pose {
   const turn = (a: number, b: number) => wrap(mix(a, a + wrap(b - a + TURN / 2) - TURN / 2));
   const [here, there, faced, faces] = [from.place, to.place, from.rotation, to.rotation];
   return {
+    ...(to.parent && { parent: to.parent }),
     place: { x: mix(here.x, there.x), y: mix(here.y, there.y), z: mix(here.z, there.z) },
     sizeMm: mix(from.sizeMm, to.sizeMm),
     rotation: {

@@ -8,7 +8,7 @@ import {
   type Refusal,
   refusalOf,
 } from "./errors.js";
-import type { Reader } from "./reader.js";
+import { type Reader, signed } from "./reader.js";
 import { type Control, readControlMessage, type ViewSettings } from "./rights.js";
 import type { Scan, World, WorldObject } from "./world.js";
 
@@ -224,6 +224,13 @@ function readObject(message: Reader): WorldObject {
       });
       properties.set(number, value);
     },
+    7: (field) => Object.assign(object, { parent: field.varint() }),
+    12: (field) =>
+      field.fields({
+        1: (field) => (place.x = signed(field.varint())),
+        2: (field) => (place.y = signed(field.varint())),
+        3: (field) => (place.z = signed(field.varint())),
+      }),
   });
   return { ...object, ...rights };
 }

@@ -2,6 +2,11 @@ import { MalformedError } from "./errors.js";
 
 const utf8 = new TextDecoder();
 
+/** The signed number that a varint stands for, whose sign is in its lowest bit. */
+export function signed(varint: number): number {
+  return (varint >>> 1) ^ -(varint & 1);
+}
+
 /** Reads the numbers that frames and Protobuf messages are made of. It never reads past the end. */
 export class Reader {
   #bytes: Uint8Array;

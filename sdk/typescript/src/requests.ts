@@ -4,7 +4,7 @@ import type { Area } from "./areas.js";
 import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
-const VERBS = { update: 0, create: 1, login: 2, delete: 3, emit: 10 };
+const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4, emit: 10 };
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS] = [0x01, 0x20];
@@ -26,7 +26,7 @@ export interface Hello {
 
 export interface Watch {
   floor: Uint8Array;
-  held: readonly { id: number; version: number }[];
+  held: readonly { id: number; version: number; parent?: number }[];
 }
 
 /** Changes that share a timestamp, and are all new or all resent. */
@@ -51,12 +51,19 @@ export function hello(it: Hello): Encoded {
 export function watch(it: Watch): Encoded {
   const ids = it.held.flatMap(({ id }) => varint(id));
   const versions = it.held.flatMap(({ version }) => varint(version));
-  return message(2, [...bytes(1, it.floor), ...bytes(2, ids), ...bytes(3, versions)]);
+  const hasParents = it.held.some(({ parent }) => parent);
+  const parents = hasParents ? it.held.flatMap(({ parent }) => varint(parent ?? 0)) : [];
+  return message(2, [
+    ...bytes(1, it.floor),
+    ...bytes(2, ids),
+    ...bytes(3, versions),
+    ...bytes(12, parents),
+  ]);
 }
 
 /** One change, as a field of a Submit. */
 export function change(sequence: number, it: Change): Encoded {
-  const { place, sizeMm, rotation, data, expectedVersion } = it;
+  const { place, sizeMm, rotation, data, expectedVersion, parent, offset } = it;
   return message(2, [
     ...number(1, sequence),
     ...number(2, it.id),
@@ -66,6 +73,8 @@ export function change(sequence: number, it: Change): Encoded {
     ...(rotation ? triple(6, rotation.yaw, rotation.pitch, rotation.roll) : []),
     ...(data ? message(7, data) : []),
     ...optional(8, expectedVersion),
+    ...optional(9, parent === null ? 0 : parent),
+    ...(offset ? triple(10, zigzag(offset.x), zigzag(offset.y), zigzag(offset.z)) : []),
     ...Object.entries(it.properties ?? {}).flatMap(([which, value]) =>
       message(11, [...number(1, Number(which)), ...bytes(2, value ?? [])]),
     ),
@@ -134,6 +143,11 @@ function varint(value: number): Encoded {
   for (; value >= 0x80; value = Math.floor(value / 0x80)) encoded.push((value % 0x80) | 0x80);
   encoded.push(value);
   return encoded;
+}
+
+/** A signed number, with its sign in the lowest bit. */
+function zigzag(value: number): number {
+  return value < 0 ? -2 * value - 1 : 2 * value;
 }
 
 /** A number whose presence matters, even when it is 0. */

@@ -2,7 +2,7 @@
 
 import { MalformedError } from "./errors.js";
 import { applied, type Data, readData, readProperties } from "./extras.js";
-import type { Reader } from "./reader.js";
+import { type Reader, signed } from "./reader.js";
 import { areSame, NO_SETTINGS, readSettings, type ViewSettings } from "./rights.js";
 import { MAX_DATA_BYTES, type WorldObject } from "./world.js";
 
@@ -16,6 +16,8 @@ const PROPERTIES_PREFIX = 0x83;
 const [SETTINGS, EVENTS] = [3, 7];
 // How much of an object a rebind carries.
 const [NOTHING, STATE_AND_DATA] = [0, 2];
+// In place of a position and a carry, this says that an object with a handle is given whole.
+const RESTATEMENT = 3;
 
 /** What frames do to a set, exactly as it was on the wire. */
 export interface SetEvents {
@@ -75,13 +77,17 @@ export class ObjectSet {
   }
 
   /** Ends the old view's handles, and gives each object its position. Lists them as a Watch does. */
-  renumber(): { id: number; version: number }[] {
+  renumber(): { id: number; version: number; parent?: number }[] {
     const members = [...this.#byPosition.values(), ...this.#byHandle.values()];
     members.sort((a, b) => a.object.id - b.object.id);
     this.#byPosition = new Map(members.entries());
     this.#byHandle.clear();
     this.#namedSettings = NO_SETTINGS;
-    return members.map(({ object, namedVersion }) => ({ id: object.id, version: namedVersion }));
+    return members.map(({ object: { id, parent }, namedVersion: version }) => ({
+      id,
+      version,
+      parent,
+    }));
   }
 
   #leave({ object }: Member): void {
@@ -91,6 +97,7 @@ export class ObjectSet {
 
   #rebind(frame: Reader): void {
     const head = frame.varint();
+    if (head === RESTATEMENT) return this.#restate(frame);
     const carry = head & 3;
     if (carry > STATE_AND_DATA) throw new MalformedError("a rebind is of an unknown kind");
     const member = take(this.#byPosition, head >>> 2);
@@ -100,6 +107,14 @@ export class ObjectSet {
     const sent = readState(frame, id, carry === STATE_AND_DATA ? undefined : member.object);
     member.namedVersion = sent.version;
     if (sent.version !== version) this.#replace(member, sent);
+  }
+
+  #restate(frame: Reader): void {
+    const member = find(this.#byHandle, frame.varint());
+    const sent = readState(frame, frame.varint());
+    if (sent.id !== member.object.id) throw new MalformedError("a frame restates another object");
+    member.namedVersion = sent.version;
+    this.#replace(member, sent);
   }
 
   #enter(frame: Reader): void {
@@ -121,8 +136,9 @@ export class ObjectSet {
     let { version, sizeMm, rotation } = member.object;
     let { x, y, z } = member.object.place;
     if (form === WIDE) {
-      [version, x, y] = [frame.varint(), frame.varint(), frame.varint()];
-      if (flags & Z) z = frame.varint();
+      const coordinate = () => (member.object.parent ? signed(frame.varint()) : frame.varint());
+      [version, x, y] = [frame.varint(), coordinate(), coordinate()];
+      if (flags & Z) z = coordinate();
     } else {
       version += (name - version) & 63;
       if (form === STEP) {
@@ -184,7 +200,10 @@ function readState(frame: Reader, id: number, keptData?: Data): WorldObject {
     sizeMm: frame.varint(),
     rotation: { yaw: frame.u16(), pitch: frame.u16(), roll: frame.u16() },
   };
-  return { ...(keptData ?? readData(frame)), ...state };
+  const object = { ...(keptData ?? readData(frame)), ...state };
+  const { x, y, z } = state.place;
+  if (object.parent) object.place = { x: signed(x), y: signed(y), z: signed(z) };
+  return object;
 }
 
 function find(members: Map<number, Member>, name: number): Member {

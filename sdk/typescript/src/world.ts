@@ -39,6 +39,11 @@ export interface WorldObject extends Pose {
   readonly control?: Control;
   /** An avatar's own threshold and layers, in a read by a service or by that player. */
   readonly settings?: ViewSettings;
+  /**
+   * The object that it hangs from, if there is one. Its `place` and `rotation` are then relative to
+   * that one's, and `Client.worldPoseOf` says where it is in the world.
+   */
+  readonly parent?: number;
   /** What a subscriber's camera sees, in a read by a service. */
   readonly area?: Area;
 }
@@ -64,6 +69,10 @@ export interface Patch extends Partial<Pose> {
   readonly layer?: number;
   /** For an avatar or a camera: a coarser threshold, such as "0.08". `null` means the world's. */
   readonly threshold?: string | null;
+  /** The object to hang from, or null for none. Unless told otherwise, it stays where it is. */
+  readonly parent?: number | null;
+  /** Instead of `place`, for an object with a parent: ahead of that, to its left, and above it. */
+  readonly offset?: Place;
 }
 
 /** A new object or avatar. Ids are chosen by clients, from 1 to 2^53 - 1. */
@@ -86,6 +95,12 @@ export interface InTerm {
   readonly term?: number;
 }
 
+/** A new object that hangs from another. */
+export interface NewChild extends Omit<NewObject, "place"> {
+  readonly parent: number;
+  readonly offset: Place;
+}
+
 /** Makes a change depend on the object being at exactly this version. */
 export interface Condition {
   readonly expectedVersion?: number;
@@ -99,7 +114,7 @@ export interface Reach {
 
 /** One request to alter one object. */
 export interface Change extends Patch, Condition, Reach {
-  readonly verb: "update" | "create" | "login" | "delete" | "emit";
+  readonly verb: "update" | "create" | "login" | "delete" | "deleteWithChildren" | "emit";
   readonly id: number;
   readonly layers?: readonly number[];
   readonly access?: Access;
@@ -124,7 +139,7 @@ export const MAX_DATA_BYTES = 1024;
 export const MAX_PROPERTIES = 64;
 export const MAX_PROPERTY_BYTES = 4096;
 export const NO_PROPERTIES: WorldObject["properties"] = new Map();
-const MAX_HEIGHT_MM = 4_096_000;
+export const MAX_HEIGHT_MM = 4_096_000;
 
 /** Whether an object may be at `place`. */
 export function isOnLand({ columns, rows, regionSideMm }: World, { x, y, z }: Place): boolean {

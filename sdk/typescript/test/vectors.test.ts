@@ -52,6 +52,7 @@ function describe(object: WorldObject): string {
   return [
     `${id} v${version} ${triple(place)} ${sizeMm} ${triple(rotation)} [${hex(data)}]`,
     ...(object.isAvatar ? ["avatar"] : []),
+    ...(object.parent ? [`on ${object.parent}`] : []),
     ...[...object.properties].map(([number, value]) => `${number}=[${hex(value)}]`),
     ...(layer ? [`layer ${layer}`] : []),
     ...(control

@@ -1,5 +1,6 @@
 //! The Rust SDK against clusters of real processes.
 
+mod attachments;
 mod avatars;
 mod bad_input;
 mod events;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use meridian_protocol::frame::Set;
 use meridian_world::{
     Access, Area, Change, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
-    MAX_DATA_BYTES, Object, ObjectId, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation,
-    Tenure, Threshold, Version, World,
+    MAX_DATA_BYTES, MAX_GROUP_DEPTH, Object, ObjectId, Patch, Place, Pose, Properties, Refusal,
+    RegionId, Rotation, Tenure, Threshold, Version, World,
 };
 use tokio::sync::oneshot;
 
@@ -116,6 +116,17 @@ impl Client {
         data: &[u8],
     ) -> impl Future<Output = Result<Version, Error>> + use<> {
         self.edit(id, Edit::Create(pose, data.into()))
+    }
+
+    /// Makes an object that hangs from `parent`. The place in its `pose` is an [`Offset`](crate::Offset).
+    pub fn create_child(
+        &self,
+        id: ObjectId,
+        parent: ObjectId,
+        pose: Pose,
+        data: &[u8],
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.edit(id, Edit::Create(pose, Data::from(data).with_parent(Some(parent))))
     }
 
     /// Sets some of an object's fields.
@@ -253,7 +264,15 @@ impl Client {
         self.update_control(id, ControlChange::Release(self.tenure(term)), Patch::default())
     }
 
-    /// Deletes an object.
+    /// Deletes an object and all that hangs from it, but for avatars and what they carry.
+    pub fn delete_with_children(
+        &self,
+        id: ObjectId,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.edit(id, Edit::DeleteWithChildren)
+    }
+
+    /// Deletes an object. Its children stay where they are.
     pub fn delete(&self, id: ObjectId) -> impl Future<Output = Result<Version, Error>> + use<> {
         self.edit(id, Edit::Delete)
     }
@@ -283,6 +302,28 @@ impl Client {
     /// Looks at what the viewer sees now. Frames wait for `look`, which must not call the client.
     pub fn with_set<T>(&self, look: impl FnOnce(&Set) -> T) -> T {
         look(self.shared.lock().session.set())
+    }
+
+    /// An object's size, and its place and rotation in the world, if it is in the set.
+    pub fn world_pose(&self, id: ObjectId) -> Option<Pose> {
+        let session = &self.shared.lock().session;
+        session.set().world_pose(id, &session.world()?.land)
+    }
+
+    /// Reads an object, then its parent, and so on up to its root. Each is from its own moment.
+    pub async fn read_with_ancestors(&self, id: ObjectId) -> Result<Vec<Object>, Error> {
+        let mut chain = vec![self.read(id).await?];
+        while let Some(parent) = chain.last().and_then(|it| it.data.parent()) {
+            match self.read(parent).await {
+                Ok(parent) if chain.len() <= MAX_GROUP_DEPTH => chain.push(parent),
+                // The group has changed meanwhile.
+                Ok(_) | Err(Error::Refused(Refusal::UnknownId)) => {
+                    chain = vec![self.read(id).await?]
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(chain)
     }
 
     /// The land, the threshold and the grace period.

@@ -188,9 +188,16 @@ impl Region {
         if !is_alone {
             [id].into_iter().chain(placement.parent).for_each(|it| before.note(forest, it, false));
         }
+        let is_taken_off = old_parent.is_some() && placement.parent.is_none();
+        let inherited = (is_taken_off && change.edit.layer().is_none())
+            .then(|| forest.root_of(id).record.layer());
+        if old_parent.is_some() {
+            self.measure(id);
+        }
         let record = self.record(id);
         let old_data = record.body.as_ref().map(|body| body.data.clone());
         let version = record.change(request, collected, Some((from, placement)))?;
+        inherited.into_iter().for_each(|layer| record.inherit(layer));
         let sets_data = record.body.as_ref().map(|body| &body.data) != old_data.as_ref();
         self.relink(id, old_parent, placement.parent);
         if is_alone {
@@ -235,7 +242,9 @@ impl Region {
     fn detach(&mut self, id: ObjectId) {
         let (parent, pose) = (self.records[&id].parent(), self.forest().world_pose(id, &self.land));
         if let Some(pose) = pose.filter(|_| parent.is_some()) {
+            let layer = self.forest().root_of(id).record.layer();
             self.record(id).hang(None, pose.place, pose.rotation);
+            self.record(id).inherit(layer);
             self.relink(id, parent, None);
         }
     }
@@ -299,7 +308,8 @@ impl Region {
         let after = self.records[&root].bounds();
         if step.departure.is_none() && !effects.has_other_audience(before, after) {
             let place = self.forest().world_place(step.id, &self.land);
-            let group = InGroup { before, after: place.zip(after), ..InGroup::default() };
+            let layer = self.records[&root].layer();
+            let group = InGroup { before, after: place.zip(after), layer, ..InGroup::default() };
             return effects.changed(Transition { group: Some(group), ..step });
         }
         for other in self.forest().arrivals(root, step.departure, self.land) {
@@ -343,17 +353,17 @@ impl Region {
         }
     }
 
-    /// Works a root's bounds out afresh.
-    fn measure(&mut self, root: ObjectId) {
-        if self.records[&root].links.is_none() {
+    /// Works out afresh the bounds of all that hangs from an object.
+    fn measure(&mut self, id: ObjectId) {
+        if self.records[&id].links.is_none() {
             return;
         }
-        let below = self.forest().downward(root).skip(1);
+        let below = self.forest().downward(id).skip(1);
         let (size_mm, radius_mm) = below.fold((0, 0), |(size_mm, radius_mm), it| {
             let own_mm = it.record.pose().map_or(0, |pose| pose.size_mm);
             (own_mm.max(size_mm), it.radius_mm().max(radius_mm))
         });
-        let links = self.record(root).links_mut();
+        let links = self.record(id).links_mut();
         (links.size_mm, links.radius_mm) = (size_mm, radius_mm);
     }
 
@@ -363,6 +373,10 @@ impl Region {
         for (id, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
             record.events.trim(self.stamp);
+            #[cfg(feature = "planted-bugs")]
+            if self.bug == Some(crate::Bug::UncountedGroupHandoffs) {
+                record.links_mut().handoffs = 0;
+            }
             self.note_departure(*id, record, target);
         }
         self.outbox.post(target, Handoff::Group { group, departed: self.stamp, visit });

@@ -29,7 +29,7 @@ impl Region {
             self.strays.extract_if((parent, ObjectId(0))..=(parent, ObjectId::MAX), |_| true);
         let mut before = Before::default();
         for (_, id) in Vec::from_iter(strays) {
-            let Some(Former { offset, rotation, .. }) = self.former_of(id) else { continue };
+            let Some(Former { offset, rotation, layer, .. }) = self.former_of(id) else { continue };
             let edit = Edit::Update(Patch::attach_at(parent, offset, rotation));
             let (change, forest) = (Change { id, edit, expected: None }, self.forest());
             if Placement::of(&change, forest, &self.land)
@@ -38,6 +38,7 @@ impl Region {
             {
                 [id, parent].into_iter().for_each(|it| before.note(forest, it, false));
                 self.record(id).hang(Some(parent), offset.into(), rotation);
+                self.record(id).set_layer(layer);
                 self.record(id).take_version();
                 self.relink(id, None, Some(parent));
             }

@@ -3,8 +3,8 @@
 #![allow(dead_code, reason = "each test file uses its own part")]
 
 use meridian_region::{
-    Admission, Answer, Batch, Command, Contents, Effects, Entry, Operation, Region, Request,
-    Transition, WriterId,
+    Admission, Answer, Batch, Command, Contents, Effects, Entry, GroupTerms, Lead, Operation,
+    Region, Request, Transition, WriterId,
 };
 use meridian_world::{
     Blob, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId,
@@ -75,8 +75,14 @@ pub fn batch(writer: u64, operations: impl IntoIterator<Item = Operation>) -> Co
 
 /// A change to the cup, whose writer may still retry all of its earlier ones.
 pub fn change(sequence: u64, edit: Edit) -> Operation {
+    change_to(CUP, sequence, edit, Lead::Unknown)
+}
+
+/// The same to any object, with a `lead` to any parent that it names.
+pub fn change_to(id: ObjectId, sequence: u64, edit: Edit, lead: Lead) -> Operation {
     let as_avatar = matches!(edit, Edit::Login(..));
-    let change = Change { id: CUP, edit, expected: None };
+    let group = edit.parent().map(|_| GroupTerms { lead, player: None }.into());
+    let change = Change { id, edit, expected: None };
     Operation::Change {
         change,
         sequence,
@@ -85,7 +91,7 @@ pub fn change(sequence: u64, edit: Edit) -> Operation {
         as_avatar,
         pace: None,
         veto: None,
-        group: None,
+        group,
     }
 }
 
@@ -115,16 +121,21 @@ pub fn settle(regions: &mut [Region]) {
         regions.iter().position(|r| r.wants_report() || r.targets().count() > 0)
     {
         commit(&mut regions[source], &Command::Report);
-        for (target, _) in regions[source].targets().collect::<Vec<_>>() {
-            let shipment = regions[source].ship(target, 0).unwrap();
-            commit(&mut regions[target.index()], &Command::Admit(shipment));
-            let admitted = regions[target.index()].admitted(RegionId(source as u32));
-            commit(&mut regions[source], &Command::Confirm { target, admitted });
-        }
+        deliver(regions, source);
     }
 }
 
-/// Serves `operation` wherever the cup's record is, by following pointers from its home.
+/// Ships all that one region has waiting, and has it confirmed if it is admitted.
+pub fn deliver(regions: &mut [Region], source: usize) {
+    for (target, _) in regions[source].targets().collect::<Vec<_>>() {
+        let shipment = regions[source].ship(target, 0).unwrap();
+        commit(&mut regions[target.index()], &Command::Admit(shipment));
+        let admitted = regions[target.index()].admitted(RegionId(source as u32));
+        commit(&mut regions[source], &Command::Confirm { target, admitted });
+    }
+}
+
+/// Serves `operation` wherever its object's record is, by following pointers from the cup's home.
 pub fn serve(regions: &mut [Region], writer: u64, operation: Operation) -> Answer {
     let mut region = HOME;
     for _ in 0..10 {

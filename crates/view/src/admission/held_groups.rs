@@ -36,12 +36,12 @@ impl HeldGroups {
     }
 
     /// Works out what is pinned in this frame. `has_news` says whether a child could be rebound or
-    /// dropped, given what is pinned so far.
+    /// dropped, given what is pinned so far. It is asked last about what is pinned in the end.
     pub fn pin(&mut self, mut has_news: impl FnMut(ObjectId, &Self) -> bool) {
         self.pinned.clear();
         for _ in 0..MAX_PASSES {
             let is_waiting = |&(child, parent): &(ObjectId, ObjectId)| {
-                !self.is_pinned(parent) && (self.is_pinned(child) || !has_news(child, self))
+                (self.is_pinned(child) || !has_news(child, self)) && !self.is_pinned(parent)
             };
             let needed = Vec::from_iter(self.parents().filter(is_waiting).map(|(_, it)| it));
             if needed.is_empty() {

@@ -1,0 +1,266 @@
+//! What changes do to objects that hang together.
+
+mod kit;
+
+use kit::*;
+use meridian_region::{Answer, Command, GroupTerms, Lead, Operation, Pace, PlayerLimits, Region};
+use meridian_world::{
+    Data, Edit, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Object, ObjectId, Offset, Patch, Place, Pose,
+    Refusal, RegionId, Rotation, Stamp,
+};
+
+const CART: u64 = 1000;
+const NORTH: Rotation = Rotation { yaw: 16_384, pitch: 0, roll: 0 };
+
+/// Three regions, and a gateway that looks for each parent that it is asked for.
+struct Stage {
+    regions: Vec<Region>,
+    sequence: u64,
+    /// Whose changes they are, if not a service's.
+    player: Option<(PlayerLimits, Option<Pace>)>,
+}
+
+impl Stage {
+    /// With a cart at (1500, 500, 0), in the region [`B`], which faces north.
+    fn new() -> Self {
+        let mut stage = Self { regions: regions(), sequence: 0, player: None };
+        let pose = Pose { place: Place::new(1500, 500, 0), size_mm: 100, rotation: NORTH };
+        stage.edit(CART, Edit::Create(pose, Data::default())).unwrap();
+        stage
+    }
+
+    fn edit(&mut self, id: u64, edit: Edit) -> Result<(), Refusal> {
+        self.sequence += 1;
+        let mut lead = Lead::Unknown;
+        loop {
+            let mut operation = change_to(ObjectId(id), self.sequence, edit.clone(), lead);
+            if let (Operation::Change { group, pace, .. }, Some(it)) = (&mut operation, self.player)
+            {
+                (*group, *pace) =
+                    (Some(GroupTerms { lead, player: Some(it.0) }.into()), it.1.map(Box::new));
+            }
+            match serve(&mut self.regions, 2, operation) {
+                Answer::Changed(outcome, _) => return outcome.map(drop),
+                Answer::Seek(parent) => {
+                    let found = self.find(parent.0).map(|(region, _)| Lead::In(region));
+                    lead = found.unwrap_or(Lead::Refused(Refusal::UnknownParent));
+                }
+                answer => assert!(matches!(answer, Answer::Forwarded(_)), "{answer:?}"),
+            }
+        }
+    }
+
+    fn update(&mut self, id: u64, patch: Patch) -> Result<(), Refusal> {
+        self.edit(id, Edit::Update(patch))
+    }
+
+    /// Makes an object that is `x_mm` ahead of its parent.
+    fn hang(&mut self, id: u64, parent: u64, x_mm: i32) -> Result<(), Refusal> {
+        let pose = Pose { place: Offset::new(x_mm, 0, 0).into(), ..pose_in(A) };
+        self.edit(id, Edit::Create(pose, Data::default().with_parent(Some(ObjectId(parent)))))
+    }
+
+    fn board(&mut self, avatar: u64, parent: u64) -> Result<(), Refusal> {
+        self.edit(avatar, Edit::Login(pose_in(B), Data::default()))?;
+        self.update(avatar, Patch::attach(ObjectId(parent)))
+    }
+
+    fn find(&self, id: u64) -> Option<(RegionId, Object)> {
+        let owned =
+            self.regions.iter().flat_map(|it| scan(it).owned.into_iter().map(|o| (it.id(), o)));
+        owned.into_iter().find(|(_, object)| object.id.0 == id)
+    }
+
+    /// An object's region, its parent or 0, and its x and y, which are relative to any parent.
+    fn at(&self, id: u64) -> Option<(RegionId, u64, [i32; 2])> {
+        let (region, Object { pose, data, .. }) = self.find(id)?;
+        let Offset { x, y, .. } = pose.place.into();
+        Some((region, data.parent().map_or(0, |it| it.0), [x, y]))
+    }
+}
+
+#[test]
+fn attaching_and_detaching_across_a_border_leave_an_object_where_it_is() {
+    let mut stage = Stage::new();
+    stage.edit(1, create_in(A)).unwrap();
+    stage.update(1, Patch::attach(ObjectId(CART))).unwrap();
+    assert_eq!(stage.at(1), Some((B, CART, [-500, 1500])));
+    assert_eq!(stage.find(1).unwrap().1.pose.rotation.yaw, 49_152);
+    stage.update(1, Patch::detach()).unwrap();
+    let (region, object) = stage.find(1).unwrap();
+    assert_eq!((region, object.pose, object.version.0), (A, pose_in(A), 3));
+}
+
+#[test]
+fn a_roots_move_is_one_transition_and_takes_its_group_along() {
+    struct Quiet(usize);
+    impl meridian_region::Effects for Quiet {
+        fn changed(&mut self, _: meridian_region::Transition<'_>) {
+            self.0 += 1;
+        }
+        fn has_other_audience(
+            &mut self,
+            _: Option<meridian_world::Bounds>,
+            _: Option<meridian_world::Bounds>,
+        ) -> bool {
+            false
+        }
+        fn answered(&mut self, _: meridian_world::ServerId, _: u64, _: Vec<Answer>) {}
+        fn received(&mut self, _: RegionId, _: meridian_region::Admission) {}
+    }
+    let (mut stage, mut heard) = (Stage::new(), Quiet(0));
+    (1..=50).for_each(|id| stage.hang(id, CART, 10).unwrap());
+    let step = batch(4, [change_to(ObjectId(CART), 1, move_to(B), Lead::Unknown)]).encode();
+    stage.regions[B.index()].apply(&meridian_region::Entry::encode(Stamp(0), &step), &mut heard);
+    assert_eq!(heard.0, 1);
+    for region in [A, HOME, B] {
+        stage.edit(CART, move_to(region)).unwrap();
+        assert_eq!(
+            (stage.at(50), stage.find(50).unwrap().1.version.0),
+            (Some((region, CART, [10, 0])), 1)
+        );
+    }
+    stage.update(50, Patch::move_to_offset(Offset::new(7, 8, 0))).unwrap();
+}
+
+#[test]
+fn an_illegal_attachment_changes_nothing() {
+    let mut stage = Stage::new();
+    stage.edit(99, create_in(A)).unwrap();
+    stage.hang(1, CART, 400_000).unwrap();
+    (2..=MAX_GROUP_DEPTH as u64).for_each(|id| stage.hang(id, id - 1, 10_000).unwrap());
+    let before = [1, 2, 99, CART].map(|id| stage.find(id));
+    let place = Some(pose_in(A).place);
+    for (id, patch, refusal) in [
+        (CART, Patch::attach(ObjectId(2)), Refusal::Cycle),
+        (99, Patch::attach(ObjectId(77)), Refusal::UnknownParent),
+        (2, Patch::attach(ObjectId(77)), Refusal::UnknownParent),
+        (99, Patch::attach_at(ObjectId(8), Offset::default(), NORTH), Refusal::GroupTooLarge),
+        (CART, Patch::attach(ObjectId(99)), Refusal::GroupTooLarge),
+        (1, Patch::move_to_offset(Offset::new(0, 430_001, 0)), Refusal::GroupTooLarge),
+        (1, Patch { place, ..Patch::default() }, Refusal::WrongParent),
+        (99, Patch::move_to_offset(Offset::default()), Refusal::WrongParent),
+    ] {
+        assert_eq!(stage.update(id, patch), Err(refusal));
+        assert_eq!([1, 2, 99, CART].map(|id| stage.find(id)), before);
+    }
+    assert_eq!(stage.update(1, Patch::move_to_offset(Offset::new(0, 430_000, 0))), Ok(()));
+    (100..).take(MAX_GROUP_OBJECTS - 9).for_each(|id| stage.hang(id, CART, 0).unwrap());
+    assert_eq!(stage.hang(98, CART, 0), Err(Refusal::GroupTooLarge));
+    assert_eq!(stage.update(100, Patch::attach(ObjectId(101))), Ok(()));
+}
+
+#[test]
+fn a_deletion_spares_avatars_and_what_they_carry_and_the_rest_as_it_says() {
+    for edit in [Edit::Delete, Edit::DeleteWithChildren] {
+        let mut stage = Stage::new();
+        stage.hang(1, CART, 100).unwrap();
+        stage.hang(2, 1, 900).unwrap();
+        stage.board(3, 2).unwrap();
+        stage.hang(4, 3, 5).unwrap();
+        stage.edit(CART, edit.clone()).unwrap();
+        let are_kept = edit == Edit::Delete;
+        assert_eq!(stage.at(1), are_kept.then_some((B, 0, [1500, 600])));
+        assert_eq!(stage.at(2), are_kept.then_some((B, 1, [900, 0])));
+        assert_eq!(stage.at(3).map(|it| it.1), Some(if are_kept { 2 } else { 0 }));
+        assert_eq!(stage.at(4), Some((B, 3, [5, 0])));
+    }
+}
+
+#[test]
+fn what_is_carried_off_the_land_is_put_down_at_its_edge() {
+    let mut stage = Stage::new();
+    stage.hang(1, CART, 9000).unwrap();
+    stage.update(1, Patch::detach()).unwrap();
+    assert_eq!(stage.at(1), Some((B, 0, [1500, 999])));
+}
+
+#[test]
+fn an_avatar_that_expires_leaves_its_vehicle_and_drops_what_it_carries() {
+    let mut stage = Stage::new();
+    stage.board(1, CART).unwrap();
+    stage.hang(2, 1, -1).unwrap();
+    (0..=meridian_region::SWEEPS_PER_GRACE)
+        .for_each(|_| _ = commit(&mut stage.regions[1], &Command::Sweep));
+    settle(&mut stage.regions);
+    assert_eq!([1, 2].map(|id| stage.at(id)), [None, Some((A, 0, [999, 0]))]);
+    stage.edit(CART, move_to(A)).unwrap();
+}
+
+#[test]
+fn a_player_carries_only_so_much_and_deletes_only_its_own() {
+    let mut stage = Stage::new();
+    stage.board(1, CART).unwrap();
+    stage.hang(2, 1, 0).unwrap();
+    stage.hang(50, 2, 0).unwrap();
+    let limits = PlayerLimits { objects: Some((ObjectId(2), ObjectId(9))), most_carried: Some(3) };
+    stage.player = Some((limits, None));
+    assert_eq!([3, 4].map(|id| stage.hang(id, 2, 0)), [Ok(()), Err(Refusal::OverLimit)]);
+    stage.edit(2, Edit::DeleteWithChildren).unwrap();
+    assert_eq!([3, 50].map(|id| stage.at(id).is_some()), [false, true]);
+}
+
+#[test]
+fn a_players_own_object_carries_only_so_much_and_swings_it_only_so_fast() {
+    let mut stage = Stage::new();
+    let [speed_mm_per_s, teleport_burst] = [10_000, 1].map(|n| n.try_into().unwrap());
+    let pace = Pace { at: Stamp(5_000_000), speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
+    let objects = Some((ObjectId(CART), ObjectId(CART + 9)));
+    stage.player = Some((PlayerLimits { objects, most_carried: Some(2) }, Some(pace)));
+    let hung = [(1, 0), (2, 25_000), (3, 0)].map(|(id, x)| stage.hang(CART + id, CART + id - 1, x));
+    assert_eq!(hung, [Ok(()), Ok(()), Err(Refusal::OverLimit)]);
+    // Each has 50 m saved up, and a quarter turn is 31 m beyond an arm's length.
+    for id in [CART, CART + 1] {
+        let turns = [32_768, 49_152].map(|yaw| {
+            let yaw = yaw - if id == CART { 0 } else { 16_384 };
+            let rotation = Some(Rotation { yaw, ..NORTH });
+            stage.update(id, Patch { rotation, ..Patch::default() })
+        });
+        assert_eq!(turns, [Ok(()), Err(Refusal::OverLimit)]);
+    }
+}
+
+#[test]
+fn a_cap_on_speed_counts_only_a_riders_own_movement() {
+    let mut stage = Stage::new();
+    stage.board(1, CART).unwrap();
+    let [speed_mm_per_s, teleport_burst] = [100, 1].map(|n| n.try_into().unwrap());
+    let pace = Pace { at: Stamp(5_000_000), speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
+    let step = |stage: &mut Stage, x_mm| {
+        let patch = Patch::move_to_offset(Offset::new(x_mm, 500, 0));
+        stage.sequence += 1;
+        let mut operation =
+            change_to(ObjectId(1), stage.sequence, Edit::Update(patch), Lead::Unknown);
+        let Operation::Change { as_avatar, pace: cap, .. } = &mut operation else { unreachable!() };
+        (*as_avatar, *cap) = (true, Some(pace.into()));
+        matches!(serve(&mut stage.regions, 2, operation), Answer::Changed(Ok(_), _))
+    };
+    assert!(step(&mut stage, -300));
+    let place = Some(Place::new(2900, 500, 0));
+    stage.update(CART, Patch { place, ..Patch::default() }).unwrap();
+    assert_eq!([step(&mut stage, -100), step(&mut stage, 100)], [true, false]);
+}
+
+#[test]
+fn a_group_that_a_census_takes_apart_is_put_together_again() {
+    let mut stage = Stage::new();
+    // These have homes in every region, and some stand in another than the cart.
+    (1..=6).for_each(|id| stage.hang(id, if id == 1 { CART } else { id - 1 }, 0).unwrap());
+    stage.update(2, Patch::move_to_offset(Offset::new(-30, 900, 0))).unwrap();
+    let before = [1, 2, 3, 4, 5, 6, CART].map(|id| stage.at(id));
+    commit(&mut stage.regions[B.index()], &Command::Recover { lineage: 1 << 32 });
+    assert_eq!(stage.regions[B.index()].owned().count(), 0);
+    recover(&mut stage.regions);
+    assert_eq!([1, 2, 3, 4, 5, 6, CART].map(|id| stage.at(id)), before);
+    assert!(stage.find(3).unwrap().1.version.0 > 1 << 32);
+}
+
+/// Delivers everything, though each region acts on news of a recovery only at a later report.
+fn recover(regions: &mut [Region]) {
+    for _ in 0..10 {
+        for source in 0..regions.len() {
+            commit(&mut regions[source], &Command::Report);
+            deliver(regions, source);
+        }
+    }
+}
