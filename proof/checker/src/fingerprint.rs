@@ -44,7 +44,19 @@ pub(crate) fn with_rights(plain: u32, layer: u32, [is_claimable, is_held]: [bool
     crc([plain, layer, control].map(u32::to_le_bytes).as_flattened())
 }
 
+/// The same with a parent, unless that is 0.
+pub(crate) fn with_parent(loose: u32, parent: u64) -> u32 {
+    if parent == 0 {
+        return loose;
+    }
+    crc([loose, parent as u32, (parent >> 32) as u32].map(u32::to_le_bytes).as_flattened())
+}
+
 pub(crate) fn of(object: &Object) -> u32 {
+    with_parent(of_loose(object), object.data.parent().map_or(0, |it| it.0))
+}
+
+fn of_loose(object: &Object) -> u32 {
     let extras = object.data.extras();
     let properties = extras.properties.iter().map(of_property);
     let plain = of_parts(&object.pose, with_properties(crc(&object.data), properties));

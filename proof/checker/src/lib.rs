@@ -5,6 +5,7 @@
 //! witness to that by brute force (`witness`). It knows nothing of how servers find what is
 //! visible, and has its own copy of the rule.
 
+mod composition;
 mod distance;
 mod findings;
 mod fingerprint;

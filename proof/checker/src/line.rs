@@ -60,6 +60,24 @@ impl<'a> Line<'a> {
             .ok_or("a number is missing, malformed or too large")
     }
 
+    /// The bits of a number that may be negative.
+    pub fn signed(&mut self) -> Result<u32, Problem> {
+        let number = String::from_utf8_lossy(self.word()).parse::<i32>();
+        number.map(i32::cast_unsigned).map_err(|_| "a number is missing, malformed or too large")
+    }
+
+    /// The words at the end of a state's line: whether it is an avatar, and its parent or 0.
+    pub fn state_words(&mut self) -> Result<(Option<bool>, u64), Problem> {
+        let (mut is_avatar, mut parent) = (None, 0);
+        loop {
+            match self.word() {
+                b"avatar" => is_avatar = Some(self.word() == b"1"),
+                b"parent" => parent = self.number()?,
+                _ => return Ok((is_avatar, parent)),
+            }
+        }
+    }
+
     /// `N` numbers, or one dash.
     pub fn optional<T, const N: usize>(&mut self) -> Result<Option<[T; N]>, Problem>
     where

@@ -93,13 +93,31 @@ impl<'a> Normal<'a> {
 
     /// When whatever involves these objects is excused.
     pub fn excused(&self, tracks: &[&Track]) -> Cow<'_, Spans> {
-        let pairs = (self.run.excuses.iter())
-            .flat_map(|excuse| tracks.iter().map(move |track| (excuse, track)));
-        let mut own = pairs.filter_map(|(excuse, track)| self.span_for(excuse, track)).peekable();
+        let of_each =
+            tracks.iter().map(|it| self.own_excuses(it).chain(it.inherited_excuses.iter()));
+        let mut own = of_each.flatten().peekable();
         match own.peek() {
             None => Cow::Borrowed(&self.common),
             Some(_) => Cow::Owned(own.chain(self.common.iter()).collect()),
         }
+    }
+
+    /// Whether any excuse is for only some objects.
+    pub fn has_own_excuses(&self) -> bool {
+        !self.run.excuses.iter().all(Excuse::is_general)
+    }
+
+    /// The excuses that cover this object and not all others, whatever it hangs from.
+    pub fn own_excuses(&self, track: &Track) -> impl Iterator<Item = Span> {
+        self.run.excuses.iter().filter_map(move |excuse| self.span_for(excuse, track))
+    }
+
+    /// The excuses of an id's home, which may be asked where a parent is.
+    pub fn of_home(&self, id: ObjectId) -> impl Iterator<Item = Span> {
+        let home = self.run.world.land.home_of(id);
+        let is_stopped =
+            move |it: &&Excuse| matches!(&it.scope, Scope::Regions(all) if all.contains(&home));
+        self.run.excuses.iter().filter(is_stopped).map(Excuse::span)
     }
 
     fn span_for(&self, excuse: &Excuse, track: &Track) -> Option<Span> {

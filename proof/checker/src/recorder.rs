@@ -10,8 +10,8 @@ use std::{
 };
 
 use meridian_world::{
-    Access, Change, ControlChange, Edit, Moment, Object, ObjectId, Outcome, RegionId, Tenure,
-    Threshold, Version, ViewSettings,
+    Access, Attachment, Change, ControlChange, Edit, Moment, Object, ObjectId, Offset, Outcome,
+    RegionId, Tenure, Threshold, Version, ViewSettings,
 };
 
 use crate::{History, HistoryError, Run, fingerprint, history::Log};
@@ -134,6 +134,7 @@ impl ChangeLog {
             .optional(data.map(|data| [data.len() as u32, fingerprint::crc(data)]))
             .optional(change.expected.map(|version| [version.0]))
             .rights(&change.edit);
+        self.0.hanging(&change.edit);
         for property in change.edit.properties().iter().flat_map(|it| it.iter()) {
             self.0.word(" property").optional(Some(fingerprint::of_property(property)));
         }
@@ -182,12 +183,18 @@ impl SightLog {
     /// An object came into the set.
     pub fn enter(&mut self, object: &Object) {
         let is_avatar = object.data.extras().is_avatar;
-        self.0.word("+").state(object).word(" avatar").number(is_avatar.into()).end_line();
+        self.0
+            .word("+")
+            .state(object)
+            .word(" avatar")
+            .number(is_avatar.into())
+            .parent(object)
+            .end_line();
     }
 
     /// An object in the set changed. `object` is its whole new state.
     pub fn update(&mut self, object: &Object) {
-        self.0.word("=").state(object).end_line();
+        self.0.word("=").state(object).parent(object).end_line();
     }
 
     /// An object left the set.
@@ -261,6 +268,24 @@ impl Text {
 
     fn state(&mut self, object: &Object) -> &mut Self {
         self.number(object.id.0).number(object.version.0).number(fingerprint::of(object).into())
+    }
+
+    fn parent(&mut self, object: &Object) -> &mut Self {
+        object.data.parent().into_iter().fold(self, |text, it| text.word(" parent").number(it.0))
+    }
+
+    /// What `edit` says of a parent and of children.
+    fn hanging(&mut self, edit: &Edit) {
+        let Attachment { parent, offset } = edit.attachment();
+        if let Some(parent) = parent {
+            self.word(" parent").number(parent.map_or(0, |it| it.0));
+        }
+        if let Some(Offset { x, y, z }) = offset {
+            self.word(&format!(" offset {x} {y} {z}"));
+        }
+        if *edit == Edit::DeleteWithChildren {
+            self.word(" with-children");
+        }
     }
 
     fn threshold(&mut self, threshold: Option<Threshold>) -> &mut Self {

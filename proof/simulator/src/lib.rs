@@ -23,7 +23,7 @@ use meridian_world::{Moment, Object, ObjectId};
 
 pub use crate::scenario::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_LARGE_FEEDS, Scenario, Weather,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Scenario, Weather,
 };
 use crate::simulation::Simulation;
 

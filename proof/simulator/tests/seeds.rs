@@ -3,7 +3,7 @@
 use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_LARGE_FEEDS, Links, Scenario, Weather,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Links, Scenario, Weather,
 };
 use rayon::prelude::*;
 
@@ -41,6 +41,11 @@ fn the_first_seeds_with_forced_recovery_lose_nothing_afterwards() {
 #[test]
 fn the_first_seeds_with_features_keep_every_promise() {
     check((FIRST_SEED_WITH_FEATURES..).take(100).collect());
+}
+
+#[test]
+fn the_first_seeds_with_groups_keep_every_promise() {
+    check((FIRST_SEED_WITH_GROUPS..).take(100).collect());
 }
 
 #[test]
@@ -182,4 +187,15 @@ fn keeping_cleared_properties_is_caught() {
 #[test]
 fn a_subscriber_that_goes_by_the_rule_is_caught() {
     check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::SubscribeByRule, &[Promise::Diverged]);
+}
+
+#[test]
+fn losing_count_of_a_groups_handoffs_is_caught() {
+    let promises = [Promise::Refused, Promise::Late];
+    check_caught_from(FIRST_SEED_WITH_GROUPS, Bug::UncountedGroupHandoffs, &promises);
+}
+
+#[test]
+fn forgetting_whose_children_a_viewer_holds_is_caught() {
+    check_caught_from(FIRST_SEED_WITH_GROUPS, Bug::ForgetHeldParents, &[Promise::Stream]);
 }

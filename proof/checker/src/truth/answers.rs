@@ -3,16 +3,16 @@
 use meridian_world::{MAX_PROPERTY_BYTES, Refusal};
 
 use super::{
-    Presence, State, Track,
+    Presence, State, Track, Truth,
     chain::bounded,
     guess::flaws,
     ledger::{Answer, Quits, Submission, Verb},
-    rights::Asked,
+    rights::{Asked, CAMERA, PUBLIC},
 };
 use crate::{
     Promise, Terms,
     findings::Findings,
-    spans::{DEADLINE, NEVER, RETRY_LIMIT, SECOND, Spans, Time, seconds, time},
+    spans::{DEADLINE, RETRY_LIMIT, SECOND, Spans, Time, seconds, time},
 };
 
 /// A change that has waited this long in normal operation was left unanswered.
@@ -21,13 +21,12 @@ const PATIENCE: Time = SECOND;
 pub(super) fn check(
     track: &Track,
     changes: &[Submission],
-    quits: &Quits,
+    (quits, others): (&Quits, &Truth),
     terms: &Terms,
     findings: &mut Findings,
 ) {
     let excused = terms.normal.excused(&[track]);
-    let replaced = replacement_times(track, changes);
-    let judge = Judge { track, changes, terms, excused: &excused, replaced };
+    let judge = Judge { track, changes, terms, excused: &excused, others };
     findings.changes += changes.len() as u64;
     for (change, bounds) in bounded(changes) {
         let complaint = match change.answer {
@@ -62,27 +61,12 @@ pub(super) fn check(
     }
 }
 
-/// For each version, when a writer first heard of a later one.
-fn replacement_times(track: &Track, changes: &[Submission]) -> Vec<Time> {
-    let mut times = vec![NEVER; track.states.len()];
-    for change in changes {
-        let before = change.version().and_then(|version| version.checked_sub(1));
-        if let Some(time) = before.and_then(|version| times.get_mut(version as usize)) {
-            *time = change.answered;
-        }
-    }
-    for version in (1..times.len()).rev() {
-        times[version - 1] = times[version - 1].min(times[version]);
-    }
-    times
-}
-
 struct Judge<'a> {
     track: &'a Track,
     changes: &'a [Submission],
     terms: &'a Terms<'a>,
     excused: &'a Spans,
-    replaced: Vec<Time>,
+    others: &'a Truth,
 }
 
 impl Judge<'_> {
@@ -107,6 +91,7 @@ impl Judge<'_> {
         if let Some([from, to, ..]) = step
             && from.is_present()
             && to.is_present()
+            && [from.parent, to.parent] == [0, 0]
         {
             let land = &self.terms.run.world.land;
             findings.timed_handoffs +=
@@ -195,6 +180,7 @@ impl Judge<'_> {
             | Refusal::BadThreshold => {
                 flaws(self.track.id, change, self.terms).any(|flaw| flaw == refusal)
             }
+            Refusal::WrongKind if self.may_attach_a_camera(change, bounds) => true,
             Refusal::BadLayer | Refusal::TooManyLayers | Refusal::WrongKind => {
                 rights.is_some_and(|it| {
                     it.may_earn(refusal) || it.flaw(change.verb, &self.terms.rule) == Some(refusal)
@@ -208,7 +194,7 @@ impl Judge<'_> {
             Refusal::UnknownParent
             | Refusal::WrongParent
             | Refusal::Cycle
-            | Refusal::GroupTooLarge => false,
+            | Refusal::GroupTooLarge => self.may_not_hang(change, refusal, bounds),
             Refusal::Forgotten if change.answered - change.scheduled < RETRY_LIMIT => false,
             Refusal::Unavailable | Refusal::Forbidden | Refusal::OverLimit | Refusal::Forgotten => {
                 let trouble = change.answered..change.answered;
@@ -218,6 +204,33 @@ impl Judge<'_> {
             }
         };
         (!is_fair).then(|| (Promise::Refused, format!("was refused as {refusal:?} without cause")))
+    }
+
+    /// Whether a refusal that speaks of a parent or a group may have been true.
+    fn may_not_hang(&self, change: &Submission, refusal: Refusal, bounds: [u64; 2]) -> bool {
+        let is_unsuited =
+            |it: &State| it.presence == Presence::Doubtful || !change.suits_parent(it.parent);
+        let mut met = self.versions_met(change, bounds).map(|it| &self.track.states[it as usize]);
+        flaws(self.track.id, change, self.terms).any(|flaw| flaw == refusal)
+            || refusal == Refusal::WrongParent && met.any(is_unsuited)
+            || self.others.may_earn(self.track.id, change, refusal)
+            || refusal == Refusal::UnknownParent && self.may_not_see_its_vehicle(change)
+    }
+
+    /// A player may ride only what its view shows it. A layer can prevent that, and so can a fault.
+    fn may_not_see_its_vehicle(&self, change: &Submission) -> bool {
+        let Some(parent) = change.more().hanging.named() else { return false };
+        let stances = self.others.stances(parent, &(change.scheduled - SECOND..change.answered));
+        self.track.states.iter().any(|it| it.is_avatar)
+            && (self.excused.touches(change.scheduled..change.answered + 1)
+                || stances.iter().any(|it| it.layer != Some(PUBLIC)))
+    }
+
+    fn may_attach_a_camera(&self, change: &Submission, bounds: [u64; 2]) -> bool {
+        let mut states = self.versions_met(change, bounds).flat_map(|it| self.track.possible(it));
+        change.more().hanging.named().is_some()
+            && (change.rights.as_ref().is_some_and(|it| it.is_camera())
+                || states.any(|it| it.layer == CAMERA))
     }
 
     /// Whether `change` may have lacked the control that it needed at `version`.
@@ -247,7 +260,8 @@ impl Judge<'_> {
         change: &Submission,
         [before, after]: [u64; 2],
     ) -> impl Iterator<Item = u64> {
-        let first = self.replaced.partition_point(|at| at + self.clock_error() < change.scheduled);
+        let first =
+            self.track.replaced.partition_point(|at| at + self.clock_error() < change.scheduled);
         let last = self.track.version_at(change.answered + self.clock_error());
         before.max(first as u64)..after.min(last as u64 + 1)
     }

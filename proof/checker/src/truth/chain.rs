@@ -15,19 +15,21 @@ use crate::{
     distance::Allowance,
     findings::Findings,
     normal::RECOVERY,
-    spans::{DEADLINE, MS, NEVER, SECOND, Time, time},
+    spans::{DEADLINE, MS, NEVER, SECOND, Span, Time, time},
 };
 
 /// The most stories that are tried for one version, before the object is reported as untraced.
 const MAX_STORIES: usize = 100_000;
+/// The most poses that are followed for an attached object, before its pose is taken to be unknown.
+const MAX_POSES: usize = 1000;
 
 /// `changes` are by writer, and then in the order written. The gaps in their versions are closed.
 ///
-/// `avatars` has the track of each avatar that is ever given control of the object.
+/// `others` has the track of each avatar that is ever given control of the object, and of its parents.
 pub(super) fn trace(
     id: ObjectId,
     changes: &mut [Submission],
-    (quits, avatars): (&Quits, &Truth),
+    (quits, others): (&Quits, &Truth),
     stored: &Stored,
     terms: &Terms,
     findings: &mut Findings,
@@ -52,13 +54,16 @@ pub(super) fn trace(
         guesses: vec![Guess::default()],
         allowances: Vec::new(),
         open,
+        is_attached: changes.iter().any(|it| it.more().hanging.named().is_some()),
         quits,
-        avatars,
+        others,
         terms,
         findings,
     };
     // Each change makes at most one version, and each login or term of control at most one more by expiring.
     let most = 2 * changes.iter().filter(|change| change.verb != Verb::Emit).count() as u64;
+    // And each attachment may end with its parent's deletion.
+    let most = most + changes.iter().filter_map(|it| it.more().hanging.named()).count() as u64;
 
     let mut accepted: Vec<_> = changes.iter().filter_map(|c| Some((c.version()?, c))).collect();
     accepted.sort_by_key(|(version, _)| *version);
@@ -76,7 +81,36 @@ pub(super) fn trace(
         None => chain.end_absent(stored),
     }
     chain.track.seal(&chain.allowances);
+    chain.track.replaced = replacement_times(&chain.track, changes);
+    chain.track.parents = parents(&chain.track, changes);
     chain.track
+}
+
+/// For each version, when a writer first heard of a later one.
+fn replacement_times(track: &Track, changes: &[Submission]) -> Vec<Time> {
+    let mut times = vec![NEVER; track.states.len()];
+    for change in changes {
+        let before = change.version().and_then(|version| version.checked_sub(1));
+        if let Some(time) = before.and_then(|version| times.get_mut(version as usize)) {
+            *time = change.answered;
+        }
+    }
+    for version in (1..times.len()).rev() {
+        times[version - 1] = times[version - 1].min(times[version]);
+    }
+    times
+}
+
+/// Each parent that a change names, from then until the object is known to hang from it no longer.
+fn parents(track: &Track, changes: &[Submission]) -> Vec<(ObjectId, Span)> {
+    let named = changes.iter().filter_map(|it| Some((it, it.more().hanging.named()?)));
+    let with_span = |(change, parent): (&Submission, ObjectId)| {
+        let hangs = |&version: &u64| track.possible(version).iter().any(|it| it.parent == parent.0);
+        let last = change.version().and_then(|first| (first..).take_while(hangs).last());
+        let until = last.map_or(change.answered, |it| track.replaced[it as usize]);
+        (parent, change.scheduled..if change.is_open() { NEVER } else { until })
+    };
+    named.map(with_span).collect()
 }
 
 /// Each change, with the versions that its writer's accepted changes made just before and after.
@@ -101,8 +135,10 @@ struct Chain<'a> {
     /// The versions that get extra time because their writers are far away.
     allowances: Vec<(usize, Allowance)>,
     open: Vec<(&'a Submission, [u64; 2])>,
+    /// Whether any change names a parent.
+    is_attached: bool,
     quits: &'a Quits,
-    avatars: &'a Truth,
+    others: &'a Truth,
     terms: &'a Terms<'a>,
     findings: &'a mut Findings,
 }
@@ -182,9 +218,12 @@ impl Chain<'_> {
             );
             self.broke(Promise::TwoOwners, change.answered, what);
         }
-        self.guesses
-            .iter_mut()
-            .for_each(|guess| guess.apply(change, version + 1, &mut self.track.settings));
+        if change.more().hanging.parent.is_some() {
+            self.accept_attachment(change);
+        } else {
+            let settings = &mut self.track.settings;
+            self.guesses.iter_mut().for_each(|guess| guess.apply(change, version + 1, settings));
+        }
         self.push(true);
         match change.verb {
             Verb::Login => {
@@ -194,6 +233,31 @@ impl Chain<'_> {
             Verb::Delete => _ = self.track.deletions.insert(version + 1),
             Verb::Create | Verb::Update | Verb::Emit => {}
         }
+    }
+
+    fn accept_attachment(&mut self, change: &Submission) {
+        let mut before = std::mem::take(&mut self.guesses);
+        self.guesses = before.iter().flat_map(|guess| self.after(guess, change)).collect();
+        if self.guesses.is_empty() {
+            if self.is_traced() {
+                let what =
+                    format!("{change} was accepted, though a parent that it needs didn't exist");
+                self.broke(Promise::WrongState, change.answered, what);
+            }
+            let version = self.version() + 1;
+            before.iter_mut().for_each(|it| it.apply(change, version, &mut self.track.settings));
+            self.guesses = before.into_iter().map(Guess::blurred).collect();
+        }
+    }
+
+    /// All that `guess` may be once `change` has made the next version.
+    fn after(&mut self, guess: &Guess, change: &Submission) -> Vec<Guess> {
+        let mut changed = guess.clone();
+        changed.apply(change, self.version() + 1, &mut self.track.settings);
+        if change.more().hanging.parent.is_none() {
+            return vec![changed];
+        }
+        changed.placed(&guess.state(), change, (self.others, &self.terms.run.world.land))
     }
 
     /// Accounts for versions that no writer was told of, though a later one was known `at`.
@@ -212,7 +276,7 @@ impl Chain<'_> {
         }
     }
 
-    /// Moves the guesses on by one unanswered change or an expiry, if there is any that fits.
+    /// Moves the guesses on by one unanswered change, an expiry or a parent's deletion, if there is any that fits.
     fn guess_next(&mut self) -> bool {
         let version = self.version();
         if self.is_traced() && self.guesses.len() * self.open.len() > MAX_STORIES {
@@ -222,24 +286,22 @@ impl Chain<'_> {
         if !self.is_traced() {
             return false;
         }
-        let mut next = Vec::new();
-        for guess in &self.guesses {
+        let (mut next, guesses) = (Vec::new(), std::mem::take(&mut self.guesses));
+        for guess in &guesses {
+            next.extend(guess.orphaned((self.others, &self.terms.run.world.land)));
             next.extend(self.earliest_expiry(guess).map(|earliest| guess.expired(earliest)));
             next.extend(self.earliest_release(guess).map(|it| guess.released(version + 1, it)));
-            for &(change, [before, after]) in &self.open {
+            for at in 0..self.open.len() {
+                let (change, [before, after]) = self.open[at];
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, version)
                 {
-                    let mut changed = guess.clone();
-                    changed.apply(change, version + 1, &mut self.track.settings);
-                    next.push(changed);
+                    next.extend(self.after(guess, change));
                 }
             }
         }
         let is_found = !next.is_empty();
-        if is_found {
-            self.guesses = next;
-        }
+        self.guesses = if is_found { next } else { guesses };
         is_found
     }
 
@@ -258,7 +320,7 @@ impl Chain<'_> {
     fn earliest_release(&self, guess: &Guess) -> Option<Time> {
         let tenure = guess.tenure();
         let since = tenure.since - self.terms.run.clock_error_us as Time;
-        let holder = self.avatars.track(tenure.holder?);
+        let holder = self.others.track(tenure.holder?);
         holder
             .map_or(Some(since), |it| it.may_be_logged_out_from(since))
             .map(|it| it.max(guess.scheduled))
@@ -273,16 +335,37 @@ impl Chain<'_> {
         if allowance != Allowance::default() {
             self.allowances.push((self.track.states.len(), allowance));
         }
-        if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced()) {
-            return self.track.states.push(only.state());
+        let version = self.version() + 1;
+        for loss in self.guesses.iter().filter_map(|guess| guess.loss(version, is_answered)) {
+            if !self
+                .track
+                .losses
+                .iter()
+                .rev()
+                .take_while(|it| it.version == version)
+                .any(|it| *it == loss)
+            {
+                self.track.losses.push(loss);
+            }
         }
-        let mut seen = HashSet::default();
-        self.guesses.retain(|guess| seen.insert(guess.clone()));
+        if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced())
+            && let state = only.state()
+            && !state.vague.is_any()
+        {
+            return self.track.states.push(state);
+        }
+        self.drop_repeated_guesses();
+        // Each attachment that leaves an object where it is multiplies the poses that it may have.
+        if self.is_attached && self.guesses.len() > MAX_POSES {
+            self.guesses = self.guesses.drain(..).map(Guess::blurred).collect();
+            self.drop_repeated_guesses();
+        }
         let states: Vec<State> = self.guesses.iter().map(Guess::state).collect();
         let outline = |state: &State| {
-            (state.presence, state.place, state.size_mm, state.layer, state.settings)
+            (state.presence, state.place, state.size_mm, state.layer, state.settings, state.parent)
         };
-        let is_agreed = states.iter().all(|state| outline(state) == outline(&states[0]));
+        let is_agreed =
+            states.iter().all(|it| outline(it) == outline(&states[0]) && !it.vague.is_any());
         let state = if is_answered && is_agreed && self.is_traced() {
             states[0]
         } else {
@@ -295,6 +378,11 @@ impl Chain<'_> {
         }
         let sights = self.guesses.iter().map(Guess::sight).filter(State::is_present).collect();
         self.track.alternatives.insert(self.version(), sights);
+    }
+
+    fn drop_repeated_guesses(&mut self) {
+        let mut seen = HashSet::default();
+        self.guesses.retain(|guess| seen.insert(guess.clone()));
     }
 
     fn end_stored(&mut self, record: Record, most: u64) {
@@ -311,7 +399,7 @@ impl Chain<'_> {
         if !self.is_traced() {
             return;
         }
-        let fits = |state: State| state.is_present() && state.fingerprint == fingerprint;
+        let fits = |state: State| state.is_present() && state.fits(fingerprint);
         self.guesses.retain(|guess| fits(guess.state()));
         let Some(state) = self.guesses.iter().map(Guess::state).min_by_key(|it| it.from) else {
             return self.broke(
@@ -320,7 +408,8 @@ impl Chain<'_> {
                 format!("{stored}, but not as accepted ({})", self.last()),
             );
         };
-        if is_owned && self.terms.run.world.land.region_at(state.place) != region {
+        let is_root = self.guesses.iter().all(|it| it.parent().is_none()) && !state.vague.place;
+        if is_owned && is_root && self.terms.run.world.land.region_at(state.place) != region {
             self.broke(
                 Promise::TwoOwners,
                 NEVER,
@@ -329,11 +418,15 @@ impl Chain<'_> {
         }
         if let Some(alternatives) = self.track.alternatives.get_mut(&version) {
             let sights = self.guesses.iter().map(Guess::sight);
-            *alternatives = sights.min_by_key(|it| it.from).into_iter().collect();
+            *alternatives = match state.vague.is_any() {
+                true => sights.collect(),
+                false => sights.min_by_key(|it| it.from).into_iter().collect(),
+            };
         }
         // An unanswered change that was stored is owed on time, unless a fault may have held it up.
         let excused = self.terms.normal.excused(&[&self.track]);
         if self.guesses.iter().all(|guess| guess.scheduled == self.last().from && !guess.is_release)
+            && !state.vague.is_any()
             && !excused.touches(state.from..self.allowance().owed_from(state.from) + DEADLINE)
         {
             self.track.states[version as usize] = state;
@@ -362,7 +455,12 @@ impl Chain<'_> {
 
     fn end_absent(&mut self, stored: &Stored) {
         let (version, last) = (self.version(), self.last());
-        if last.is_present() && !stored.has(self.terms.run.world.land.region_at(last.place)) {
+        let land = &self.terms.run.world.land;
+        let is_unread = match last.parent {
+            0 => !stored.has(land.region_at(last.place)),
+            _ => !land.regions().all(|region| stored.has(region)),
+        };
+        if last.is_present() && is_unread {
             self.track.untraced_from = self.track.untraced_from.min(version + 1);
             return;
         }

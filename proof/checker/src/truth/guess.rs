@@ -3,13 +3,15 @@
 //! While every change is answered there is just one. A change that never was may or may not have
 //! taken effect, and then the checker follows every story that fits the answers.
 
+mod hanging;
+
 use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose, Refusal};
 
 use super::{
-    Presence, State,
+    Presence, State, Vague,
     ledger::{Submission, Verb, Writer},
     properties::Properties,
-    rights::{Rights, SettingsTable, Tenure},
+    rights::{CAMERA, Rights, SettingsTable, Tenure},
 };
 use crate::{Terms, distance::Allowance, fingerprint, spans::Time};
 
@@ -17,6 +19,11 @@ use crate::{Terms, distance::Allowance, fingerprint, spans::Time};
 pub(super) struct Guess {
     /// The pose and the data's CRC, unless it is deleted or not yet made.
     body: Option<(Pose, u32)>,
+    /// 0 if it has none. Otherwise the pose is relative to it.
+    parent: u64,
+    vague: Vague,
+    /// If it is deleted: whether its children were to be deleted too.
+    with_children: bool,
     rights: Rights,
     properties: Properties,
     /// The session that logged it in, if it is an avatar.
@@ -52,6 +59,13 @@ impl Guess {
                 .rights
                 .iter()
                 .all(|it| it.suits(is_avatar) && it.is_allowed_by(self.tenure()));
+        let is_camera = match change.verb {
+            Verb::Update => self.rights.layer == CAMERA,
+            _ => change.rights.as_ref().is_some_and(|it| it.is_camera()),
+        };
+        let fits = fits
+            && change.suits_parent(self.parent)
+            && !(is_camera && change.more().hanging.named().is_some());
         let is_past =
             |&(writer, last): &(Writer, u32)| writer == change.writer && change.sequence <= last;
         fits && change.expected.is_none_or(|expected| expected == version)
@@ -82,8 +96,14 @@ impl Guess {
         }
         self.properties.apply(&change.more().properties);
         let (old, old_crc) = self.body.filter(|_| change.verb == Verb::Update).unwrap_or_default();
+        let (hanging, is_update) = (change.more().hanging, change.verb == Verb::Update);
+        self.parent = hanging.parent.unwrap_or(if is_update { self.parent } else { 0 });
+        self.with_children = hanging.with_children;
+        self.vague.place &= is_update && change.place.or(hanging.offset).is_none();
+        self.vague.rotation &= is_update && change.rotation.is_none();
+        self.vague.layer &= is_update && !change.rights.as_ref().is_some_and(|it| it.sets_layer());
         let pose = Pose {
-            place: change.place.unwrap_or(old.place),
+            place: change.place.or(hanging.offset).unwrap_or(old.place),
             size_mm: change.size_mm.unwrap_or(old.size_mm),
             rotation: change.rotation.unwrap_or(old.rotation),
         };
@@ -106,7 +126,9 @@ impl Guess {
 
     pub fn expired(&self, earliest: Time) -> Self {
         let allowance = Allowance::default();
-        Self { body: None, player: None, scheduled: earliest, allowance, ..self.clone() }
+        let (parent, vague, with_children) = Default::default();
+        let gone = Self { body: None, player: None, parent, vague, with_children, ..self.clone() };
+        Self { scheduled: earliest, allowance, ..gone }
     }
 
     pub fn tenure(&self) -> Tenure {
@@ -139,11 +161,14 @@ impl Guess {
             layer,
             settings,
             place: pose.place,
+            rotation: pose.rotation,
+            parent: self.parent,
+            vague: self.vague,
+            is_carried: false,
             size_mm: pose.size_mm,
-            fingerprint: fingerprint::with_rights(
-                fingerprint::of_parts(pose, data_crc),
-                layer,
-                control,
+            fingerprint: fingerprint::with_parent(
+                fingerprint::with_rights(fingerprint::of_parts(pose, data_crc), layer, control),
+                self.parent,
             ),
             presence: Presence::Present,
             is_avatar: self.player.is_some(),
@@ -174,6 +199,7 @@ pub(super) fn flaws(
         Refusal::BadArea,
     )])
     .chain(change.more().properties.flaws())
+    .chain(change.more().hanging.flaws(id, change.place))
     .filter_map(|(is_so, flaw)| is_so.then_some(flaw))
     .chain(change.rights.as_ref().and_then(|it| it.flaw(change.verb, &terms.rule)))
 }

@@ -9,7 +9,7 @@ use serde::{
     de::value::{self, StrDeserializer},
 };
 
-use super::{properties::Properties, rights::Asked};
+use super::{groups::Hanging, properties::Properties, rights::Asked};
 use crate::{
     HistoryError,
     distance::{Allowance, RoundTrip},
@@ -50,11 +50,12 @@ impl Answer {
     }
 }
 
-/// What a change says of properties and events. Most say nothing.
+/// What a change says of properties, events and parents. Most say nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct More {
     pub properties: Properties,
     pub radius_mm: Option<u32>,
+    pub hanging: Hanging,
 }
 
 /// One change, and what became of it.
@@ -303,6 +304,9 @@ fn read_ending(line: &mut Line) -> Result<Ending, Problem> {
                 more.get_or_insert_default().properties.0.push(property);
             }
             b"radius" => more.get_or_insert_default().radius_mm = Some(line.number()?),
+            word @ (b"parent" | b"offset" | b"with-children") => {
+                more.get_or_insert_default().hanging.read(word, line)?
+            }
             word if rights.get_or_insert_default().read(word, line)? => {}
             _ => return Err("a change ends in a word that is not known"),
         }

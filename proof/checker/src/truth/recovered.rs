@@ -11,6 +11,7 @@ use meridian_world::{Moment, Object, ObjectId, Refusal};
 
 use self::witness::{Set, Witness, Writes};
 use super::{
+    MAX_DEPTH,
     chain::bounded,
     ledger::{Answer, Ledger, Submission, Verb},
     rights::Area,
@@ -18,6 +19,7 @@ use super::{
 };
 use crate::{
     History, HistoryError, Promise, Report,
+    composition::Composed,
     findings::Findings,
     fingerprint,
     rule::{Rule, distance_squared},
@@ -29,10 +31,10 @@ use crate::{
 /// fault excuses, as far as that can be told without the chain.
 ///
 /// `forced` runs from the first recovery to the last. `objects` is all that the regions hold at the end.
-pub fn check_recovered(
+pub fn check_recovered<'a>(
     history: &History,
     forced: &RangeInclusive<Moment>,
-    objects: &BTreeMap<ObjectId, Object>,
+    objects: &'a BTreeMap<ObjectId, Object>,
 ) -> Result<Report, HistoryError> {
     let mut findings = Findings::default();
     Stored::read(history, &mut findings)?;
@@ -51,16 +53,34 @@ pub fn check_recovered(
         stored: objects,
         rule,
     };
+    let upward = |object| {
+        let parent_of = |it: &&Object| objects.get(&it.data.parent()?);
+        std::iter::successors(Some(object), parent_of).take(MAX_DEPTH + 1)
+    };
+    // An object's place in the world, and its root's layer.
+    let standing = |object| {
+        let mut chain = Vec::from_iter(upward(object));
+        let root = chain.pop().filter(|root| root.data.parent().is_none())?;
+        let top = Composed::root(root.pose.place, root.pose.rotation);
+        let own = chain.iter().rfold(top, |above, it| above.child(it.pose.place, it.pose.rotation));
+        Some((own.place(&history.run.world.land), root.data.extras().layer))
+    };
+    for Object { id, .. } in objects.values().filter(|it| standing(it).is_none()) {
+        findings.broke(Promise::WrongState, NEVER, || format!("{id} is stored without its root"));
+    }
     for log in history.logs_of("sights") {
         let Some((avatar, set)) = Witness::read(log, &writes, &mut findings)? else { continue };
-        let is_visible = |object: &&Object| {
+        let is_visible = |object: &&'a Object| {
             let Some(eye) = objects.get(&avatar) else { return false };
-            let (settings, layer) = (&eye.data.extras().settings, object.data.extras().layer);
+            let (Some((from, _)), Some((place, layer))) = (standing(eye), standing(object)) else {
+                return false;
+            };
             if let Some(area) = eye.data.extras().area {
                 let area = Area([area.min[0], area.min[1], area.max[0], area.max[1]]);
-                return area.shows(object.pose.place, layer.0) || object.id == avatar;
+                return area.shows(place, layer.0) || object.id == avatar;
             }
-            let distance_squared = distance_squared(eye.pose.place, object.pose.place);
+            let (settings, distance_squared) =
+                (&eye.data.extras().settings, distance_squared(from, place));
             settings
                 .threshold
                 .map_or(rule, Rule::of)
@@ -70,7 +90,7 @@ pub fn check_recovered(
                     || object.id == avatar)
         };
         let state = |it: &Object| (it.id, (it.version.0, fingerprint::of(it)));
-        let due: Set = objects.values().filter(is_visible).map(state).collect();
+        let due: Set = objects.values().filter(is_visible).flat_map(upward).map(state).collect();
         if set != due {
             let describe = || format!("viewer {avatar} holds {set:?}, and should hold {due:?}");
             findings.broke(Promise::Diverged, NEVER, describe);
@@ -107,8 +127,11 @@ fn check_changes(
     let mut accepted: Vec<_> = changes.iter().filter_map(|it| Some((it.version()?, it))).collect();
     accepted.sort_by_key(|(version, _)| *version);
     // An avatar may expire, and a deletion may have been made without an answer.
-    let may_vanish = (changes.iter())
-        .any(|it| it.verb == Verb::Login || (it.verb == Verb::Delete && it.is_open()));
+    // And an attached object may be detached or deleted with its parent.
+    let is_attached = changes.iter().any(|it| it.more().hanging.named().is_some());
+    let may_vanish = is_attached
+        || (changes.iter())
+            .any(|it| it.verb == Verb::Login || (it.verb == Verb::Delete && it.is_open()));
     let mut later = accepted.iter().skip_while(|(_, change)| change.scheduled < forced_at);
     for (&(version, one), &(next_version, next)) in accepted.iter().zip(accepted.iter().skip(1)) {
         if version == next_version {
@@ -133,7 +156,8 @@ fn check_changes(
         }
         // The end of a holder's control takes a version too.
         Some(object) => {
-            object.version.0 > version && changes.iter().any(|it| it.is_open() || it.has_control())
+            let is_free = changes.iter().any(|it| it.is_open() || it.has_control());
+            object.version.0 > version && (is_free || is_attached)
         }
     };
     if !is_kept {

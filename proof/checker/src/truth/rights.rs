@@ -13,8 +13,8 @@ use crate::{
     spans::Time,
 };
 
-const PUBLIC: u32 = 0;
-const CAMERA: u32 = u32::MAX;
+pub(super) const PUBLIC: u32 = 0;
+pub(super) const CAMERA: u32 = u32::MAX;
 
 /// A subscription's lowest x and y, and its highest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +105,14 @@ impl Asked {
 
     pub fn is_private(&self) -> bool {
         self.layer.is_some_and(|layer| layer != PUBLIC)
+    }
+
+    pub fn sets_layer(&self) -> bool {
+        self.layer.is_some()
+    }
+
+    pub fn is_camera(&self) -> bool {
+        self.layer == Some(CAMERA)
     }
 
     pub fn rule(&self) -> Option<Rule> {
@@ -264,7 +272,7 @@ pub(crate) struct Settings {
 }
 
 /// All the different settings that one avatar has had. The first is the default.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SettingsTable(Vec<(Settings, Option<Rule>)>);
 
 impl SettingsTable {

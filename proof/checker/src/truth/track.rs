@@ -5,17 +5,18 @@ use std::{
     fmt,
 };
 
-use meridian_world::{Land, ObjectId, Place, RegionId};
+use meridian_world::{Land, ObjectId, Offset, Place, RegionId, Rotation};
 
 use super::{
     events::Events,
+    groups::{Loss, Stance},
     rights::{Area, SettingsTable, Tenure},
     skips::Skips,
 };
 use crate::{
     distance::Allowance,
     rule::{Rule, distance_squared},
-    spans::{NEVER, Span, Time, seconds},
+    spans::{NEVER, Span, Spans, Time, seconds},
 };
 
 /// Versions are boxed in runs of this many, to rule out pairs that never come near.
@@ -29,12 +30,36 @@ pub(crate) enum Presence {
     Doubtful,
 }
 
+/// The parts of a state that depend on another object, and are unknown. Such a state fits any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Vague {
+    pub place: bool,
+    pub rotation: bool,
+    pub layer: bool,
+}
+
+impl Vague {
+    const NOTHING: Self = Self { place: false, rotation: false, layer: false };
+
+    #[inline]
+    pub fn is_any(self) -> bool {
+        self != Self::NOTHING
+    }
+}
+
 /// One version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct State {
     /// When it, or a later version, was first scheduled.
     pub from: Time,
+    /// With a parent, the bits of a signed offset, except in a [track in the world](Track::in_world).
     pub place: Place,
+    pub rotation: Rotation,
+    /// 0 if it has none.
+    pub parent: u64,
+    pub vague: Vague,
+    /// In a track in the world: only an ancestor has changed.
+    pub is_carried: bool,
     pub size_mm: u32,
     pub layer: u32,
     /// If it is an avatar, the position of its settings in its track's table.
@@ -51,6 +76,10 @@ impl State {
         Self {
             from,
             place: Place::new(0, 0, 0),
+            rotation: Rotation { yaw: 0, pitch: 0, roll: 0 },
+            parent: 0,
+            vague: Vague::NOTHING,
+            is_carried: false,
             size_mm: 0,
             layer: 0,
             settings: 0,
@@ -65,16 +94,30 @@ impl State {
     pub fn is_present(&self) -> bool {
         self.presence == Presence::Present
     }
+
+    /// Whether a state with this fingerprint may be this one.
+    #[inline]
+    pub fn fits(&self, fingerprint: u32) -> bool {
+        self.fingerprint == fingerprint || self.vague.is_any()
+    }
+
+    /// The same with the place and the layer that `stance` gives it, if it gives both.
+    pub fn standing(&self, stance: &Stance, land: &Land) -> Option<Self> {
+        Some(Self { place: stance.composed?.place(land), layer: stance.layer?, ..*self })
+    }
 }
 
 impl fmt::Display for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Place { x, y, z } = self.place;
+        let Offset { x, y, z } = self.place.into();
         match self.presence {
             Presence::Present => write!(f, "{} mm at {x},{y},{z}", self.size_mm)?,
             Presence::Absent if self.from == -NEVER => return write!(f, "not yet made"),
             Presence::Absent => write!(f, "deleted")?,
             Presence::Doubtful => write!(f, "in doubt")?,
+        }
+        if self.parent != 0 {
+            write!(f, " under {}", self.parent)?;
         }
         if self.layer != 0 {
             write!(f, " on layer {}", self.layer)?;
@@ -136,6 +179,15 @@ pub(crate) struct Track {
     pub untraced_from: u64,
     pub end: End,
     pub events: Events,
+    /// For each version, when a writer first heard of a later one.
+    pub replaced: Vec<Time>,
+    pub losses: Vec<Loss>,
+    /// Each parent that a change named, and when the object may have hung from it or tried to.
+    pub parents: Vec<(ObjectId, Span)>,
+    /// When it is excused for the sake of an ancestor.
+    pub inherited_excuses: Spans,
+    /// Present if it has any such parents.
+    pub(super) in_world: Option<Box<Track>>,
     /// By version, if any writer was far away. Otherwise each state's own time serves for both.
     starts: Vec<Start>,
     whole: Bounds,
@@ -158,10 +210,35 @@ impl Track {
             untraced_from: u64::MAX,
             end: End::Unknown,
             events: Events::default(),
+            replaced: Vec::new(),
+            losses: Vec::new(),
+            parents: Vec::new(),
+            inherited_excuses: Spans::default(),
+            in_world: None,
             starts: Vec::new(),
             whole: Bounds::EMPTY,
             legs: Vec::new(),
         }
+    }
+
+    /// The track in the world of an object whose own track is `own`.
+    pub(super) fn in_world_of(own: &Self, states: Vec<State>, mut starts: Vec<Start>) -> Self {
+        let is_plain =
+            |(state, start): (&State, &Start)| [start.counted, start.owed] == [state.from; 2];
+        if states.iter().zip(&starts).all(is_plain) {
+            starts = Vec::new();
+        }
+        let settings = own.settings.clone();
+        let mut track = Self { states, starts, settings, ..Self::new(own.id, Skips::default()) };
+        track.seal(&[]);
+        track
+    }
+
+    /// Where it was in the world, and on which layer. If it was ever attached, that is another track,
+    /// whose states are not numbered by version.
+    #[inline]
+    pub fn in_world(&self) -> &Self {
+        self.in_world.as_deref().unwrap_or(self)
     }
 
     /// Called once all versions are in.
@@ -254,8 +331,12 @@ impl Track {
     pub fn depends_since(&self, regions: &[RegionId], span: Span, land: &Land) -> Option<Time> {
         let states = self.during(span);
         let is_homed = regions.contains(&land.home_of(self.id));
-        let is_there =
-            |state: &&State| state.is_present() && regions.contains(&land.region_at(state.place));
+        // One that hangs is wherever its root is, and has that one's excuses.
+        let is_there = |state: &&State| {
+            state.is_present()
+                && state.parent == 0
+                && regions.contains(&land.region_at(state.place))
+        };
         let is_born_or_gone = |pair: &&[State]| is_homed && !pair.iter().all(State::is_present);
         let through_home = states.windows(2).find(is_born_or_gone).map(|pair| &pair[1]);
         states.iter().find(is_there).into_iter().chain(through_home).map(|state| state.from).min()

@@ -30,12 +30,12 @@ impl Witness<'_> {
             entered = entered.min(from.max(time(self.terms.run.timed_from)));
             let (until, next) =
                 seen.events.get(index + 1).copied().unwrap_or((self.span.end, None));
-            let states = &pair.object.states;
+            let states = &pair.versions.states;
             let mut newer = (held as usize + 1..states.len()).filter(|&it| states[it].is_present());
 
             let delivered = newer.clone().take_while(|&it| it <= next.unwrap_or(0) as usize);
             for version in delivered.filter(|&version| states[version].from >= entered) {
-                let counted = pair.object.start(version).counted;
+                let counted = pair.versions.start(version).counted;
                 findings.timelines.state_age.record(counted..until);
                 if !excused.touches(states[version].from..until) {
                     findings.state_age.record(until - counted);
@@ -43,7 +43,7 @@ impl Witness<'_> {
             }
 
             // Holding on to a deleted object is a leak, and is counted as that.
-            let Some(start) = newer.next().map(|version| pair.object.start(version)) else {
+            let Some(start) = newer.next().map(|version| pair.versions.start(version)) else {
                 continue;
             };
             let due = start.owed + self.sights.round_trip.excess() / 2;

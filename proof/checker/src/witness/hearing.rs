@@ -53,7 +53,7 @@ impl<'a> Hearing<'a> {
         &mut self,
         frame: &mut EventFrame,
         (viewer, eyes, rule, clock_error): (Option<&Track>, &[State], &Rule, Time),
-        (object, payload): (&'a Track, [u32; 2]),
+        (object, is_parent, payload): (&'a Track, bool, [u32; 2]),
     ) -> Result<(), (Promise, &'static str)> {
         frame.bytes += payload[0] + OVERHEAD_BYTES;
         let alike = object.events.like(payload);
@@ -68,15 +68,20 @@ impl<'a> Hearing<'a> {
         if self.last.insert(object.id, event).is_some_and(|last| event.precedes(last)) {
             return Err((Promise::Order, "after a later one"));
         }
-        let states = event.version.map_or(&[][..], |version| object.possible(version));
+        let states = event.states(object);
         if let ([state], Some(from)) = (states, frame.from) {
             frame.farthest = frame.farthest.max(distance_squared(state.place, from));
         }
         let Some(viewer) = viewer.filter(|_| !states.is_empty() && !eyes.is_empty()) else {
             return Ok(());
         };
-        let is_audible = |eye, state: &State| {
-            viewer.sees(eye, (object.id, state), rule) && carries(event, state, (viewer, eye))
+        let is_audible = |eye: &State, state: &State| {
+            // A parent may be in the set only for what hangs from it.
+            let at_hand = State { place: eye.place, ..*state };
+            let is_seen = |state| viewer.sees(eye, (object.id, state), rule);
+            let is_subscriber = viewer.settings.area(eye.settings).is_some();
+            (is_seen(state) || is_parent && (is_subscriber || is_seen(&at_hand)))
+                && carries(event, state, (viewer, eye))
         };
         if !eyes.iter().any(|eye| states.iter().any(|state| is_audible(eye, state))) {
             return Err((Promise::WrongState, "from out of sight, or beyond its radius"));
@@ -131,7 +136,7 @@ impl Witness<'_> {
     /// Returns how many of the events that were owed have been put down to the budget.
     fn check_events_of(&self, pair: &Pair, findings: &mut Findings) -> u64 {
         let (hearing, id, mut lacking) = (&self.sights.hearing, pair.object.id, 0);
-        let mut events = pair.object.events.distinct().peekable();
+        let mut events = pair.versions.events.distinct().peekable();
         if events.peek().is_none() {
             return 0;
         }
@@ -156,41 +161,45 @@ impl Witness<'_> {
                 broke(findings, Promise::Leaked, format!("came to a latecomer at {}", seconds(at)));
             }
             let is_normal = !excused.touches(window.clone());
-            let Some(state) = self.owed_as(pair, event, &window).filter(|_| is_normal) else {
+            let Some(states) = self.owed_as(pair, event, &window).filter(|_| is_normal) else {
                 continue;
             };
             let counted = event.allowance.counted_from(event.scheduled);
             heard_at.into_iter().for_each(|at| findings.event_lag.record(at - counted));
+            let may_be_dropped =
+                |it: &State| hearing.may_have_dropped(event.scheduled..due + 1, it.place);
             match heard_at {
                 Some(at) if at <= due => {}
                 Some(at) => {
                     broke(findings, Promise::Late, format!("was {} ms late", (at - due) / MS))
                 }
-                None if hearing.may_have_dropped(event.scheduled..due + 1, state.place) => {
-                    lacking += 1
-                }
+                None if states.iter().any(may_be_dropped) => lacking += 1,
                 None => broke(findings, Promise::Late, "never came".to_owned()),
             }
         }
         lacking
     }
 
-    /// The state in which `event` was emitted, if it is owed wherever the viewer was in `window`.
-    fn owed_as<'a>(&self, pair: &Pair<'a>, event: &Emitted, window: &Span) -> Option<&'a State> {
+    /// The states in which `event` may have been emitted, if it is owed wherever the viewer was in
+    /// `window`. For an object that is never attached there is one.
+    fn owed_as<'a>(&self, pair: &Pair<'a>, event: &Emitted, window: &Span) -> Option<&'a [State]> {
         let filled_at = self.sights.login_at + self.sights.round_trip.login_deadline();
+        let version = event.version.filter(|&version| version < pair.versions.untraced_from)?;
+        // An attached object may have been anywhere that its ancestors took it meanwhile.
+        let is_attached = !pair.versions.parents.is_empty();
         let version =
-            event.version.filter(|&version| version < pair.object.untraced_from)? as usize;
+            if is_attached { pair.object.version_at(window.end) } else { version as usize };
         let [first_eye, first] =
             [pair.viewer, pair.object].map(|it| it.version_owed_at(window.start));
         let eyes = &pair.viewer.states[first_eye..=pair.viewer.version_at(window.end)];
         let states = pair.object.states.get(first.min(version)..=version)?;
-        let emitter = states.last()?;
+        let emitter = if is_attached { states } else { std::slice::from_ref(states.last()?) };
         let is_owed = |eye: &State| {
             eye.is_present()
                 && states.iter().all(|it| {
                     it.is_present() && pair.viewer.sees(eye, (pair.object.id, it), &pair.rule)
                 })
-                && carries(event, emitter, (pair.viewer, eye))
+                && emitter.iter().all(|it| carries(event, it, (pair.viewer, eye)))
         };
         let is_watching = event.scheduled >= filled_at && window.end <= self.span.end;
         (is_watching && eyes.iter().all(is_owed)).then_some(emitter)

@@ -29,11 +29,16 @@ impl Witness<'_> {
         let filled_at = login_at + self.sights.round_trip.login_deadline();
         let presence = self.sights.of(pair.object.id).map(Seen::presence).unwrap_or_default();
         let excused = self.terms.normal.excused(&[pair.viewer, pair.object]);
+        // It is rightly in the set for as long as a child is. That child is judged in its turn.
+        let supported = self.sights.groups.supported(pair.object.id);
         let mut before = Verdict::Either;
         for (span, verdict) in stretches.iter().cloned() {
             let (misses, owed_from): (Vec<Span>, _) = match verdict {
                 Verdict::Visible => (presence.outside(span.clone()).collect(), filled_at),
-                Verdict::Hidden => (presence.inside(span.clone()).collect(), login_at),
+                Verdict::Hidden => {
+                    let held = presence.inside(span.clone());
+                    (held.flat_map(|it| supported.outside(it)).collect(), login_at)
+                }
                 Verdict::Either => (Vec::new(), login_at),
             };
             let start = pair.start(span.start);
@@ -105,8 +110,8 @@ impl Witness<'_> {
     }
 
     fn teleports_at(&self, at: Time) -> bool {
-        let [from, to] =
-            [at - 1, at].map(|at| self.viewer.states[self.viewer.version_at(at)].place);
+        let viewer = self.viewer.in_world();
+        let [from, to] = [at - 1, at].map(|at| viewer.states[viewer.version_at(at)].place);
         distance_squared(from, to) > TELEPORT_MM.pow(2)
     }
 

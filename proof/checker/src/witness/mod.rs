@@ -2,6 +2,7 @@
 
 mod crowd;
 mod freshness;
+pub(crate) mod groups;
 mod hearing;
 mod membership;
 mod pair;
@@ -54,24 +55,27 @@ struct Witness<'a> {
 impl Witness<'_> {
     fn pair<'a>(&'a self, object: &'a Track) -> Pair<'a> {
         let deadline = self.sights.round_trip.deadline();
-        Pair { viewer: self.viewer, object, rule: self.terms.rule, deadline }
+        let (viewer, rule) = (self.viewer.in_world(), self.terms.rule);
+        Pair { viewer, object: object.in_world(), versions: object, rule, deadline }
     }
 
     fn check_convergence(&self, truth: &Truth, findings: &mut Findings) {
-        let eye = match self.viewer.end {
+        let eye = match self.viewer.in_world().end {
             End::Stored { state, .. } => Some(state),
             End::Absent => None,
             End::Unknown => return,
         };
         for object in &truth.tracks {
             let held = self.sights.of(object.id).and_then(Seen::held);
-            let (due, may_expire) = match object.end {
+            let (due, may_expire) = match object.in_world().end {
                 End::Stored { version, state, may_expire, may_be_released } => {
                     let version = version + u64::from(may_be_released && held == Some(version + 1));
                     let is_visible = eye.is_some_and(|eye| {
                         self.viewer.sees(&eye, (object.id, &state), &self.terms.rule)
                     });
-                    (is_visible.then_some(version), may_expire)
+                    // Its children are judged in their turn, and none is ever held without it.
+                    let is_due = is_visible || self.sights.groups.has_children(object.id);
+                    (is_due.then_some(version), may_expire)
                 }
                 End::Absent => (None, false),
                 End::Unknown => continue,
@@ -92,7 +96,8 @@ impl Witness<'_> {
         let rule = self.terms.rule;
         let pairs: Vec<Pair> = (truth.tracks.iter())
             .filter(|object| {
-                object.may_be_seen_by(self.viewer, &rule) || self.sights.of(object.id).is_some()
+                object.in_world().may_be_seen_by(self.viewer.in_world(), &rule)
+                    || self.sights.of(object.id).is_some()
             })
             .map(|object| self.pair(object))
             .collect();

@@ -24,8 +24,11 @@ pub(super) struct Piece {
 }
 
 pub(super) struct Pair<'a> {
+    /// Both are tracks in the world.
     pub viewer: &'a Track,
     pub object: &'a Track,
+    /// The object's own track, whose states are its versions.
+    pub versions: &'a Track,
     pub rule: Rule,
     /// The 250 ms, and what this viewer gets for being far away.
     pub deadline: Time,
@@ -61,7 +64,7 @@ impl Pair<'_> {
                 eyes = &eyes[1..];
             }
             while next(states) <= from {
-                (states, changes) = (&states[1..], changes + 1);
+                (states, changes) = (&states[1..], changes + u32::from(!states[1].is_carried));
             }
         }
     }

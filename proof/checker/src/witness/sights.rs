@@ -2,7 +2,10 @@
 
 use meridian_world::{HashMap, ObjectId};
 
-use super::hearing::{EventFrame, Hearing};
+use super::{
+    groups::{Held, HeldGroups},
+    hearing::{EventFrame, Hearing},
+};
 use crate::{
     HistoryError, Promise, Terms,
     distance::RoundTrip,
@@ -23,6 +26,7 @@ pub(super) struct Sights<'a> {
     /// When it asked for each budget.
     pub budgets: Vec<(Time, u32)>,
     pub hearing: Hearing<'a>,
+    pub groups: HeldGroups,
     seen: HashMap<ObjectId, Seen<'a>>,
 }
 
@@ -102,6 +106,7 @@ struct Sent {
     version: u64,
     fingerprint: u32,
     is_avatar: Option<bool>,
+    parent: u64,
 }
 
 struct Reader<'a, 'f> {
@@ -122,8 +127,8 @@ impl Reader<'_, '_> {
     fn take(&mut self, word: &[u8], line: &mut Line) -> Result<(), Problem> {
         let sent = |line: &mut Line| -> Result<Sent, Problem> {
             let (version, fingerprint) = (line.number()?, line.number()?);
-            let is_avatar = (line.word() == b"avatar").then(|| line.word() == b"1");
-            Ok(Sent { version, fingerprint, is_avatar })
+            let (is_avatar, parent) = line.state_words()?;
+            Ok(Sent { version, fingerprint, is_avatar, parent })
         };
         match word {
             b"=" => self.events.push((ObjectId(line.number()?), Event::Update(sent(line)?))),
@@ -160,7 +165,30 @@ impl Reader<'_, '_> {
         Ok(())
     }
 
+    /// Applies the frame's events to the groups, which must then be whole.
+    fn follow_groups(&mut self, at: Time) {
+        let held = |id, Sent { version, fingerprint, parent, .. }| {
+            let track = self.truth.track(id);
+            let version = track.map_or(version, |it| it.skips.close(version));
+            let mut possible = track.into_iter().flat_map(|it| it.possible(version));
+            let state = possible.find(|it| it.fingerprint == fingerprint && !it.vague.is_any());
+            Held { version, parent, state: state.copied() }
+        };
+        let events = self.events.iter().map(|&(id, event)| match event {
+            Event::Enter(sent) | Event::Update(sent) => (id, Some(held(id, sent))),
+            Event::Leave => (id, None),
+        });
+        for id in self.sights.groups.take_frame(at, events.collect()) {
+            let avatar = self.sights.avatar;
+            let describe = || format!("viewer {avatar}: a frame parts object {id} from its group");
+            self.findings.broke(Promise::Stream, at, describe);
+        }
+    }
+
     fn frame(&mut self, at: Time, version: u64) {
+        if self.truth.has_groups() {
+            self.follow_groups(at);
+        }
         let avatar = self.sights.avatar;
         let viewer = self.truth.track(avatar);
         let version = viewer.map_or(version, |viewer| viewer.skips.close(version));
@@ -181,23 +209,18 @@ impl Reader<'_, '_> {
                 describe,
             );
         }
-        if let (Some(viewer), [eye, ..]) = (viewer, eyes)
-            && eyes.iter().all(|eye| {
-                Settings { area: None, ..viewer.settings.get(eye.settings).clone() }
-                    != self.settings
-            })
-        {
-            let (told, saved) = (&self.settings, viewer.settings.get(eye.settings));
-            let describe = || {
-                format!(
-                    "viewer {avatar}'s frame names {told:?}, but version {version} of it has {saved:?}"
-                )
-            };
-            self.findings.broke(Promise::WrongState, at, describe);
-        }
+        viewer.into_iter().for_each(|viewer| self.check_settings(at, viewer, version));
 
-        let mut frame =
-            Frame { at, avatar, viewer, version, eyes, terms: self.terms, findings: self.findings };
+        let (groups, truth, terms) = (&self.sights.groups, self.truth, self.terms);
+        let placed: Option<Vec<_>>;
+        let mut eyes = eyes;
+        if viewer.is_some_and(|it| !it.parents.is_empty()) {
+            let held = eyes.iter().filter(|eye| groups.has_parent_of(eye));
+            placed = held.map(|eye| groups.place(eye, &terms.run.world.land)).collect();
+            eyes = placed.as_deref().unwrap_or_default();
+        }
+        let findings = &mut *self.findings;
+        let mut frame = Frame { at, avatar, viewer, version, eyes, groups, truth, terms, findings };
         frame.findings.sightings += self.events.len() as u64;
         for (id, event) in self.events.drain(..) {
             if let Some(seen) = self.sights.seen.get_mut(&id) {
@@ -218,7 +241,11 @@ impl Reader<'_, '_> {
         for (id, payload) in self.heard.drain(..) {
             let seen = self.sights.seen.get(&id).filter(|seen| seen.is_held_in_frame(at));
             let verdict = match seen {
-                Some(seen) => self.sights.hearing.take(&mut events, terms, (seen.track, payload)),
+                Some(seen) => self.sights.hearing.take(
+                    &mut events,
+                    terms,
+                    (seen.track, truth.is_parent(id), payload),
+                ),
                 None => Err((Promise::Stream, "outside the set")),
             };
             if let Err((promise, what)) = verdict {
@@ -226,6 +253,25 @@ impl Reader<'_, '_> {
             }
         }
         self.sights.hearing.end_frame(events);
+    }
+
+    /// A frame must name the settings of the version of its avatar that it is seen from.
+    fn check_settings(&mut self, at: Time, viewer: &Track, version: u64) {
+        let (avatar, told, eyes) = (viewer.id, &self.settings, viewer.possible(version));
+        let differs = |eye: &State| {
+            Settings { area: None, ..viewer.settings.get(eye.settings).clone() } != *told
+        };
+        if let [eye, ..] = eyes
+            && eyes.iter().all(differs)
+        {
+            let saved = viewer.settings.get(eye.settings);
+            let describe = || {
+                format!(
+                    "viewer {avatar}'s frame names {told:?}, but version {version} of it has {saved:?}"
+                )
+            };
+            self.findings.broke(Promise::WrongState, at, describe);
+        }
     }
 }
 
@@ -245,6 +291,9 @@ struct Frame<'a> {
     version: u64,
     /// Where that version of the avatar may be.
     eyes: &'a [State],
+    /// As they are after the frame.
+    groups: &'a HeldGroups,
+    truth: &'a Truth,
     terms: &'a Terms<'a>,
     findings: &'a mut Findings,
 }
@@ -301,6 +350,7 @@ impl Frame<'_> {
         // From an avatar that couldn't be traced, nothing is known to be in sight.
         let is_in_sight = |state: &State| {
             state.is_present()
+                && state.parent == 0
                 && !self.eyes.is_empty()
                 && self.eyes.iter().all(|eye| self.sees(eye, track, state))
         };
@@ -322,7 +372,15 @@ impl Frame<'_> {
         };
         let newest = track.version_at(self.at + self.terms.run.clock_error_us as Time) as u64;
         let newest = newest.max(held);
-        if track.untraced_from > newest + 1 && !(held..=newest).any(is_cause) {
+        let has_cause = if track.parents.is_empty() {
+            (held..=newest).any(is_cause)
+        } else {
+            let (at, land) =
+                (self.at + self.terms.run.clock_error_us as Time, &self.terms.run.world.land);
+            let states = self.groups.since_held(track.id, at, (self.truth, land));
+            states.is_none_or(|states| states.iter().any(is_hidden))
+        };
+        if track.untraced_from > newest + 1 && !has_cause {
             let what = format!(
                 "left at version {held} ({state}), though it stayed in sight of version {} of the avatar ({eye})",
                 self.version
@@ -331,11 +389,17 @@ impl Frame<'_> {
         }
     }
 
-    fn check_state(&mut self, track: &Track, Sent { version, fingerprint, is_avatar }: Sent) {
+    fn check_state(
+        &mut self,
+        track: &Track,
+        Sent { version, fingerprint, is_avatar, parent }: Sent,
+    ) {
         let possible = track.possible(version);
         // Several unanswered changes may each have given this very state.
         let alike = possible.iter().filter(|state| {
-            state.fingerprint == fingerprint && is_avatar.is_none_or(|it| it == state.is_avatar)
+            state.fits(fingerprint)
+                && state.parent == parent
+                && is_avatar.is_none_or(|it| it == state.is_avatar)
         });
         let Some(state) = alike.min_by_key(|state| state.from) else {
             let twin = track.states.iter().position(|state| state.fingerprint == fingerprint);
@@ -352,7 +416,7 @@ impl Frame<'_> {
                 format!("came at version {version}, {what}"),
             );
         };
-        if possible.len() > 1 {
+        if possible.len() > 1 || state.vague.is_any() {
             self.findings.doubtful_sightings.insert((track.id, version, fingerprint));
         }
         if state.from > self.at + self.terms.run.clock_error_us as Time {
@@ -360,6 +424,8 @@ impl Frame<'_> {
             self.broke(Promise::WrongState, track.id, what);
         }
         if let [eye, ..] = self.eyes
+            && !self.groups.has_children(track.id)
+            && let Some(state) = &self.groups.place(state, &self.terms.run.world.land)
             && !self.eyes.iter().any(|eye| self.sees(eye, track, state))
         {
             let what = format!(

@@ -20,7 +20,7 @@ pub(super) fn add(dice: &mut Dice, world: &World, roles: &mut [Role]) {
                 if chatter.dice.chance(event_percent) {
                     let is_before = match change.edit {
                         Edit::Update(_) => chatter.dice.chance(50),
-                        _ => change.edit == Edit::Delete,
+                        _ => change.edit.is_deletion(),
                     };
                     let events = if is_before { &mut cues } else { &mut after };
                     events.extend(chatter.burst(at, change));

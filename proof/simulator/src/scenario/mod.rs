@@ -5,6 +5,7 @@
 
 mod chatter;
 pub(crate) mod faults;
+mod groups;
 pub(crate) mod overload;
 pub(crate) mod players;
 pub(crate) mod rights;
@@ -28,6 +29,8 @@ pub const FIRST_SEED_WITH_CROWDS: u64 = 1_000_000;
 pub const FIRST_SEED_WITH_FORCED_RECOVERY: u64 = 100_000_000;
 /// From this seed on, clients use more than loose, public objects.
 pub const FIRST_SEED_WITH_FEATURES: u64 = 1_000_000_000_000;
+/// From this one on, they attach objects to each other too. So they do from this far into the next range.
+pub const FIRST_SEED_WITH_GROUPS: u64 = 2_000_000_000_000;
 /// From this seed on, feeds work as they would in a much larger world.
 pub const FIRST_SEED_WITH_LARGE_FEEDS: u64 = 100_000_000_000_000;
 
@@ -105,6 +108,10 @@ pub enum Bug {
     IgnoreLayersOfEvents,
     /// A subscriber sees what any camera would.
     SubscribeByRule,
+    /// A pointer to an object that was carried away is no newer than the last.
+    UncountedGroupHandoffs,
+    /// A new view takes no notice of which held objects hang from which.
+    ForgetHeldParents,
 }
 
 impl Scenario {
@@ -167,6 +174,9 @@ impl Scenario {
         if seed >= FIRST_SEED_WITH_FEATURES {
             let Self { world, roles, luck, .. } = &mut scenario;
             rights::add(&mut Dice::new(*luck ^ 1), world, OPENING..quiet, roles);
+            if seed % FIRST_SEED_WITH_LARGE_FEEDS >= FIRST_SEED_WITH_GROUPS {
+                groups::add(&mut Dice::new(*luck ^ 4), world, OPENING..quiet, roles);
+            }
             subscriptions::add(&mut Dice::new(*luck ^ 3), &world.land, OPENING..quiet, roles);
             chatter::add(&mut Dice::new(*luck ^ 2), world, roles);
             players::add(&mut Dice::new(*luck ^ 9), world, OPENING..quiet, roles);

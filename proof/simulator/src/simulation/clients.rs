@@ -9,7 +9,7 @@ use meridian_client::{
 use meridian_protocol::frame::Event as Sight;
 use meridian_workloads::Terms;
 use meridian_world::{
-    Change, Edit, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId, Version,
+    Change, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId, Version,
 };
 
 use super::{
@@ -129,8 +129,8 @@ impl Simulation<'_> {
             Cue::Submit(change) | Cue::SubmitGuarded(change) => {
                 let expected = matches!(cue, Cue::SubmitGuarded(_)).then(|| newest(&change.id));
                 let change = terms.name_in(Change { expected, ..change.clone() });
-                client.has_logged_out |= change.edit == Edit::Delete
-                    && role.avatar.is_some_and(|(id, _)| id == change.id);
+                client.has_logged_out |=
+                    change.edit.is_deletion() && role.avatar.is_some_and(|(id, _)| id == change.id);
                 if let Ok(sequence) = session.submit(change.clone()) {
                     log.submit(index as u64, sequence, now, &change);
                     terms.note_change((index, sequence), &change);

@@ -328,6 +328,10 @@ fn plant(bug: crate::Bug, settings: &mut Settings) {
             settings.view.bug = Some(ViewBug::KeepClearedProperties)
         }
         crate::Bug::IgnoreLayersOfEvents => settings.view.bug = Some(ViewBug::IgnoreLayersOfEvents),
+        crate::Bug::ForgetHeldParents => settings.view.bug = Some(ViewBug::ForgetHeldParents),
+        crate::Bug::UncountedGroupHandoffs => {
+            settings.bug = Some(OfNode::InRegion(RegionBug::UncountedGroupHandoffs))
+        }
         crate::Bug::DropFloor => settings.bug = Some(OfNode::DropFloor),
     }
 }

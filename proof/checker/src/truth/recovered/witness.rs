@@ -15,6 +15,7 @@ use crate::{
     rule::{Rule, distance_squared},
     spans::Time,
     truth::ledger::{Submission, Verb},
+    witness::groups::{Held, HeldGroups},
 };
 
 /// The version and fingerprint of each object in a set.
@@ -48,6 +49,11 @@ impl Writes<'_> {
             Some(change) => Vec::from_iter(change.place),
             None => self.of(id).filter_map(|it| it.place).collect(),
         }
+    }
+
+    /// Whether any change to `id` names a parent, so that its places alone don't say where it is.
+    fn is_attached(&self, id: ObjectId) -> bool {
+        self.of(id).any(|it| it.more().hanging.named().is_some())
     }
 
     fn may_be_visible(&self, id: ObjectId, version: u64, eyes: &[Place]) -> bool {
@@ -107,6 +113,9 @@ pub(super) struct Witness<'a> {
     newest: BTreeMap<ObjectId, u64>,
     /// Those of the frame that is being read.
     events: Vec<(ObjectId, Event)>,
+    /// The parent that each of those gives its object, or `None` for a leave.
+    hanging: Vec<(ObjectId, Option<Held>)>,
+    groups: HeldGroups,
     writes: &'a Writes<'a>,
     findings: &'a mut Findings,
 }
@@ -125,6 +134,8 @@ impl<'a> Witness<'a> {
             set: Set::new(),
             newest: BTreeMap::new(),
             events: Vec::new(),
+            hanging: Vec::new(),
+            groups: HeldGroups::default(),
             writes,
             findings,
         };
@@ -138,9 +149,16 @@ impl<'a> Witness<'a> {
             b"stop" => self.has_stopped = true,
             b"+" | b"=" => {
                 let event = if word == b"+" { Event::Enter } else { Event::Update };
-                self.events.push((ObjectId(line.number()?), event(line.number()?, line.number()?)));
+                let id = ObjectId(line.number()?);
+                self.events.push((id, event(line.number()?, line.number()?)));
+                self.hanging
+                    .push((id, Some(Held { parent: line.state_words()?.1, ..Held::default() })));
             }
-            b"-" => self.events.push((ObjectId(line.number()?), Event::Leave)),
+            b"-" => {
+                let id = ObjectId(line.number()?);
+                self.events.push((id, Event::Leave));
+                self.hanging.push((id, None));
+            }
             b"frame" => self.take_frame(line.time()?, line.number()?),
             b"malformed" => self.broke(Promise::Stream, line.time()?, "a malformed frame".into()),
             _ => {}
@@ -159,14 +177,19 @@ impl<'a> Witness<'a> {
         // What a subscriber sees doesn't go by the rule. Its last set is still checked.
         let has_area = |it: &Submission| it.rights.as_ref().is_some_and(|it| it.has_area());
         let is_by_rule = !self.writes.of(self.avatar).any(has_area);
+        for id in self.groups.take_frame(at, std::mem::take(&mut self.hanging)) {
+            self.broke(Promise::Stream, at, format!("a frame that parts {id} from its group"));
+        }
         for (id, event) in std::mem::take(&mut self.events) {
+            let is_placed =
+                is_by_rule && !self.writes.is_attached(id) && !self.writes.is_attached(self.avatar);
             let held = self.set.remove(&id).map(|(version, _)| version);
             if held.is_some() == matches!(event, Event::Enter(..)) {
                 self.broke(Promise::Stream, at, format!("an event for {id} out of turn"));
             }
             let (Event::Enter(version, state) | Event::Update(version, state)) = event else {
                 if let Some(held) = held
-                    .filter(|&it| is_by_rule && !self.writes.may_leave((id, it), (&eyes, rule), at))
+                    .filter(|&it| is_placed && !self.writes.may_leave((id, it), (&eyes, rule), at))
                 {
                     let what = format!("a leave of {id} at version {held}, for no cause");
                     self.broke(Promise::Flicker, at, what);
@@ -179,7 +202,10 @@ impl<'a> Witness<'a> {
             if version < newest || matches!(event, Event::Update(..)) && held == Some(version) {
                 self.broke(Promise::Order, at, format!("{id} at version {version} after {newest}"));
             }
-            if is_by_rule && !self.writes.may_be_visible(id, version, &eyes) {
+            if is_placed
+                && !self.groups.has_children(id)
+                && !self.writes.may_be_visible(id, version, &eyes)
+            {
                 let what = format!("{id} at version {version}, which it can't see");
                 self.broke(Promise::WrongState, at, what);
             }

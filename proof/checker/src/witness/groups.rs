@@ -1,0 +1,138 @@
+//! The groups in one witness's set. Are they whole, and where does the set put their objects?
+
+use meridian_world::{HashMap, Land, ObjectId};
+
+use crate::{
+    spans::{NEVER, Spans, Time},
+    truth::{MAX_DEPTH, Stance, State, Truth},
+};
+
+/// One object as the client has it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Held {
+    pub version: u64,
+    /// 0 if it has none.
+    pub parent: u64,
+    /// Unless the truth has no such state.
+    pub state: Option<State>,
+}
+
+/// It is kept only in a run with attachments.
+#[derive(Default)]
+pub(crate) struct HeldGroups {
+    held: HashMap<ObjectId, Held>,
+    /// What the frame that is being judged has replaced or removed.
+    before: HashMap<ObjectId, Held>,
+    /// For each parent, how many of its children are in the set, and from when until when any were.
+    children: HashMap<ObjectId, (u32, Vec<[Time; 2]>)>,
+}
+
+impl HeldGroups {
+    /// Takes a whole frame: each object's new state, or `None` for a leave. Returns the objects that it
+    /// has left without their parents, and the parents that it has taken from their children.
+    pub fn take_frame(&mut self, at: Time, events: Vec<(ObjectId, Option<Held>)>) -> Vec<ObjectId> {
+        self.before.clear();
+        for &(id, new) in &events {
+            let old = match new {
+                Some(new) => self.held.insert(id, new),
+                None => self.held.remove(&id),
+            };
+            old.into_iter().for_each(|old| _ = self.before.entry(id).or_insert(old));
+            let [old, new] = [old, new].map(|it| it.map_or(0, |it| it.parent));
+            if old != new {
+                [(new, 1), (old, -1)].into_iter().for_each(|(it, step)| self.count(it, step, at));
+            }
+        }
+        let is_broken = |id: &ObjectId| match self.held.contains_key(id) {
+            true => self.upward(*id).last().is_some_and(|top| top.parent != 0),
+            false => self.has_children(*id),
+        };
+        events.into_iter().map(|(id, _)| id).filter(is_broken).collect()
+    }
+
+    fn count(&mut self, parent: u64, step: i32, at: Time) {
+        if parent == 0 {
+            return;
+        }
+        let (count, spans) = self.children.entry(ObjectId(parent)).or_default();
+        *count = count.saturating_add_signed(step);
+        match (*count, step, spans.last_mut()) {
+            // Presence in the set lasts for a microsecond at least.
+            (0, _, Some([from, until])) => *until = at.max(*from + 1),
+            (1, 1, _) => spans.push([at, NEVER]),
+            _ => {}
+        }
+    }
+
+    fn upward(&self, id: ObjectId) -> impl Iterator<Item = &Held> {
+        let parent_of = |it: &&Held| self.held.get(&ObjectId(it.parent));
+        std::iter::successors(self.held.get(&id), parent_of).take(MAX_DEPTH + 1)
+    }
+
+    pub fn has_children(&self, id: ObjectId) -> bool {
+        self.children.get(&id).is_some_and(|(count, _)| *count > 0)
+    }
+
+    /// When the set had something that hung from `id`.
+    pub fn supported(&self, id: ObjectId) -> Spans {
+        let spans = self.children.get(&id).into_iter().flat_map(|(_, spans)| spans);
+        spans.map(|&[from, until]| from..until).collect()
+    }
+
+    /// Where the set puts an object that is in `state`, unless that can't be told.
+    pub fn place(&self, state: &State, land: &Land) -> Option<State> {
+        if state.vague.is_any() || state.parent == 0 {
+            return Some(*state).filter(|it| !it.vague.is_any());
+        }
+        let chain: Option<Vec<_>> =
+            self.upward(ObjectId(state.parent)).map(|it| it.state).collect();
+        let chain = chain.filter(|it| it.last().is_some_and(|root| root.parent == 0))?;
+        let above = chain.iter().rfold(None, |above, it| Some(Stance::of(it, above.as_ref())));
+        state.standing(&Stance::of(state, above.as_ref()), land)
+    }
+
+    /// Whether the set has the parent that `state` names, if it names one.
+    pub fn has_parent_of(&self, state: &State) -> bool {
+        state.parent == 0 || self.held.contains_key(&ObjectId(state.parent))
+    }
+
+    /// Each state in the world that an object which has just left may have, by any versions of it and
+    /// its ancestors from those held until `at`. `None` if one of those is a cause by itself.
+    pub fn since_held(
+        &self,
+        id: ObjectId,
+        at: Time,
+        (truth, land): (&Truth, &Land),
+    ) -> Option<Vec<State>> {
+        let mut chain = vec![self.states_since(id, at, truth)?];
+        while let Some(parent) = chain.last()?.first().map(|it| it.parent).filter(|&it| it != 0) {
+            chain.push(
+                self.states_since(ObjectId(parent), at, truth)
+                    .filter(|_| chain.len() <= MAX_DEPTH)?,
+            );
+        }
+        let mut above = vec![None];
+        for states in chain[1..].iter().rev() {
+            let stances = above
+                .iter()
+                .flat_map(|above| states.iter().map(|it| Stance::of(it, Option::as_ref(above))));
+            above = Stance::distinct(stances.collect()).into_iter().map(Some).collect();
+        }
+        let own = above.iter().flat_map(|above| chain[0].iter().map(move |it| (it, above)));
+        own.map(|(it, above)| it.standing(&Stance::of(it, above.as_ref()), land)).collect()
+    }
+
+    /// The states from the one held on, unless it may have been deleted or had another parent since.
+    fn states_since(&self, id: ObjectId, at: Time, truth: &Truth) -> Option<Vec<State>> {
+        let (held, track) = (self.before.get(&id).or(self.held.get(&id))?, truth.track(id)?);
+        let newest = held.version.max(track.version_at(at) as u64);
+        let mut states = vec![held.state.filter(|_| track.untraced_from > newest + 1)?];
+        for version in held.version + 1..=newest {
+            states.extend(track.possible(version));
+            if track.may_be_absent(version) {
+                return None;
+            }
+        }
+        states.iter().all(|it| it.parent == held.parent).then_some(states)
+    }
+}
