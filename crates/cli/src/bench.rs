@@ -26,7 +26,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters", "subscribers", "own_threshold"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters", "subscribers", "own_threshold", "riders"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -52,6 +52,9 @@ pub struct Args {
     /// A coarser threshold for every avatar to ask for.
     #[arg(long, value_name = "DECIMAL")]
     own_threshold: Option<meridian_world::Threshold>,
+    /// The most riders that a vehicle of the fleet has.
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    riders: u8,
     /// Delay every avatar's connection: `local` for not at all, a round trip in milliseconds, or
     /// `internet` for a mix from 20 to 200.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
@@ -201,7 +204,16 @@ impl Args {
             return Ok((Script::read(folder)?, None));
         }
         let Self {
-            workload, side, scale, seconds, fans, chatters, subscribers, own_threshold, ..
+            workload,
+            side,
+            scale,
+            seconds,
+            fans,
+            chatters,
+            subscribers,
+            own_threshold,
+            riders,
+            ..
         } = *self;
         let workload = workload.context("name a workload")?;
         let recipe = Recipe {
@@ -214,6 +226,7 @@ impl Args {
             chatters,
             subscribers,
             own_threshold,
+            riders,
         };
         Ok((recipe.generate()?, recipe.surge_ms()))
     }

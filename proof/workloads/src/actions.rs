@@ -3,8 +3,8 @@
 use std::fmt;
 
 use meridian_world::{
-    Area, Edit, Emission, Extras, ExtrasPatch, Layer, MAX_DATA_BYTES, MAX_PROPERTIES,
-    MAX_PROPERTY_BYTES, ObjectId, Patch,
+    Area, Edit, Emission, Extras, ExtrasPatch, Layer, MAX_DATA_BYTES, MAX_GROUP_RADIUS_MM,
+    MAX_PROPERTIES, MAX_PROPERTY_BYTES, ObjectId, Offset, Patch, Rotation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,15 @@ pub enum Act {
         /// The length of the value. 0 clears it.
         bytes: u16,
     },
+    /// Hangs the object from a parent. Until it is detached, its moves make no changes.
+    Attach {
+        /// Which.
+        parent: ObjectId,
+        /// Its offset and its yaw, unless it is to stay as it is in the world.
+        at: Option<(Offset, u16)>,
+    },
+    /// Takes it off its parent, and leaves it where it is.
+    Detach,
     /// Has to do with layers, a viewer's own threshold, or control.
     Right(Right),
     /// At an avatar's spawn: it is a service that subscribes to this area.
@@ -55,7 +64,7 @@ impl Act {
         match self {
             Self::Right(right) => return right.add_to(extras),
             Self::Subscribe(area) => (extras.layer, extras.area) = (Layer::CAMERA, Some(area)),
-            Self::Emit { .. } | Self::SetProperty { .. } => return false,
+            _ => return false,
         }
         true
     }
@@ -74,6 +83,11 @@ impl Act {
             Self::SetProperty { number, bytes } => {
                 Edit::Update(Patch::of_properties([(number, &*made_up(bytes))]))
             }
+            Self::Attach { parent, at: None } => Edit::Update(Patch::attach(parent)),
+            Self::Attach { parent, at: Some((offset, yaw)) } => {
+                Edit::Update(Patch::attach_at(parent, offset, Rotation { yaw, pitch: 0, roll: 0 }))
+            }
+            Self::Detach => Edit::Update(Patch::detach()),
         }
     }
 
@@ -91,6 +105,11 @@ impl Act {
                 number: number("a property's number", which, 0..=MAX_PROPERTIES - 1)?,
                 bytes: number("bytes", bytes, 0..=MAX_PROPERTY_BYTES as u16)?,
             },
+            ["attach", parent, ref at @ ..] if [0, 4].contains(&at.len()) => Self::Attach {
+                parent: ObjectId(number("a parent", parent, 1..=ObjectId::MAX.0)?),
+                at: at.try_into().ok().map(offset_and_yaw).transpose()?,
+            },
+            ["detach"] => Self::Detach,
             ["subscribe", min_x, min_y, max_x, max_y] => {
                 let mm = |text| number("a corner's coordinate", text, 0..=u32::MAX);
                 Self::Subscribe(Area {
@@ -106,6 +125,12 @@ impl Act {
     }
 }
 
+fn offset_and_yaw([x, y, z, yaw]: [&str; 4]) -> Result<(Offset, u16), String> {
+    let most = MAX_GROUP_RADIUS_MM as i32;
+    let along = |text| number("an offset", text, -most..=most);
+    Ok((Offset::new(along(x)?, along(y)?, along(z)?), number("yaw", yaw, 0..=u16::MAX)?))
+}
+
 impl fmt::Display for Act {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
@@ -116,6 +141,11 @@ impl fmt::Display for Act {
             Self::Emit { bytes, radius_mm: None } => write!(f, "emit,{bytes}"),
             Self::Emit { bytes, radius_mm: Some(radius) } => write!(f, "emit,{bytes},{radius}"),
             Self::SetProperty { number, bytes } => write!(f, "property,{number},{bytes}"),
+            Self::Attach { parent, at: None } => write!(f, "attach,{parent}"),
+            Self::Attach { parent, at: Some((Offset { x, y, z }, yaw)) } => {
+                write!(f, "attach,{parent},{x},{y},{z},{yaw}")
+            }
+            Self::Detach => write!(f, "detach"),
         }
     }
 }

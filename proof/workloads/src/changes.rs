@@ -4,7 +4,7 @@ use std::f64::consts::TAU;
 
 use meridian_world::{Change, Data, Edit, Extras, ObjectId, Patch, Place, Pose, Rotation};
 
-use crate::{Action, Key, Kind, Step, Track};
+use crate::{Act, Action, Key, Kind, Step, Track};
 
 const SPAWN_DATA_BYTES: u16 = 24;
 
@@ -29,6 +29,7 @@ pub struct Changes {
     count: u32,
     done: u32,
     actions_done: u32,
+    is_attached: bool,
 }
 
 impl Track {
@@ -45,9 +46,15 @@ impl Track {
             count: 0,
             done: 0,
             actions_done: 0,
+            is_attached: false,
         };
         changes.seek();
         changes
+    }
+
+    /// The changes that its keys would make if it had no actions, and so was never attached.
+    pub fn moves(&self) -> Changes {
+        Self { actions: Default::default(), ..self.clone() }.changes()
     }
 }
 
@@ -56,6 +63,11 @@ impl Changes {
     #[inline]
     pub fn next_ms(&self) -> Option<u32> {
         self.due_action().map(|action| action.t_ms).or(self.next_move_ms())
+    }
+
+    /// The next change, if it is due at `t_ms` or earlier.
+    pub(crate) fn pop_due(&mut self, t_ms: u32) -> Option<Timed> {
+        if self.next_ms()? <= t_ms { self.next() } else { None }
     }
 
     #[inline]
@@ -88,6 +100,19 @@ impl Changes {
             };
             (self.from, self.to, self.done) = (from, to, 0);
             self.keys_begun += 1;
+        }
+    }
+
+    /// Passes over the moves that a parent makes for the object.
+    #[cold]
+    fn skip_ride(&mut self) {
+        let mut coming = self.track.actions[self.actions_done as usize..].iter();
+        let until_ms = coming.find(|it| it.act == Act::Detach).map_or(u32::MAX, |it| it.t_ms);
+        while matches!(self.to.step, Step::Glide { .. } | Step::Jump)
+            && self.next_move_ms().is_some_and(|t_ms| t_ms <= until_ms)
+        {
+            self.done = if self.to.t_ms <= until_ms { self.count } else { self.done + 1 };
+            self.seek();
         }
     }
 
@@ -128,6 +153,11 @@ impl Iterator for Changes {
     fn next(&mut self) -> Option<Timed> {
         if let Some(Action { t_ms, act }) = self.due_action() {
             self.actions_done += 1;
+            self.is_attached &= act != Act::Detach;
+            if let Act::Attach { .. } = act {
+                self.is_attached = true;
+                self.skip_ride();
+            }
             let (id, salt) = (self.track.id, t_ms ^ self.actions_done.reverse_bits());
             return Some(Timed {
                 t_ms,
@@ -151,8 +181,12 @@ impl Iterator for Changes {
             }),
             (Step::Leave, _) => Edit::Delete,
         };
+        self.is_attached &= self.to.step != Step::Leave;
         self.done += 1;
         self.seek();
+        if self.is_attached {
+            self.skip_ride();
+        }
         Some(Timed { t_ms, change: Change { id, edit, expected: None } })
     }
 }
@@ -217,6 +251,18 @@ mod tests {
     fn a_wait_submits_nothing_but_a_jump_on_the_spot_does() {
         let keys = [(Step::Spawn, 0, 4), (GLIDE, 900, 4), (GLIDE, 1000, 5), (Step::Jump, 5000, 5)];
         check(&keys, &[(0, 4), (1000, 5), (5000, 5)]);
+    }
+
+    #[test]
+    fn an_attached_object_makes_no_moves_of_its_own() {
+        let key = |step, t_ms| Key { step, t_ms, place: Place::new(t_ms, 0, 0), size_mm: 5 };
+        let keys = [key(Step::Spawn, 0), key(GLIDE, 500), key(GLIDE, 1000), key(Step::Leave, 2000)];
+        let attach = Act::Attach { parent: ObjectId(2), at: None };
+        let actions = [(150, attach), (800, Act::Detach), (950, attach)];
+        let actions = actions.map(|(t_ms, act)| Action { t_ms, act }).into();
+        let track = Track { id: ObjectId(1), kind: Kind::Object, keys: keys.into(), actions };
+        let times = Vec::from_iter(track.changes().map(|timed| timed.t_ms));
+        assert_eq!(times, [0, 100, 150, 800, 900, 950, 2000]);
     }
 
     #[test]

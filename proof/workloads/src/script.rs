@@ -86,9 +86,9 @@ pub enum Step {
 }
 
 impl Track {
-    /// Where this track's changes up to `t_ms` leave the object, if they leave it anywhere.
+    /// Where this track's keys have the object at `t_ms`, if they have it anywhere.
     pub fn place_at(&self, t_ms: u32) -> Option<Place> {
-        let changes = self.changes().take_while(|timed| timed.t_ms <= t_ms);
+        let changes = self.moves().take_while(|timed| timed.t_ms <= t_ms);
         changes.fold(None, |place, timed| match timed.change.edit {
             Edit::Delete => None,
             edit => edit.place().or(place),

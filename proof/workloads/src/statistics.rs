@@ -4,7 +4,7 @@ use std::fmt;
 
 use meridian_world::{Edit, Place, Pose, Sight};
 
-use crate::{Kind, Script, Track};
+use crate::{Kind, Script, Timed, Track};
 
 /// Sets are sampled at this many instants, for about this many viewers at each.
 const INSTANTS: u32 = 6;
@@ -19,7 +19,7 @@ pub struct Statistics {
     pub objects: f64,
     /// Changes submitted.
     pub changes_per_s: f64,
-    /// Changes that take an object to another region.
+    /// Objects that go, or are carried, to another region.
     pub crossings_per_s: f64,
     /// Objects that one viewer sees.
     pub mean_set: f64,
@@ -77,11 +77,14 @@ impl Script {
     /// Counts one track's changes and crossings, and leaves a sample at each instant.
     fn tally(&self, track: &Track, instants: &mut [(u32, Vec<Sample>)], sum: &mut Statistics) {
         let region = |pose: Pose| self.world.land.region_at(pose.place);
-        let (mut changes, mut pose) = (track.changes(), None::<Pose>);
+        let (mut changes, mut moves, mut pose) = (track.changes(), track.moves(), None::<Pose>);
         for (instant_ms, samples) in instants {
             let mut changes_in_last_s = 0;
-            while changes.next_ms().is_some_and(|t_ms| t_ms <= *instant_ms) {
-                let timed = changes.next().expect("a change is due");
+            while let Some(Timed { t_ms, .. }) = changes.pop_due(*instant_ms) {
+                changes_in_last_s += u32::from(*instant_ms - t_ms < 1000);
+                sum.changes_per_s += f64::from(t_ms > self.warmup_ms);
+            }
+            while let Some(timed) = moves.pop_due(*instant_ms) {
                 let before = pose;
                 pose = match timed.change.edit {
                     Edit::Create(pose, _) | Edit::Login(pose, _) => Some(pose),
@@ -89,12 +92,8 @@ impl Script {
                     Edit::Delete | Edit::DeleteWithChildren => None,
                     Edit::Emit(_) => pose,
                 };
-                changes_in_last_s += u32::from(*instant_ms - timed.t_ms < 1000);
-                if timed.t_ms > self.warmup_ms {
-                    let crosses = before.zip(pose).is_some_and(|(a, b)| region(a) != region(b));
-                    sum.changes_per_s += 1.0;
-                    sum.crossings_per_s += f64::from(crosses);
-                }
+                let crosses = before.zip(pose).is_some_and(|(a, b)| region(a) != region(b));
+                sum.crossings_per_s += f64::from(crosses && timed.t_ms > self.warmup_ms);
             }
             let is_over = changes.next_ms().is_none() && self.is_taken_over(track, *instant_ms);
             samples.extend(pose.filter(|_| !is_over).map(|pose| Sample {

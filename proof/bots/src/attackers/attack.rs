@@ -10,7 +10,8 @@ use meridian_access::Caps;
 use meridian_protocol::wire;
 use meridian_world::{
     Access, Area, Change, ControlChange, Data, Edit, Emission, Extras as ObjectExtras, ExtrasPatch,
-    Layer, Layers, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Patch, Place, Pose, Tenure, Version,
+    Layer, Layers, MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Offset, Patch, Place, Pose, Rotation,
+    Tenure, Version,
 };
 
 use super::wire::{Claim, Introduction};
@@ -48,6 +49,7 @@ pub enum Attack {
     BlinkingLayers,
     FalseClaims,
     Hiding,
+    HeavyGroups,
 }
 
 /// How an attack uses extra connections.
@@ -82,7 +84,7 @@ pub(super) struct Loot {
 }
 
 impl Attack {
-    pub(super) const ALL: [Self; 22] = [
+    pub(super) const ALL: [Self; 23] = [
         Self::RefusedTeleports,
         Self::FalseHellos,
         Self::ManyWriters,
@@ -105,6 +107,7 @@ impl Attack {
         Self::BlinkingLayers,
         Self::FalseClaims,
         Self::Hiding,
+        Self::HeavyGroups,
     ];
 
     pub(super) fn extras(self) -> Extras {
@@ -270,10 +273,26 @@ impl Attack {
                 let layer = Some(if turn.is_multiple_of(2) { Layer::PUBLIC } else { OWN_LAYER });
                 (1, Edit::Update(ExtrasPatch { layer, ..ExtrasPatch::default() }.into()))
             }
+            (Self::HeavyGroups, ..OBJECTS) => (1 + turn, create(caps.giant_size_mm?)),
+            (Self::HeavyGroups, _) => heavy_group_change(avatar, turn, place),
             _ => return None,
         };
         Some(Change { id: ObjectId(avatar.0 + offset), edit, expected: None })
     }
+}
+
+/// Hangs objects from one another wherever they are, takes them off, and throws and spins the groups.
+/// Returns the edit, after which of the attacker's objects it is for.
+fn heavy_group_change(avatar: ObjectId, turn: u64, place: Place) -> (u64, Edit) {
+    let rotation = Rotation { yaw: rand::random(), pitch: 0, roll: 0 };
+    let [which, other] = [(); 2].map(|()| rand::random_range(1..=OBJECTS));
+    let patch = match turn % 8 {
+        0..3 => Patch::attach_at(ObjectId(avatar.0 + other), Offset::new(70_000, 0, 0), rotation),
+        3 => Patch { place: Some(place), rotation: Some(rotation), ..Patch::detach() },
+        4 => Patch { place: Some(place), ..Patch::default() },
+        _ => Patch { rotation: Some(rotation), ..Patch::default() },
+    };
+    (which, Edit::Update(patch))
 }
 
 /// A transfer that is well formed, and differs a little from a true one, as a neighbour's might.

@@ -5,12 +5,13 @@ use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM};
 use super::{
     chatter,
     city::{citizen, prop, standing},
+    fleet::{Joints, Vehicle, any_offset},
     path::{Body, Gait, MAX_PHASE_MS, Path},
     rooms,
     site::{Fence, Site},
     subscribers,
 };
-use crate::{Kind, Step};
+use crate::{Act, Action, Kind, Step};
 
 const SMALLEST_M: f64 = 0.001;
 const LARGEST_M: f64 = MAX_SIZE_MM as f64 / 1000.0;
@@ -25,6 +26,8 @@ pub fn add(site: &mut Site) {
         (3.0, add_convoy),
         (3.0, add_watchmaker),
         (15.0, add_contested),
+        (3.0, add_bus),
+        (3.0, add_swarm),
     ];
     for (a_region, add_one) in cast {
         // However thin the population, every part is played a few times.
@@ -166,5 +169,39 @@ fn add_contested(site: &mut Site) {
         rival.wander(site, gait, site.duration_ms);
         let guarded = site.chance(0.5);
         site.add_again(Kind::Rival { number, guarded }, rival);
+    }
+}
+
+/// A fast vehicle with parts and riders, all of them attached.
+fn add_bus(site: &mut Site) {
+    let speed_m_s = site.between(30.0..120.0);
+    let bus = Vehicle::add(site, speed_m_s, Joints::Attached);
+    bus.add_parts(site, 12);
+    (0..2).for_each(|_| bus.add_rider(site));
+}
+
+/// Objects that keep hanging themselves from one another, around a corner or from across the land.
+/// One of them is a mayfly, so some lose their parents, and some name a parent that has gone.
+fn add_swarm(site: &mut Site) {
+    add_mayfly(site);
+    let (corner, first) = (site.on_border(1.0), site.tracks_where(|_| true).len() - 1);
+    for _ in 0..5 {
+        let spot = if site.chance(0.8) { corner } else { site.haunt() };
+        let body = Body { spot, height_m: 1.0, size_m: site.any_magnitude(0.1..10.0) };
+        let gait = Gait { busy: 0.5, ..Gait::steady(5.0) };
+        let path = Path::wandering(site, body, gait.inside(Fence { centre: spot, reach_m: 20.0 }));
+        site.add(Kind::Object, path);
+    }
+    for member in first + 1..first + 6 {
+        let (mut actions, mut t_ms) = (Vec::new(), site.between(1..3000));
+        while t_ms < site.duration_ms {
+            let other = first + (member - first + site.between(1..6)) % 6;
+            let at =
+                site.chance(0.8).then(|| (any_offset(site, 30_000), site.between(0..u16::MAX)));
+            let attach = Act::Attach { parent: site.track(other).id, at };
+            actions.push(Action { t_ms, act: if site.chance(0.6) { attach } else { Act::Detach } });
+            t_ms += site.any_magnitude(5.0..8000.0) as u32;
+        }
+        site.add_actions(member, actions);
     }
 }

@@ -6,6 +6,7 @@ mod chatter;
 mod churn;
 mod city;
 mod crowd;
+mod fleet;
 mod path;
 mod rooms;
 mod site;
@@ -17,7 +18,7 @@ use clap::ValueEnum;
 use meridian_world::{Threshold, World};
 use serde::{Deserialize, Serialize};
 
-use self::{city::Pace, site::Site};
+use self::{city::Pace, fleet::Joints, site::Site};
 use crate::Script;
 
 const REGION_M: f64 = 256.0;
@@ -38,6 +39,10 @@ pub enum Workload {
     Concert,
     /// The city, and every awkward thing that clients may do.
     Churn,
+    /// The city, and 2,000 vehicles of 50 parts, which riders board and leave.
+    Fleet,
+    /// The fleet with nothing attached: every part and rider is moved by changes of its own.
+    FleetLoose,
     /// The concert, with all 70,000 moving ten times a second.
     Stampede,
     /// A city that becomes a storm with twice the avatars, and then calms down.
@@ -91,6 +96,9 @@ pub struct Recipe {
     /// A coarser threshold for every avatar to ask for.
     #[arg(long, value_name = "DECIMAL")]
     pub own_threshold: Option<Threshold>,
+    /// The most riders that a vehicle of the fleet has.
+    #[arg(long, value_name = "N", default_value_t = fleet::SEATS)]
+    pub riders: u8,
 }
 
 /// What is wrong with a recipe.
@@ -111,6 +119,7 @@ impl Recipe {
             chatters: 0,
             subscribers: false,
             own_threshold: None,
+            riders: fleet::SEATS,
         }
     }
 
@@ -160,6 +169,8 @@ impl Recipe {
             Workload::City | Workload::Storm | Workload::Surge => {}
             Workload::Border => city::add_shuttles(site),
             Workload::Churn => churn::add(site),
+            Workload::Fleet => fleet::add(site, self.riders, Joints::Attached),
+            Workload::FleetLoose => fleet::add(site, self.riders, Joints::Loose),
             Workload::Concert => crowd::add_concert(site, fans, |gait| gait),
             Workload::Stampede => crowd::add_concert(site, fans, path::Gait::hectic),
             Workload::CrowdSudden => crowd::add_sudden(site, fans),

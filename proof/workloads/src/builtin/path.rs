@@ -69,6 +69,13 @@ impl Path {
         Self::begin(site, Step::Spawn, 0, body)
     }
 
+    /// A path whose keys are exactly at the times given, so that others can keep in step with it.
+    pub fn punctual(body: Body) -> Self {
+        let mut path = Self { body, t_ms: 0, phase_ms: 0, keys: Vec::new() };
+        path.key(Step::Spawn, 0);
+        path
+    }
+
     pub fn t_ms(&self) -> u32 {
         self.t_ms
     }

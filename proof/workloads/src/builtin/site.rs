@@ -79,6 +79,13 @@ impl Site {
         self.tracks.push(Track { id, kind, keys: path.into_keys(), actions: Default::default() });
     }
 
+    /// Adds a track with a new id and some actions, and returns that id.
+    pub fn add_acting(&mut self, kind: Kind, path: Path, actions: Vec<Action>) -> ObjectId {
+        self.add(kind, path);
+        self.add_actions(self.tracks.len() - 1, actions);
+        self.tracks[self.tracks.len() - 1].id
+    }
+
     /// Adds another track with the id of the last.
     pub fn add_again(&mut self, kind: Kind, path: Path) {
         let id = self.tracks.last().expect("a first track was added").id;

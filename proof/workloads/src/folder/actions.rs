@@ -52,8 +52,8 @@ fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), Str
         return Err(format!("a row has the form {HEADER}"));
     };
     let id = ObjectId(number("id", id, 1..=ObjectId::MAX.0)?);
-    let track = tracks.binary_search_by_key(&id, |track| track.id);
-    let track = track.map_err(|_| format!("id {id} is never spawned"))?;
+    let find = |id| tracks.binary_search_by_key(&id, |track| track.id);
+    let track = find(id).map_err(|_| format!("id {id} is never spawned"))?;
     let keys = &tracks[track].keys;
     let leave = keys.last().filter(|key| key.step == Step::Leave);
     let life = keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1);
@@ -62,6 +62,9 @@ fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), Str
     match act {
         Act::Right(it) => it.check(tracks[track].kind == Kind::Avatar, t_ms == keys[0].t_ms)?,
         Act::Subscribe(area) => check_subscription(&tracks[track], t_ms, area, land)?,
+        Act::Attach { parent, .. } if parent == id || find(parent).is_err() => {
+            return Err(format!("the parent {parent} must be another id of the script"));
+        }
         _ => {}
     }
     Ok((track, Action { t_ms, act }))
