@@ -1,0 +1,58 @@
+# Attachments
+
+A ship of 200 parts was 200 changes for each step, and its riders saw it from wherever their own last move had arrived. So an object may now hang from
+another. [The guide](../docs/attachments.md) has the rules. This page says why they are kept as they are.
+
+The hard part is that the promises are made for each id: one record, one owner, one chain of versions, and receipts that go where the record goes. An attachment is
+a fact about two ids, which may be in two regions, and either may be moving, deleted or attached to the other meanwhile.
+
+## Attaching across regions
+
+| option | what it needs | why not |
+| --- | --- | --- |
+| Two-phase commit: lock the parent, then move the child | Locks in two logs, a coordinator, and timeouts | A locked vehicle can't cross a border, and a stopped region would hold locks in a healthy one. A forced recovery must find and break them all |
+| Attach at once, and find the parent afterwards | A way to undo | The acknowledgement would be a guess. Two such changes can make a cycle that neither region sees |
+| Send only the child's own subtree to the parent | A detachment that isn't one yet | If the change is refused, its old parent may have gone, or be full. So a refusal would have had an effect |
+| **Send the child's whole group with the request** | One more kind of handoff | Chosen |
+
+The group goes through the ordinary outbox, with the request beside it. The entry that admits it has both groups, so it makes or refuses the change as if the two had always been neighbours, keeps
+the receipt in the child's record, and sends each group on to where it belongs. Cycles, sizes and permissions are all judged in that one entry. Nothing is locked and nothing is undone, so failover needed no new rule.
+The price is that a rider who steps from one ship to another, over a border, sends the first ship there and back, which takes two more commits. That is why it counts as 20 messages for a player.
+
+None of the three rivals was built. The choice is model-checked in `region/tests/group_model.rs`: two writers, lost and repeated messages, and a parent that moves, is deleted, or is being attached to its own child.
+
+## Where a child is
+
+| option | cost of moving a root with 50 parts |
+| --- | --- |
+| The region keeps world places, and publishes each | One log record, but 51 events in each feed, and 51 versions or else states that change without one |
+| **Regions keep offsets, and views compose** | One record and one event. Each view moves 50 entries of its index, and that is no news to any viewer |
+
+A region keeps only a bound for each group: the largest size and the longest reach in it. Feeds go by that, so a server mirrors a group whole or not at all, and never has to ask for a parent.
+That mirrors a ship's cups wherever its mast is seen. Filtering each part would save that memory, but every move of a root would then have to test them all.
+
+The arithmetic is matrices of 24-bit fixed-point numbers, since every sum then fits a JavaScript number. Quaternions are smaller, but the wire has three angles, and those would be rounded twice.
+
+## A frame never parts a child from its parent
+
+Clients could have hidden a child until its parent came. That would have made the set differ from what is drawn, in every client. The server does it instead, by three rules:
+
+- The index adds the ancestors of whatever an eye sees, before it compares the new set with the old.
+- A change of parent is a restatement, which is never rationed, since the old parent may be leaving in the same frame.
+- A new view is told which held objects hang from which. It leaves a parent as it is until there is news of all its held children.
+
+## Forced recovery
+
+A census finds the newest record of each id, and two copies of a group may disagree about who belongs to it. Taking a group as a unit would need an order between groups, which there isn't.
+So a census takes every group apart, and a region joins again those pairs that it finds unchanged. The census itself stayed as it was.
+
+## Wrong guesses
+
+- **That versions order the pointers to a record.** A part that is carried takes no version, so its home kept a pointer that led in a circle. Records in groups now count their handoffs.
+- **That two groups which look for each other would meet.** Each was sent to where the other had just been, for ever. The first cure gave the lower id another hop, and the simulator found two that were both higher. Now it goes by a hash.
+- **That the checker could trace each object by itself.** An object that is attached where it is gets an offset that depends on its parent's history, and that may depend on its own. The checker now works in rounds, each narrowing the last.
+- **That caps on speed would carry over.** A player could spin a root to throw a rider 500 m, or shuttle 100 objects over a border with each move. A turn now counts as a move, and a player's groups are small.
+
+## What it costs
+
+The figures are still to be measured.
