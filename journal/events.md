@@ -39,7 +39,7 @@ We ran 4 and 7 behind a switch, in commit 1e99609. These 1,000 seeds with distan
     simulate 1000000010000 --count 1000 --links internet --bug hear-by-floor
 
 **The simulator gives no case for the repeats.** They matter only when one feed falls behind another by more than a handoff takes. There that happens only in a fault, which excuses the loss.
-We kept them because a busy host's feed does so in normal time, and the handoff model has that order.
+We kept them because a busy host's feed can do so in normal time, and the simulator's hosts are never busy. The handoff model checks that they are made.
 
 ## Choice
 
