@@ -13,11 +13,21 @@ const LINE_BYTES: Range<u16> = 20..80;
 pub fn add_chat(site: &mut Site, count: u32) {
     let avatars = site.tracks_where(|track| track.kind == Kind::Avatar);
     for track in avatars.into_iter().rev().take(count as usize) {
-        repeat(site, track, 1000..1001, |site| Act::Emit {
-            bytes: site.between(LINE_BYTES),
-            radius_mm: None,
-        });
+        repeat(site, track, 1000..1001, line);
     }
+}
+
+/// Has one avatar in five say a line every 2 to 20 s.
+pub fn add_small_talk(site: &mut Site) {
+    for track in site.tracks_where(|track| track.kind == Kind::Avatar) {
+        if site.chance(0.2) {
+            repeat(site, track, 2000..20_000, line);
+        }
+    }
+}
+
+fn line(site: &mut Site) -> Act {
+    Act::Emit { bytes: site.between(LINE_BYTES), radius_mm: None }
 }
 
 /// Has one track in five emit and change properties: most now and then, and some in bursts.

@@ -48,7 +48,9 @@ pub struct Vehicle {
 pub fn add(site: &mut Site, most_riders: u8, joints: Joints) {
     for _ in 0..site.per_region(VEHICLES_A_REGION) {
         let vehicle = Vehicle::add(site, SPEED_M_S, joints);
+        let first_panel = site.last_track() + 1;
         vehicle.add_parts(site, PARTS);
+        vehicle.make_door(site, first_panel);
         for _ in 0..site.between(0..u32::from(most_riders) + 1) {
             vehicle.add_rider(site);
         }
@@ -93,6 +95,18 @@ impl Vehicle {
             let id = site.add_acting(Kind::Object, self.carry(whole, size_m), actions);
             panels.extend(is_panel.then_some((id, whole)));
         }
+    }
+
+    /// Gives a part a sign, and a flag that is set while the vehicle stands. It chimes as that drives off.
+    fn make_door(&self, site: &mut Site, track: usize) {
+        let flag = |bytes| Act::SetProperty { number: 1, bytes };
+        let chime = Act::Emit { bytes: 8, radius_mm: Some(30_000) };
+        let at_stops = self.stays[1..].iter().flat_map(|it| {
+            [(it.from_ms + 100, flag(1)), (it.until_ms - 100, flag(0)), (it.until_ms + 200, chime)]
+        });
+        let sign = (1 + track as u32 % ASSEMBLY_MS, Act::SetProperty { number: 0, bytes: 100 });
+        let actions = at_stops.chain([sign]).map(|(t_ms, act)| Action { t_ms, act });
+        site.add_actions(track, actions.collect());
     }
 
     /// Someone who gets off at one stop in four, and strolls about there until the vehicle is back.

@@ -180,9 +180,13 @@ impl Recipe {
             Workload::CrowdSpot => crowd::add_spot(site, fans),
             Workload::CrowdSeveral => crowd::add_several(site, fans),
         }
+        let is_fleet = matches!(self.workload, Workload::Fleet | Workload::FleetLoose);
+        if is_fleet {
+            chatter::add_small_talk(site);
+        }
         chatter::add_chat(site, self.chatters);
         self.own_threshold.into_iter().for_each(|it| rooms::add_threshold(site, it));
-        if self.subscribers {
+        if self.subscribers || is_fleet {
             subscribers::add_to_each_region(site);
         }
     }
