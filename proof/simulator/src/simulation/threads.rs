@@ -142,6 +142,7 @@ impl Simulation<'_> {
 
     /// Ends the turns that have been paid for, begins those that are due, and plans the next look.
     pub(super) fn run_threads(&mut self, server: usize) {
+        let _span = tracing::debug_span!("threads of", server).entered();
         self.servers[server].cpu.advance(self.agenda.now);
         while self.run_front(server) | self.run_host(server) {}
 
@@ -319,6 +320,17 @@ impl Simulation<'_> {
         let (process, now) = self.timed(server);
         process.front.step(now, &Inline);
         let counters = process.front.counters();
+        tracing::trace!(
+            load = counters.load.0,
+            health = ?counters.health,
+            stretch = counters.stretch,
+            views = counters.views.views,
+            clients = counters.sessions.connections,
+            waiting = counters.gateway.waiting,
+            mirrored = counters.mirrored_objects,
+            regions = process.host.owned_regions().count(),
+            "steps"
+        );
         let counts = [
             counters.sessions.changes,
             counters.views.turns,
