@@ -200,6 +200,17 @@ Each was one or two seeds of 100,000 or more, and each is in `failed-once.txt`.
 **Second reader: the first three stand, and the last was too wide.** It spared every object, even in regions that no recovery touched. An object that a later recovery restored ends with
 a version that has leapt above the one held, so now only such an object is spared. Both seeds pass.
 
+## The seeds with overload, in their first hour
+
+`simulate --overload` was changed twice after its first sweep, in which 47 of 600 seeds failed. Its checks, faults and seeds stayed as they were.
+
+- **Prices.** The first were worked out from an old profile. They were replaced by [measured ones](simulated-overload.md), before any failure had been looked at.
+- **Proportion.** Three things were out of scale with a real cluster, and made failures that it can't have. All services could land on one server, where the bench spreads them.
+  The load above which a server asks for help was not scaled down with the population. And a step read any backlog whole, where a real one stops at 49,152 changes.
+  With these mended, 24 of the 600 still failed. The [fixes to the servers](simulated-overload.md#what-it-found) came afterwards.
+
+**A second reader has yet to check it.**
+
 ## Wrong guesses
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the

@@ -3,8 +3,9 @@
 use std::{ops::Range, time::Duration};
 
 use meridian_checker::{Excuse, Scope};
+use meridian_node::Settings;
 use meridian_workloads::{Kind, Links, Recipe, Script, Workload};
-use meridian_world::Moment;
+use meridian_world::{Moment, ServerId};
 
 use super::{
     OPENING, Scenario, Weather,
@@ -59,6 +60,7 @@ impl Scenario {
         let seconds = Some((quiet - OPENING).as_secs() as u32);
         let recipe =
             Recipe { side: Some(side), scale, seed, seconds, ..Recipe::new(Workload::City) };
+        let comfortable_load_bytes = Settings::new(ServerId(0), 0, [0; 32]).comfortable_load_bytes;
         let script = recipe.generate().expect("the recipe is legal");
         Self {
             weather: Weather::Showers,
@@ -68,8 +70,8 @@ impl Scenario {
             world: script.world,
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 16,
-            comfortable_load_bytes: None,
             feed: meridian_feed::Config::default(),
+            comfortable_load_bytes: Some(comfortable_load_bytes / u64::from(overload.weight)),
             most_latency_us: dice.scale(100..=1000),
             most_fsync_us: dice.scale(200..=4000),
             faults,
@@ -125,9 +127,10 @@ impl Overload {
     }
 }
 
-/// One client for each avatar, and as many services as there are servers to drive the objects.
+/// One client for each avatar, and a service on each server to drive the objects.
 fn cast(dice: &mut Dice, script: &Script, services: usize, quiet: Moment) -> Vec<Role> {
-    let mut roles: Vec<Role> = (0..services).map(|_| Role::default()).collect();
+    let mut roles: Vec<Role> =
+        (0..services).map(|server| Role { entrance: Some(server), ..Role::default() }).collect();
     for track in &script.tracks {
         let spawned_at = OPENING + SET_UP.mul_f64(f64::from(dice.roll(0..=500)) / 1000.0);
         let at = |t_ms: u32| match t_ms {

@@ -83,6 +83,10 @@ impl Bill {
         Self { weight: weight.into(), due_ns: 0, spread_ns: 0 }
     }
 
+    pub fn weight(&self) -> usize {
+        self.weight as usize
+    }
+
     pub fn add(&mut self, work: Work, count: u64) {
         let (price_ns, is_weighted) = work.price();
         let cost_ns = price_ns * count * if is_weighted { self.weight } else { 1 };

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use meridian_node::{Host, Inline, ToFront, ToHost};
 use meridian_replication::Saved;
-use meridian_world::{Moment, ServerId, Stamp, timing};
+use meridian_world::{Moment, ServerId, Stamp, limits, timing};
 
 use super::{
     Simulation,
@@ -297,6 +297,9 @@ impl Simulation<'_> {
     /// Reads each socket that the front wants input from. Returns whether there was any.
     fn read_sockets(&mut self, server: usize, only_new_clients: bool) -> bool {
         let mut has_read = false;
+        // The front's own bound on a step's intake counts real changes, and is never reached here.
+        let weight = self.threads(server).front.bill.weight();
+        let intake = limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE / weight;
         for (pipe, mut segments) in mem::take(&mut self.threads(server).front.sockets) {
             let (id, is_avatar) = (self.pipes.at_server(pipe), self.is_avatars(pipe));
             let (Process { front, .. }, now) = self.timed(server);
@@ -311,7 +314,13 @@ impl Simulation<'_> {
             let bill = &mut self.threads(server).front.bill;
             bill.add(Work::Read, is_avatar.into());
             bill.add(Work::Connection, if is_avatar { connects as u64 } else { 0 });
-            segments.drain(..).for_each(|segment| self.hand_to_front(pipe, segment));
+            let count =
+                if is_avatar || is_new { segments.len() } else { intake.min(segments.len()) };
+            segments.drain(..count).for_each(|segment| self.hand_to_front(pipe, segment));
+            self.threads(server)
+                .front
+                .sockets
+                .extend((!segments.is_empty()).then_some((pipe, segments)));
         }
         has_read
     }
