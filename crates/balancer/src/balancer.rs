@@ -105,7 +105,7 @@ impl Balancer {
         let healthy = self.peers.iter().filter(|(_, said)| said.health == Health::Healthy);
         let healthy: Vec<_> = healthy.map(|(server, said)| (*server, said)).collect();
         let Presence { load, refuses_logins, .. } = self.own;
-        let loads = self.peers.values().map(|said| said.load).chain([load]);
+        let loads = self.peers.values().filter_map(Presence::working_load).chain([load]);
         if Load::median(loads) >= Load::OVERLOADED {
             self.settles_at = now + timing::SETTLING_AFTER_OVERLOAD;
         }

@@ -48,6 +48,11 @@ pub struct Presence {
 }
 
 impl Presence {
+    /// Its load, unless it was found slow. It then has no work, so a low load would say nothing.
+    pub fn working_load(&self) -> Option<Load> {
+        (self.health != Health::Slow).then_some(self.load)
+    }
+
     /// Whether its regions are on the land, and its work can be added up without overflow.
     pub fn is_sound(&self, land: &Land) -> bool {
         let listed = [&self.ready, &self.loading, &self.helping, &self.preparing];
