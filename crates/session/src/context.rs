@@ -50,6 +50,8 @@ pub struct Context<'a> {
     pub locate: &'a dyn Fn(ObjectId) -> Option<Sighting>,
     /// What is giving way now.
     pub overload: OverloadLevel,
+    /// Whether steps overrun or `now` runs slow, so that no client can be timed.
+    pub is_late: bool,
 }
 
 impl Context<'_> {

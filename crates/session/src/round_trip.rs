@@ -12,7 +12,9 @@ const PING_EVERY: Duration = Duration::from_secs(5);
 
 /// The lesser of the last two measurements, since waiting at either end only ever adds to one.
 pub(crate) struct RoundTrip {
-    samples: [Duration; 2],
+    /// `None` from when the first measurement is discarded until there is a better one.
+    samples: Option<[Duration; 2]>,
+    has_believed_a_pong: bool,
     last_ping: u32,
     /// When the last ping was sent, until it is answered.
     sent_at: Option<Moment>,
@@ -22,11 +24,17 @@ pub(crate) struct RoundTrip {
 impl RoundTrip {
     /// Starts from the time between the Greeting and the Hello.
     pub fn new(now: Moment, first: Duration) -> Self {
-        Self { samples: [first; 2], last_ping: 0, sent_at: None, next_ping: now + FIRST_PING_AFTER }
+        Self {
+            samples: Some([first; 2]),
+            has_believed_a_pong: false,
+            last_ping: 0,
+            sent_at: None,
+            next_ping: now + FIRST_PING_AFTER,
+        }
     }
 
     pub fn get(&self) -> Duration {
-        self.samples[0].min(self.samples[1])
+        self.samples.map_or(Duration::ZERO, |[older, newer]| older.min(newer))
     }
 
     /// Adds a ping to a notice that is about to be sent, if one is due.
@@ -38,9 +46,15 @@ impl RoundTrip {
         }
     }
 
-    pub fn handle_pong(&mut self, now: Moment, ping: u32) {
-        if let Some(then) = self.sent_at.take_if(|_| ping == self.last_ping) {
-            self.samples = [self.samples[1], now - then];
+    /// A server that `is_late` would measure its own delay. It would then take its clients to be far
+    /// away, write them more frames, and stay late for that reason alone.
+    pub fn handle_pong(&mut self, now: Moment, ping: u32, is_late: bool) {
+        let Some(then) = self.sent_at.take_if(|_| ping == self.last_ping) else { return };
+        if !is_late {
+            self.samples = Some([self.samples.map_or(now - then, |[_, newer]| newer), now - then]);
+            self.has_believed_a_pong = true;
+        } else if !self.has_believed_a_pong {
+            (self.samples, self.next_ping) = (None, now + FIRST_PING_AFTER);
         }
     }
 }
@@ -55,9 +69,22 @@ mod tests {
         let measured = [(1, 20), (6, 400), (11, 20), (16, 120), (21, 120)].map(|(at_s, ms)| {
             let (now, mut notice) = (Moment(at_s * 1_000_000), Notice::default());
             round_trip.ping(now, &mut notice);
-            round_trip.handle_pong(now + Duration::from_millis(ms), notice.ping);
+            round_trip.handle_pong(now + Duration::from_millis(ms), notice.ping, false);
             round_trip.get().as_millis()
         });
         assert_eq!(measured, [20, 20, 20, 20, 120]);
+    }
+
+    #[test]
+    fn nothing_that_a_late_server_measures_is_believed() {
+        let mut round_trip = RoundTrip::new(Moment(0), Duration::from_millis(300));
+        let pongs = [(1, 400, true), (3, 80, false), (8, 400, true), (13, 400, true)];
+        let measured = pongs.map(|(at_s, ms, is_late)| {
+            let (now, mut notice) = (Moment(at_s * 1_000_000), Notice::default());
+            round_trip.ping(now, &mut notice);
+            round_trip.handle_pong(now + Duration::from_millis(ms), notice.ping, is_late);
+            round_trip.get().as_millis()
+        });
+        assert_eq!(measured, [0, 80, 80, 80]);
     }
 }

@@ -104,7 +104,7 @@ impl Session {
             }
             (Some(Kind::SetBudget(it)), Some(viewing)) => viewing.set_budget(it.bytes_per_s),
             (Some(Kind::Pong(it)), Some(viewing)) => {
-                viewing.round_trip.handle_pong(cx.now, it.ping)
+                viewing.round_trip.handle_pong(cx.now, it.ping, cx.is_late)
             }
             (Some(Kind::SetBudget(_) | Kind::Pong(_)), None) => {}
             (Some(Kind::Watch(_)), None) => {

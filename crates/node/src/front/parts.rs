@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meridian_balancer::{Balancer, Overload};
 use meridian_gateway::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
-use meridian_mesh::Health;
+use meridian_mesh::{Health, Load};
 use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FrameHeader, Message, Received, Relay, ToView, ViewId};
@@ -85,6 +85,7 @@ impl<O: Outlet> Parts<O> {
             gateway: &mut self.gateway,
             locate: &|id| locate(&self.views, &self.map.world, id),
             overload: self.overload.level(),
+            is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
         };
         act(&mut self.sessions, &mut context)
     }
