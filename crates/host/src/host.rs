@@ -354,7 +354,7 @@ impl Host {
         }
         let load = self.lateness.load(self.timeouts.real_now());
         let was_slow = self.outlier.is_slow();
-        self.outlier.review(self.now, (load, self.lateness.is_starved()), self.mesh.loads());
+        self.outlier.review(self.now, (load, self.lateness.waiting()), self.mesh.heard());
         let is_slow = self.outlier.is_slow();
         match (was_slow, is_slow) {
             (false, true) => tracing::warn!(
@@ -367,7 +367,12 @@ impl Host {
             _ => {}
         }
         let health = if is_slow { Health::Slow } else { self.presence.health };
-        self.mesh.beat(Presence { health, load, ..self.presence.clone() });
+        self.mesh.beat(Presence {
+            health,
+            load,
+            millicores: self.lateness.millicores(),
+            ..self.presence.clone()
+        });
         let peers: Vec<_> =
             self.mesh.reachable().map(|(id, hop, said)| (id, hop, said.clone())).collect();
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();

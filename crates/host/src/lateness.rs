@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{Load, LoadMeter};
+use meridian_mesh::{Load, LoadMeter, Waiting};
 use meridian_world::{Moment, timing};
 
 /// A thread that is behind would use a whole core if it could. So a process that is behind, and
@@ -86,8 +86,17 @@ impl Lateness {
         self.own_load().max(said).max(so_far)
     }
 
-    /// Whether a high load is from waiting for a CPU or for the disk, and not from work.
-    pub fn is_starved(&self) -> bool {
-        self.cores < STARVED_BELOW_CORES || self.disk.load() >= Load::OVERLOADED
+    /// How many thousandths of a core the process has been using.
+    pub fn millicores(&self) -> u16 {
+        (1000.0 * self.cores) as u16
+    }
+
+    /// What a high load is from, unless it is from work.
+    pub fn waiting(&self) -> Option<Waiting> {
+        let for_cpu = (self.cores < STARVED_BELOW_CORES).then(|| Waiting::Cpu(self.millicores()));
+        let for_disk = (self.disk.load() >= Load::OVERLOADED).then_some(Waiting::Disk);
+        // The thread that writes to the disk needs a CPU too.
+        let are_threads_behind = self.host.load().max(self.front.0) >= Load::BEHIND;
+        if are_threads_behind { for_cpu.or(for_disk) } else { for_disk.or(for_cpu) }
     }
 }

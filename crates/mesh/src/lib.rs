@@ -11,5 +11,5 @@ mod presence;
 pub use duplicates::{Arrival, DuplicateFilter};
 pub use load::{Load, LoadMeter};
 pub use mesh::{Envelope, Mail, Mesh, Packet, Payload, beat_interval};
-pub use outlier::Outlier;
+pub use outlier::{Outlier, Waiting};
 pub use presence::{Health, Presence, Work};

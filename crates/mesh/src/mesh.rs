@@ -186,15 +186,14 @@ impl<M: Payload> Mesh<M> {
         heard.filter_map(|(&id, peer)| Some((id, self.path(id)?, &peer.beat.presence)))
     }
 
-    /// The loads of the servers that are heard, as [`Presence::working_load`] gives them.
-    pub fn loads(&self) -> impl Iterator<Item = Option<Load>> {
-        let heard = self.peers.values().filter(|peer| peer.credit > 0);
-        heard.map(|peer| peer.beat.presence.working_load())
+    /// What each server that is heard has last said.
+    pub fn heard(&self) -> impl Iterator<Item = &Presence> {
+        self.peers.values().filter(|peer| peer.credit > 0).map(|peer| &peer.beat.presence)
     }
 
-    /// The median of those and of this server's `own`.
+    /// The median load of those that are at work, and of this server's `own`.
     pub fn median_load(&self, own: Load) -> Load {
-        Load::median(self.loads().flatten().chain([own]))
+        Load::median(self.heard().filter_map(Presence::working_load).chain([own]))
     }
 
     /// The servers that are heard, but that no path leads to.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_world::{Moment, timing};
 
-use crate::Load;
+use crate::{Load, Presence};
 
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
@@ -22,6 +22,55 @@ enum State {
     Resting {
         until: Moment,
     },
+}
+
+/// What a machine is kept waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// It gets only so many thousandths of a core.
+    Cpu(u16),
+    /// Its disk is slow, and nothing else is.
+    Disk,
+}
+
+/// How many of a server's peers are in each condition.
+#[derive(Default)]
+struct Comparison {
+    working: usize,
+    resting: usize,
+    behind: usize,
+    overloaded: usize,
+    /// Those that keep up, and have more of what this server waits for. One that keeps up because
+    /// it has little to do may be just as short.
+    faster: usize,
+}
+
+impl Comparison {
+    fn new<'a>(waiting: Option<Waiting>, peers: impl Iterator<Item = &'a Presence>) -> Self {
+        let mut counts = Self::default();
+        for peer in peers {
+            let Some(load) = peer.working_load() else {
+                counts.resting += 1;
+                continue;
+            };
+            let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
+            counts.working += 1;
+            counts.behind += usize::from(load >= Load::BEHIND);
+            counts.overloaded += usize::from(load >= Load::OVERLOADED);
+            counts.faster += usize::from(load < Load::BEHIND && has_more);
+        }
+        counts
+    }
+
+    /// Whether more are faster than are in trouble, or else none at all is in trouble.
+    fn are_better_off(&self) -> bool {
+        let in_trouble = self.behind + self.resting;
+        self.faster > in_trouble || (in_trouble == 0 && self.working > 0)
+    }
+
+    fn are_mostly_overloaded(&self) -> bool {
+        2 * self.overloaded > self.working
+    }
 }
 
 /// One server's judgement of itself.
@@ -47,30 +96,24 @@ impl Outlier {
         matches!(self.state, State::Resting { .. })
     }
 
-    /// Compares this machine's `own` load with those of its `peers`, once a heartbeat. A peer that
-    /// rests has none.
+    /// Compares this machine's `own` load with those of its `peers`, once a heartbeat.
     ///
-    /// It stands out only if it `is_starved`: waiting for a CPU or for its disk, rather than working.
-    /// A crowd or a rush of logins would overload the next server just as well.
-    pub fn review(
+    /// It stands out only if it is `waiting` for a CPU or for its disk, rather than working. A crowd
+    /// or a rush of logins would overload the next server just as well.
+    pub fn review<'a>(
         &mut self,
         now: Moment,
-        (own, is_starved): (Load, bool),
-        peers: impl Iterator<Item = Option<Load>>,
+        (own, waiting): (Load, Option<Waiting>),
+        peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let (mut keeping_up_less_behind, mut overloaded_less_others) = (0, 0);
-        for peer in peers {
-            keeping_up_less_behind += if peer.is_some_and(|it| it < Load::BEHIND) { 1 } else { -1 };
-            overloaded_less_others +=
-                peer.map_or(0, |it| if it >= Load::OVERLOADED { 1 } else { -1 });
-        }
-        let stands_out = own >= Load::OVERLOADED && is_starved && keeping_up_less_behind > 0;
+        let peers = Comparison::new(waiting, peers);
+        let stands_out = own >= Load::OVERLOADED && waiting.is_some() && peers.are_better_off();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND => {
                 State::Resting { until: now + self.rest }
             }
             // It was only the first to feel what has now struck them all, and they need it back.
-            State::Resting { .. } if overloaded_less_others > 0 => State::Working { strikes: 0 },
+            State::Resting { .. } if peers.are_mostly_overloaded() => State::Working { strikes: 0 },
             State::Resting { until } if now < until => return,
             State::Resting { .. } => {
                 self.returned_at = Some(now);
@@ -96,13 +139,31 @@ impl Outlier {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Health;
 
-    fn is_slow_after_a_second(own: (Load, bool), peers: &[u16]) -> bool {
-        let mut outlier = Outlier::default();
-        for tenth in 0..10 {
-            outlier.review(Moment(tenth * 100_000), own, peers.iter().map(|&it| Some(Load(it))));
+    const STARVED: Option<Waiting> = Some(Waiting::Cpu(100));
+
+    /// A peer at this load, which uses 400 thousandths of a core.
+    fn busy(load: u16) -> Presence {
+        Presence {
+            health: Health::Healthy,
+            load: Load(load),
+            millicores: 400,
+            ..Presence::default()
         }
+    }
+
+    fn is_slow_after_a_while(
+        outlier: &mut Outlier,
+        own: (u16, Option<Waiting>),
+        peers: &[Presence],
+    ) -> bool {
+        (0..10).for_each(|_| outlier.review(Moment(0), (Load(own.0), own.1), peers.iter()));
         outlier.is_slow()
+    }
+
+    fn is_slow(own: (u16, Option<Waiting>), peers: &[Presence]) -> bool {
+        is_slow_after_a_while(&mut Outlier::default(), own, peers)
     }
 
     /// The seconds at which a server comes back, if it is starved whenever it has work, and has
@@ -111,8 +172,8 @@ mod tests {
         let (mut outlier, mut returns) = (Outlier::default(), Vec::new());
         for second in 0..500 {
             let was_slow = outlier.is_slow();
-            let own = if was_slow { (Load(idle_load), false) } else { (Load(900), true) };
-            outlier.review(Moment(second * 1_000_000), own, [Some(Load(30))].into_iter());
+            let own = if was_slow { (Load(idle_load), None) } else { (Load(900), STARVED) };
+            outlier.review(Moment(second * 1_000_000), own, [busy(30)].iter());
             returns.extend((was_slow && !outlier.is_slow()).then_some(second));
         }
         returns
@@ -120,35 +181,30 @@ mod tests {
 
     #[test]
     fn a_server_is_slow_only_if_it_stands_out() {
-        let is_slow = is_slow_after_a_second;
-        assert!(is_slow((Load(900), true), &[30, 30, 900]));
-        assert!(!is_slow((Load(200), true), &[10; 3]), "it keeps its deadlines");
-        assert!(!is_slow((Load(2000), true), &[30, 200, 200]), "most are behind");
-        assert!(!is_slow((Load(900), false), &[30; 3]), "it has much to do");
-        assert!(!is_slow((Load(900), true), &[]), "it is alone");
+        assert!(is_slow((900, STARVED), &[30, 30, 900].map(busy)));
+        assert!(!is_slow((200, STARVED), &[10; 3].map(busy)), "it keeps its deadlines");
+        assert!(!is_slow((2000, STARVED), &[30, 200, 200].map(busy)), "most are behind");
+        assert!(!is_slow((900, None), &[30; 3].map(busy)), "it has much to do");
+        assert!(!is_slow((900, STARVED), &[]), "it is alone");
     }
 
     #[test]
-    fn peers_that_rest_are_not_taken_to_keep_up() {
-        let mut outlier = Outlier::default();
-        for tenth in 0..10 {
-            let peers = [None, None, Some(Load(30))];
-            outlier.review(Moment(tenth * 100_000), (Load(900), true), peers.into_iter());
-        }
-        assert!(!outlier.is_slow());
+    fn peers_that_keep_up_by_having_little_to_do_prove_nothing() {
+        let idle = Presence { millicores: 40, ..busy(5) };
+        let peers = [idle.clone(), idle, busy(400)];
+        assert!(!is_slow((900, STARVED), &peers));
+        assert!(is_slow((900, STARVED), &peers[..2]), "nobody else is in trouble");
+        assert!(is_slow((900, Some(Waiting::Disk)), &peers), "their disks are at work");
+        let resting = Presence { health: Health::Slow, ..busy(5) };
+        assert!(!is_slow((900, Some(Waiting::Disk)), &[resting.clone(), resting, busy(30)]));
     }
 
     #[test]
     fn a_rest_ends_once_most_of_those_at_work_are_overloaded() {
-        let mut outlier = Outlier::default();
-        let mut is_slow_after = |own, peers: [u16; 3]| {
-            let peers = peers.map(|it| Some(Load(it)));
-            (0..5).for_each(|_| outlier.review(Moment(0), (Load(own), true), peers.into_iter()));
-            outlier.is_slow()
-        };
-        assert!(is_slow_after(900, [30, 30, 30]));
-        assert!(is_slow_after(5, [400, 30, 30]));
-        assert!(!is_slow_after(5, [400, 400, 30]));
+        let outlier = &mut Outlier::default();
+        assert!(is_slow_after_a_while(outlier, (900, STARVED), &[30, 30, 30].map(busy)));
+        assert!(is_slow_after_a_while(outlier, (5, None), &[400, 30, 30].map(busy)));
+        assert!(!is_slow_after_a_while(outlier, (5, None), &[400, 400, 30].map(busy)));
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub struct Presence {
     pub work: Work,
     /// How well its machine keeps up with that work.
     pub load: Load,
+    /// How many thousandths of a core it has been using.
+    pub millicores: u16,
     /// Whether it is too overloaded for new players.
     pub refuses_logins: bool,
     /// The regions that it serves as their primary or standby, and has mirrored in full.
