@@ -199,3 +199,22 @@ fn losing_count_of_a_groups_handoffs_is_caught() {
 fn forgetting_whose_children_a_viewer_holds_is_caught() {
     check_caught_from(FIRST_SEED_WITH_GROUPS, Bug::ForgetHeldParents, &[Promise::Stream]);
 }
+
+/// A resting or idle server was taken for a fast one, or a late one took its clients to be far away.
+#[test]
+fn every_seed_with_overload_that_was_fixed_passes() {
+    [101, 162, 178, 259, 281, 322, 483].into_par_iter().for_each(|seed| {
+        let verdict = Scenario::with_overload(seed).run();
+        assert!(verdict.is_clean(), "{seed} --overload: {verdict}");
+    });
+}
+
+/// In the deepest squeezes near objects still pause for too long, which this doesn't judge.
+#[test]
+fn the_first_seeds_with_overload_recover() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let verdict = Scenario::with_overload(seed).run();
+        let long_pause = verdict.report.as_ref().and_then(|report| report.overload.complaint());
+        assert_eq!(verdict.failures(), long_pause.as_deref().as_slice(), "{seed} --overload");
+    });
+}
