@@ -82,3 +82,4 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | Two servers with different maps each left a region to the other, and a viewer had no view for 180 ms. | simulator, calm seed 113301514 | If nobody offers the region, the session follows the last view's advice |
 | After a teleport, a viewer was sent the last second's events from its new place. | simulator, `leaked` in seed 1000000000184 when there were fewer features | [events.md](events.md#wrong-guesses) |
 | A new subscriber was sent events of an object that wasn't in its set. The mirror had just lost it. | simulator, `stream` in seed 1000000003922 with `--links internet`, one of 2,000 then | The same. `view/tests/view/events.rs` holds both, since those seeds have changed |
+| A new view kept a deleted object up to 200 ms too long. A read by id had found it alive, and counted for more than the mirror's later news. | `view/tests/view/exactness.rs`, once by chance | The newer of the two counts |

@@ -312,9 +312,12 @@ impl Brought {
             gate.awaited.missing.push(self.id);
             return None;
         };
+        // The mirror may have seen it go since.
+        let has_gone =
+            mirrored.is_some_and(|it| it.version > reading.found.version && !gate.sees(it));
         // The mirror may yet be told of a version from before a deletion. Even an object that was
         // found alive may have had one.
-        (!gate.sees(reading.found)).then_some(reading.clock)
+        (has_gone || !gate.sees(reading.found)).then_some(reading.clock)
     }
 }
 

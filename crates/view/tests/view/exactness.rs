@@ -159,6 +159,27 @@ proptest! {
     }
 }
 
+#[test]
+fn a_held_object_that_was_read_alive_leaves_as_soon_as_the_mirror_sees_it_deleted() {
+    let (steps, catch_up) = (|count| Act::Steps { count, awake: !0 }, Act::CatchUp { changes: 9 });
+    let mut cluster = Cluster::new();
+    for act in [
+        Act::Move { id: 2, by: [0; 3] },
+        Act::Move { id: 3, by: [0; 3] },
+        steps(1),
+        Act::Reopen { viewer: 2, on: 1, is_exported: false },
+        Act::Remove { id: 2 },
+        catch_up.clone(),
+        Act::Move { id: 2, by: [0; 3] },
+        steps(40),
+        Act::Remove { id: 2 },
+        catch_up,
+        steps(1),
+    ] {
+        cluster.play(act);
+    }
+}
+
 /// An avatar and object 2 beside it, and a client that holds both.
 fn pair() -> (Stage, Client) {
     let mut stage = Stage::new();
