@@ -35,6 +35,9 @@ pub enum Error {
     /// One listener fell too far behind, and was dropped. The session goes on.
     #[error("the news was not read fast enough; listen again, which starts from the whole set")]
     Lagged,
+    /// The SDK panicked, so the set can no longer be trusted.
+    #[error("the session was ended by a bug in the SDK; please report it, and connect again")]
+    Panicked,
     /// The client itself ended the session.
     #[error("the session was ended by its own client")]
     Stopped,

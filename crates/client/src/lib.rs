@@ -32,5 +32,5 @@ pub use meridian_world::{
     Threshold, Version, ViewSettings, World,
 };
 #[cfg(feature = "tokio")]
-pub use sdk::{Client, Listener, News};
+pub use sdk::{Client, Listener, News, Observer};
 pub use session::Session;

@@ -7,6 +7,7 @@ mod events;
 mod failures;
 mod layers;
 mod objects;
+mod observer;
 #[path = "../../../client/examples/stroll.rs"]
 #[expect(dead_code, reason = "its main is not this one")]
 mod stroll;

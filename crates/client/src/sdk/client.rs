@@ -11,7 +11,7 @@ use meridian_world::{
 use tokio::sync::oneshot;
 
 use super::{
-    Listener,
+    Listener, Observer,
     driver::{self, Shared, State, Waiting},
 };
 use crate::{Config, Error, Scan};
@@ -30,10 +30,22 @@ pub struct Client {
 impl Client {
     /// Connects, and returns once a server has welcomed the client. It must run inside tokio.
     pub async fn connect(config: Config) -> Result<Self, Error> {
+        Self::start(config, None).await
+    }
+
+    /// The same, with an observer that is told everything from the first attempt to connect.
+    pub async fn connect_observed(
+        config: Config,
+        observer: impl Observer + 'static,
+    ) -> Result<Self, Error> {
+        Self::start(config, Some(Box::new(observer))).await
+    }
+
+    async fn start(config: Config, observer: Option<Box<dyn Observer>>) -> Result<Self, Error> {
         let (welcome, welcomed) = oneshot::channel();
         let avatar = config.avatar.map(|(avatar, _)| avatar);
-        let client = Self { shared: Arc::new(Shared::new(config, welcome)), avatar };
-        tokio::spawn(driver::run(Arc::clone(&client.shared)));
+        let client = Self { shared: Arc::new(Shared::new(config, observer, welcome)), avatar };
+        client.shared.spawn(driver::run(Arc::clone(&client.shared)));
         client.shared.answer(welcomed).await?;
         Ok(client)
     }

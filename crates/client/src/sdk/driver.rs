@@ -1,10 +1,12 @@
 //! The task that does what the session asks, and wakes those who wait for it.
 
 use std::{
+    panic::AssertUnwindSafe,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use meridian_world::{HashMap, Moment, Object, Refusal, Version};
 use tokio::{
     sync::{Notify, mpsc, oneshot},
@@ -13,7 +15,7 @@ use tokio::{
 };
 use tokio_tungstenite::Connector;
 
-use super::{News, moves::Moves, news::Audience, socket};
+use super::{News, Observer, moves::Moves, news::Audience, socket};
 use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
 
 /// What the client, the driver and the sockets' tasks have in common.
@@ -40,11 +42,15 @@ pub(super) struct State {
 pub(super) type Waiting<T> = HashMap<u64, oneshot::Sender<Result<T, Refusal>>>;
 
 impl Shared {
-    pub fn new(config: Config, welcome: oneshot::Sender<Result<(), Refusal>>) -> Self {
+    pub fn new(
+        config: Config,
+        observer: Option<Box<dyn Observer>>,
+        welcome: oneshot::Sender<Result<(), Refusal>>,
+    ) -> Self {
         let trusted_pem = config.trusted_pem.clone();
         let state = State {
             session: Session::new(config, rand::random(), Moment(0)),
-            audience: Audience::default(),
+            audience: Audience::new(observer),
             writes: Waiting::default(),
             moves: Moves::default(),
             reads: Waiting::default(),
@@ -64,7 +70,21 @@ impl Shared {
         Moment(0) + self.epoch.elapsed()
     }
 
-    /// Only an application's own reader of the set can panic under the lock, and it alters nothing.
+    /// Runs one of the client's tasks. If it panics the session ends, since the set may hold half
+    /// a frame. Tokio would only drop the task, and the session would carry on elsewhere.
+    pub fn spawn(
+        self: &Arc<Self>,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> JoinHandle<()> {
+        let shared = Arc::clone(self);
+        tokio::spawn(async move {
+            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+                shared.act(|state| state.session.finish(Error::Panicked));
+            }
+        })
+    }
+
+    /// A task that panics ends the session, and an application's reader of the set alters nothing.
     pub fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -93,7 +113,9 @@ impl Shared {
 impl State {
     pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
         self.session.handle_message(now, id, message, |set, frame| {
-            set.apply(frame, |event| self.audience.tell(|| event.into())).map(drop)
+            let version = set.apply(frame, |event| self.audience.tell(|| event.into()))?;
+            self.audience.observe(|observer| observer.on_frame(version));
+            Ok(())
         });
     }
 
@@ -115,6 +137,9 @@ impl State {
                     let is_welcome = matches!(status, Status::Connected { .. });
                     if let Some(caller) = self.welcome.take_if(|_| is_welcome) {
                         _ = caller.send(Ok(()));
+                    }
+                    if let Some(world) = self.session.world().filter(|_| is_welcome) {
+                        self.audience.observe(|it| it.on_welcome(world, self.session.copies()));
                     }
                     self.audience.tell(|| News::Status(status.clone()));
                 }
@@ -147,7 +172,7 @@ fn turn(shared: &Arc<Shared>, sockets: &mut HashMap<ConnectionId, Socket>) -> Op
         match action {
             Action::Open(id, url) => {
                 let (queue, outgoing) = mpsc::unbounded_channel();
-                let task = tokio::spawn(socket::run(Arc::clone(shared), id, url, outgoing));
+                let task = shared.spawn(socket::run(Arc::clone(shared), id, url, outgoing));
                 sockets.insert(id, (task, queue));
             }
             Action::Send(id, message) => {

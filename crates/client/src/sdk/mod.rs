@@ -7,4 +7,4 @@ mod news;
 mod socket;
 
 pub use client::Client;
-pub use news::{Listener, News};
+pub use news::{Listener, News, Observer};

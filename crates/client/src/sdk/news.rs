@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use meridian_protocol::frame;
-use meridian_world::{Blob, Object, ObjectId, ViewSettings};
+use meridian_world::{Blob, Object, ObjectId, Version, ViewSettings, World};
 use tokio::sync::mpsc;
 
 use crate::{Error, Status};
@@ -57,13 +57,39 @@ impl Listener {
     }
 }
 
+/// Is told all news at once, and where each frame ends. It suits a wrapper that has its own queue.
+///
+/// It is called with the client locked, so it must be quick, and must not call the client.
+pub trait Observer: Send {
+    /// A server has welcomed the client. [`Status::Connected`] follows.
+    fn on_welcome(&mut self, world: &World, copies: u32);
+    /// One thing happened.
+    fn on_news(&mut self, news: News);
+    /// The news since the last frame is complete, as seen from this version of the avatar.
+    fn on_frame(&mut self, avatar_version: Version);
+    /// The session is over.
+    fn on_end(&mut self, error: &Error);
+}
+
 /// The sending side of every [`Listener`].
 #[derive(Default)]
 pub(super) struct Audience {
     listeners: Vec<(mpsc::Sender<News>, Arc<OnceLock<Error>>)>,
+    observer: Option<Box<dyn Observer>>,
 }
 
 impl Audience {
+    pub fn new(observer: Option<Box<dyn Observer>>) -> Self {
+        Self { listeners: Vec::new(), observer }
+    }
+
+    /// Calls the observer, if there is one.
+    pub fn observe(&mut self, call: impl FnOnce(&mut dyn Observer)) {
+        if let Some(observer) = &mut self.observer {
+            call(observer.as_mut());
+        }
+    }
+
     /// Adds a listener, who first hears an enter for each object that is already in the set.
     pub fn join(&mut self, set: &frame::Set) -> Listener {
         let (sender, news) = mpsc::channel(set.len() + MAX_UNREAD);
@@ -78,9 +104,13 @@ impl Audience {
     /// A listener with no room is dropped, so that it learns of the gap and holds nobody up.
     pub fn tell(&mut self, news: impl Fn() -> News) {
         self.listeners.retain(|(sender, _)| sender.try_send(news()).is_ok());
+        self.observe(|observer| observer.on_news(news()));
     }
 
     pub fn end(&mut self, error: &Error) {
+        if let Some(mut observer) = self.observer.take() {
+            observer.on_end(error);
+        }
         for (_sender, end) in self.listeners.drain(..) {
             end.get_or_init(|| error.clone());
         }

@@ -242,7 +242,7 @@ impl<S: Holder> Session<S> {
         }
     }
 
-    fn finish(&mut self, error: Error) {
+    pub(crate) fn finish(&mut self, error: Error) {
         if self.end.is_none() {
             self.abandon_transfer();
             self.dialer.stop();

@@ -3,17 +3,21 @@
 //! All the servers take turns on one thread, in virtual time. One viewer in a hundred is decoded
 //! and held to brute force.
 
+mod replay;
 mod server;
 mod witness;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use meridian_view::Config;
 use meridian_workloads::{Kind, Recipe, Schedule, Script};
 use meridian_world::{Area, Change, Edit, HashMap, Object, ObjectId, Place, Version};
 
-use self::server::{Server, Tally};
+use self::{
+    replay::Recording,
+    server::{Server, Tally},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +32,10 @@ pub struct Args {
     /// Serve one viewer in so many, as each member of a crowd's team does.
     #[arg(long, value_name = "N", default_value_t = 1)]
     one_in: usize,
+    /// Then play the busiest viewer's frames to this shell command, which is given a URL, and
+    /// measure its CPU time. It may be repeated. `scripts/decode` does so for each SDK.
+    #[arg(long, value_name = "COMMAND")]
+    replay_to: Vec<String>,
 }
 
 /// Shorter than a script's own warm-up, since there is nothing to wait for but the logins.
@@ -37,6 +45,7 @@ const WARMUP_MS: u32 = 4_000;
 type Truth = HashMap<ObjectId, Object>;
 
 pub fn run(args: &Args) -> Result<()> {
+    ensure!(args.replay_to.is_empty() || args.servers == 1, "--replay-to needs --servers 1");
     let script = args.recipe.generate()?;
     let config = Config::default();
     let mut areas = divide(script.world.land.area(), &mut avatar_places(&script), args.servers);
@@ -48,6 +57,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut schedule = Schedule::new(&script, |_| true);
     let (mut truth, mut versions) = (Truth::default(), HashMap::default());
     let (mut tally, mut homeless) = (Tally::default(), Vec::new());
+    let mut recordings = HashMap::<ObjectId, Recording>::default();
     let timed_ms = script.duration_ms - script.warmup_ms;
     for t_ms in (0..WARMUP_MS + timed_ms).step_by(config.step_ms as usize) {
         if t_ms == WARMUP_MS {
@@ -71,11 +81,16 @@ pub fn run(args: &Args) -> Result<()> {
             }
         }
         for server in &mut servers {
-            server.step(&truth, &mut homeless, &mut tally)?;
+            server.step(&truth, &mut homeless, &mut tally, |avatar, frame| {
+                if !args.replay_to.is_empty() {
+                    recordings.entry(avatar).or_default().push(t_ms, frame);
+                }
+            })?;
         }
     }
     report(&tally, &servers, f64::from(timed_ms) / 1000.0);
-    Ok(())
+    let busiest = recordings.into_iter().max_by_key(|(_, recording)| recording.timed_bytes());
+    busiest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))
 }
 
 fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<&'a Object> {

@@ -107,6 +107,7 @@ impl Server {
         truth: &Truth,
         homeless: &mut Vec<ObjectId>,
         tally: &mut Tally,
+        mut on_frame: impl FnMut(ObjectId, &[u8]),
     ) -> Result<()> {
         let start = ThreadTime::now();
         for (key, object, has_data) in &self.news {
@@ -134,6 +135,7 @@ impl Server {
             tally.enters += written.enters;
             tally.updates += written.updates;
             tally.leaves += written.leaves;
+            self.scratch.frames().for_each(|(range, _)| on_frame(viewer.avatar(), &frame[range]));
             if self.witnesses.contains_key(&viewer.avatar()) {
                 let frames = self.scratch.frames().map(|(range, _)| frame[range].to_vec());
                 witnessed.push((viewer.avatar(), viewer.is_throttled(), Vec::from_iter(frames)));

@@ -1,0 +1,142 @@
+//! Plays one viewer's frames to an SDK, in real time and over a socket, and measures its CPU time.
+//!
+//! The program logs in, and once its session has ended prints how many enters, updates and leaves
+//! it was told of, and the sum of their numbers. Those must be right.
+
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    process::{Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use meridian_protocol::{
+    frame::{Event, Set},
+    join_notice,
+    wire::{self, Notice, close::Reason, request::Kind},
+};
+use meridian_world::{ObjectId, Version, World};
+use prost::Message;
+use tungstenite::WebSocket;
+
+use super::WARMUP_MS;
+
+/// One viewer's frames, and when each was written.
+#[derive(Default)]
+pub struct Recording(Vec<(u32, Vec<u8>)>);
+
+impl Recording {
+    pub fn push(&mut self, t_ms: u32, frame: &[u8]) {
+        self.0.push((t_ms, frame.to_vec()));
+    }
+
+    pub fn timed_bytes(&self) -> usize {
+        self.0.iter().filter(|(t_ms, _)| *t_ms >= WARMUP_MS).map(|(_, frame)| frame.len()).sum()
+    }
+
+    pub fn replay(&self, avatar: ObjectId, world: &World, commands: &[String]) -> Result<()> {
+        let (mut set, mut counts, mut sum) = (Set::default(), [0_u32; 2], 0_u32);
+        for (t_ms, frame) in &self.0 {
+            set.apply(frame, |event| {
+                let numbers = match event {
+                    Event::Enter(it) | Event::Update(it) => {
+                        it.id.0
+                            + it.version.0
+                            + u64::from(it.pose.place.x)
+                            + u64::from(it.pose.rotation.yaw)
+                    }
+                    Event::Leave(id) => id.0,
+                    _ => return,
+                };
+                counts[usize::from(*t_ms >= WARMUP_MS)] += 1;
+                sum = sum.wrapping_add(numbers as u32);
+            })?;
+        }
+        let seconds = f64::from(self.0.last().map_or(0, |it| it.0).saturating_sub(WARMUP_MS)) / 1e3;
+        let (kb, events) =
+            (self.timed_bytes() as f64 / 1e3 / seconds, f64::from(counts[1]) / seconds);
+        println!(
+            "viewer {avatar} sees {} objects, and is sent {kb:.0} kB and {events:.0} events a second",
+            set.len()
+        );
+
+        for command in commands {
+            let (cpu, printed) = self.play(world, command)?;
+            let expected = format!("{} {sum}", counts[0] + counts[1]);
+            ensure!(
+                printed.trim() == expected,
+                "`{command}` printed {printed:?}, and not {expected}"
+            );
+            println!("{:5.1} ms of CPU a second: {command}", cpu.as_secs_f64() * 1e3 / seconds);
+        }
+        Ok(())
+    }
+
+    /// The CPU time that the command took after the warm-up, and what it printed.
+    fn play(&self, world: &World, command: &str) -> Result<(Duration, String)> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let line = format!("{command} ws://{}", listener.local_addr()?);
+        let child = Command::new("sh").args(["-c", &line]).stdout(Stdio::piped()).spawn()?;
+        let mut socket = welcome(listener.accept()?.0, world)?;
+
+        let (start, mut cpu_before) = (Instant::now(), None);
+        for (index, (t_ms, frame)) in self.0.iter().enumerate() {
+            let due = Duration::from_millis((t_ms - self.0[0].0).into());
+            thread::sleep(due.saturating_sub(start.elapsed()));
+            if *t_ms >= WARMUP_MS && cpu_before.is_none() {
+                cpu_before = Some(cpu_of_family(child.id()));
+            }
+            send(
+                &mut socket,
+                &Notice { floor: vec![1; 32], renumber: index == 0, ..Notice::default() },
+                frame,
+            )?;
+        }
+        // The last frame is counted too.
+        thread::sleep(Duration::from_millis(50));
+        let cpu = cpu_of_family(child.id()).saturating_sub(cpu_before.unwrap_or_default());
+        let close = Some(wire::Close { reason: Reason::AvatarGone.into(), ..Default::default() });
+        send(&mut socket, &Notice { close, ..Notice::default() }, &[])?;
+        Ok((cpu, String::from_utf8(child.wait_with_output()?.stdout)?))
+    }
+}
+
+fn welcome(stream: TcpStream, world: &World) -> Result<WebSocket<TcpStream>> {
+    stream.set_nodelay(true)?;
+    let mut socket = tungstenite::accept(stream)?;
+    let greeting = Some(wire::Greeting::default());
+    send(&mut socket, &Notice { greeting, timestamp: vec![0; 18], ..Notice::default() }, &[])?;
+    let welcome =
+        Some(wire::Welcome { world: Some(world.into()), window: 1024, ..Default::default() });
+    send(&mut socket, &Notice { welcome, ..Notice::default() }, &[])?;
+    while !matches!(wire::Request::decode(socket.read()?.into_data())?.kind, Some(Kind::Submit(_)))
+    {
+    }
+    let mut logged_in = Notice::default();
+    logged_in.push_answer(1, Ok(Version(1)));
+    send(&mut socket, &logged_in, &[])?;
+    Ok(socket)
+}
+
+fn send(socket: &mut WebSocket<TcpStream>, notice: &Notice, frame: &[u8]) -> Result<()> {
+    let mut message = Vec::new();
+    join_notice(notice, &mut message);
+    message.extend(frame);
+    Ok(socket.send(message.into())?)
+}
+
+/// That of every thread of a process and of its descendants, as a browser has many of both.
+fn cpu_of_family(pid: u32) -> Duration {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let of_thread = |thread: fs::DirEntry| {
+        let numbers = |file| {
+            let text = fs::read_to_string(thread.path().join(file)).unwrap_or_default();
+            Vec::from_iter(text.split_whitespace().filter_map(|word| word.parse::<u64>().ok()))
+        };
+        let own = Duration::from_nanos(numbers("schedstat").first().copied().unwrap_or(0));
+        own + numbers("children").into_iter().map(|child| cpu_of_family(child as u32)).sum()
+    };
+    threads.map(of_thread).sum()
+}

@@ -1,0 +1,307 @@
+//! The functions that C calls. Each runs inside [`guard`], so that no panic reaches its caller.
+//!
+//! All have one contract, which the header states: a pointer is null or valid, and a client is used
+//! by one thread at a time. Every `unsafe` block here rests on that alone.
+
+#![expect(clippy::undocumented_unsafe_blocks, reason = "see above")]
+
+use std::{
+    cell::Cell,
+    ffi::{CStr, c_char},
+    panic::{self, AssertUnwindSafe},
+    ptr,
+};
+
+use meridian_world::{Extras, ObjectId, RegionId};
+
+use crate::{
+    change::Change,
+    client::Client,
+    events::Event,
+    glide::DrawPose,
+    network::{Command, Network, Request},
+    options::Options,
+    pointers::{one, put, text},
+    status::{Problem, Status},
+    values::{Area, Bytes, Object, Place, Pose, Rotation, World},
+};
+
+const NOT_IN_SET: Problem = Problem(Status::NotFound, c"no object in the set has this id");
+
+thread_local! {
+    static LAST_PROBLEM: Cell<&'static CStr> = const { Cell::new(c"") };
+}
+
+/// Starts to connect, and gives you a client, which you own until `meridian_close`. Requests may
+/// be made at once.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_open(
+    options: *const Options,
+    client: *mut *mut Client,
+) -> Status {
+    guard(|| unsafe {
+        put(client, ptr::null_mut())?;
+        if cfg!(panic = "abort") {
+            let why = c"a bug in this build would abort the game; build it with --profile engine";
+            return Err(Problem(Status::CannotStart, why));
+        }
+        put(client, Box::into_raw(Box::new(Client::open(one(options)?.copy()?)?)))
+    })
+}
+
+/// Disconnects, and frees the client and all that it has lent you. Null is ignored. The avatar
+/// stays for the world's grace period: to log out, first delete it and poll until the end.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_close(client: *mut Client) {
+    guard(|| {
+        drop((!client.is_null()).then(|| unsafe { Box::from_raw(client) }));
+        Ok(())
+    });
+}
+
+/// Waits for the threads of closed clients to end. This is the only function that waits. Call it
+/// before you unload the library, and not otherwise.
+#[unsafe(no_mangle)]
+pub extern "C" fn meridian_prepare_to_unload() {
+    guard(|| {
+        Network::join_ended();
+        Ok(())
+    });
+}
+
+/// Why this thread's last call that failed did so. The string is valid for ever.
+#[unsafe(no_mangle)]
+pub extern "C" fn meridian_last_problem() -> *const c_char {
+    LAST_PROBLEM.get().as_ptr()
+}
+
+/// Brings the set up to date, and lends you the events since the last poll, in order. It ends the
+/// loan of all that this client gave you before.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_poll(
+    client: *mut Client,
+    events: *mut *const Event,
+    count: *mut usize,
+) -> Status {
+    let emptied = guard(|| unsafe { put(count, 0).and(put(events, ptr::null())) });
+    if emptied != Status::Ok {
+        return emptied;
+    }
+    unsafe {
+        with(client, |client| {
+            let polled = client.poll();
+            put(events, polled.as_ptr()).and(put(count, polled.len()))
+        })
+    }
+}
+
+/// Queues a change, which takes effect at most once. Changes to one object are made in the order
+/// of the calls. If `request` is not null, it gets the number that the answer will have.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_submit(
+    client: *mut Client,
+    change: *const Change,
+    request: *mut u64,
+) -> Status {
+    unsafe {
+        ask(client, request, |client| {
+            let change = one(change)?;
+            Ok(Request::Write(change.copy(change.verb()?, client.avatar())?))
+        })
+    }
+}
+
+/// Moves something that moves all the time, such as an avatar, and turns it unless `rotation` is
+/// null. While 16 of its moves await answers, each further one replaces the last.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_move_latest(
+    client: *mut Client,
+    id: u64,
+    place: *const Place,
+    rotation: *const Rotation,
+    request: *mut u64,
+) -> Status {
+    unsafe {
+        ask(client, request, |_| {
+            let rotation = rotation.as_ref().map(|&it| it.into());
+            Ok(Request::MoveLatest(ObjectId(id), (*one(place)?).into(), rotation))
+        })
+    }
+}
+
+/// Asks for one object, no older than any change that was acknowledged before this call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_read(client: *mut Client, id: u64, request: *mut u64) -> Status {
+    unsafe { ask(client, request, |_| Ok(Request::Read(ObjectId(id)))) }
+}
+
+/// Asks for all that one region stores. Regions are counted row by row from 0.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_scan(
+    client: *mut Client,
+    region: u32,
+    request: *mut u64,
+) -> Status {
+    unsafe { ask(client, request, |_| Ok(Request::Scan(RegionId(region)))) }
+}
+
+/// Changes the most that this viewer wants to be sent. 0 means the server's default.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_set_budget(client: *mut Client, bytes_per_s: u32) -> Status {
+    unsafe { with(client, |client| client.command(Command::SetBudget(bytes_per_s))) }
+}
+
+/// Replaces the token with a newer one that has the same claims. Call it before the old one expires.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_set_token(client: *mut Client, token: *const c_char) -> Status {
+    unsafe { with(client, |client| client.command(Command::SetToken(text(token)?.to_owned()))) }
+}
+
+/// Describes the world, once a poll has returned the first `CONNECTED`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_world(client: *mut Client, world: *mut World) -> Status {
+    let not_yet = Problem(Status::NotFound, c"no server has described the world yet");
+    unsafe { with(client, |client| put(world, client.world().ok_or(not_yet)?)) }
+}
+
+/// Finds an object in the set, as of the last poll.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_object(
+    client: *mut Client,
+    id: u64,
+    object: *mut Object,
+) -> Status {
+    unsafe {
+        with(client, |it| put(object, it.scene().get(ObjectId(id)).ok_or(NOT_IN_SET)?.into()))
+    }
+}
+
+/// Writes as many of the set's objects as fit into your array, and says how many the set has.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_objects(
+    client: *mut Client,
+    objects: *mut Object,
+    capacity: usize,
+    count: *mut usize,
+) -> Status {
+    unsafe {
+        with(client, |it| fill(it.scene().objects().map(Into::into), objects, capacity, count))
+    }
+}
+
+/// Where an object of the set is in the world, whatever it hangs from, exactly as the servers have it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_world_pose(
+    client: *mut Client,
+    id: u64,
+    pose: *mut Pose,
+) -> Status {
+    unsafe { with(client, |it| put(pose, it.world_pose(ObjectId(id)).ok_or(NOT_IN_SET)?.into())) }
+}
+
+/// Where to draw an object of the set, at the time of the last poll. It glides to its newest pose,
+/// about one update behind. A child is drawn on its parent, wherever that is being drawn.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_draw_pose(
+    client: *mut Client,
+    id: u64,
+    pose: *mut DrawPose,
+) -> Status {
+    unsafe { with(client, |it| put(pose, it.draw_pose(ObjectId(id)).ok_or(NOT_IN_SET)?)) }
+}
+
+/// The same for as many of the set's objects as fit into your array. It says how many the set has.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_draw_poses(
+    client: *mut Client,
+    poses: *mut DrawPose,
+    capacity: usize,
+    count: *mut usize,
+) -> Status {
+    unsafe { with(client, |client| fill(client.draw_poses(), poses, capacity, count)) }
+}
+
+/// Lends you a property's value, which is empty if the object has none with this number.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_property(
+    object: *const Object,
+    number: u8,
+    value: *mut Bytes,
+) -> Status {
+    guard(|| unsafe { put(value, extras(object)?.properties.get(number).into()) })
+}
+
+/// The area of a subscription's camera, from a read or a scan.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_object_area(object: *const Object, area: *mut Area) -> Status {
+    let none = Problem(Status::NotFound, c"the object has no area");
+    guard(|| unsafe { put(area, extras(object)?.area.ok_or(none)?.into()) })
+}
+
+/// Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_test_panic(client: *mut Client, on_its_thread: bool) -> Status {
+    unsafe {
+        with(client, |client| {
+            assert!(on_its_thread, "meridian_test_panic was called");
+            client.command(Command::Panic)
+        })
+    }
+}
+
+fn guard(call: impl FnOnce() -> Result<(), Problem>) -> Status {
+    let panicked = Problem(Status::Panicked, c"the library hit a bug; close this client");
+    let Err(Problem(status, why)) =
+        panic::catch_unwind(AssertUnwindSafe(call)).unwrap_or(Err(panicked))
+    else {
+        return Status::Ok;
+    };
+    LAST_PROBLEM.set(why);
+    status
+}
+
+/// A panic may leave the client half changed, so it ends the session.
+unsafe fn with(
+    client: *mut Client,
+    call: impl FnOnce(&mut Client) -> Result<(), Problem>,
+) -> Status {
+    let Some(client) = (unsafe { client.as_mut() }) else {
+        return guard(|| Err(Problem::invalid(c"the client is null")));
+    };
+    let status = guard(|| call(client));
+    if status == Status::Panicked {
+        _ = panic::catch_unwind(AssertUnwindSafe(|| client.give_up()));
+    }
+    status
+}
+
+unsafe fn ask(
+    client: *mut Client,
+    number: *mut u64,
+    request: impl FnOnce(&Client) -> Result<Request, Problem>,
+) -> Status {
+    unsafe {
+        with(client, |client| {
+            // The caller need not want the number.
+            _ = put(number, client.ask(request(client)?)?);
+            Ok(())
+        })
+    }
+}
+
+unsafe fn fill<T>(
+    items: impl ExactSizeIterator<Item = T>,
+    array: *mut T,
+    capacity: usize,
+    count: *mut usize,
+) -> Result<(), Problem> {
+    unsafe { put(count, items.len()) }?;
+    items
+        .take(capacity)
+        .enumerate()
+        .try_for_each(|(index, item)| unsafe { put(array.wrapping_add(index), item) })
+}
+
+unsafe fn extras<'a>(object: *const Object) -> Result<&'a Extras, Problem> {
+    unsafe { one(one(object)?.internal.cast()) }
+}

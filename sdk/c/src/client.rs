@@ -1,0 +1,217 @@
+//! What the game's thread holds.
+
+use std::{ffi::CString, time::Instant};
+
+use meridian_client::{Error, News, Object, ObjectId, Pose, ViewSettings};
+use meridian_world::{self as world, HashSet};
+
+use crate::{
+    events::{Event, EventKind, Events, c_string},
+    glide::DrawPose,
+    inbox::{Inbox, Message, inbox},
+    network::{Command, MAX_UNANSWERED, Network, Request},
+    options::{LOGIN_REQUEST, Plan},
+    scene::Scene,
+    status::{Problem, Status},
+    values::World,
+};
+
+const FULL: Problem = Problem(Status::Full, c"too many requests await their answers; poll first");
+
+/// One session with a cluster, which outlives any one server.
+pub struct Client {
+    state: State,
+    inbox: Inbox,
+    avatar: Option<ObjectId>,
+    last_request: u64,
+    unanswered: usize,
+    /// Whether frames are being skipped, and the whole set has yet to be asked for.
+    must_catch_up: bool,
+    world: Option<Described>,
+    scene: Scene,
+    events: Events,
+    epoch: Instant,
+    /// When the last poll was. All poses are drawn as of then, so that they fit each other.
+    now_s: f64,
+}
+
+enum State {
+    Running(Network),
+    /// A call panicked, and the next poll has yet to say so.
+    Panicked,
+    Ended,
+}
+
+struct Described {
+    world: world::World,
+    copies: u32,
+    name: CString,
+    threshold: CString,
+}
+
+impl Client {
+    pub fn open(plan: Plan) -> Result<Self, Problem> {
+        let (outlet, inbox) = inbox(plan.max_waiting_events);
+        let network = Network::start(plan.config, outlet)
+            .map_err(|_| Problem(Status::CannotStart, c"the system refused a thread or a file"))?;
+        let mut client = Self {
+            state: State::Running(network),
+            inbox,
+            avatar: plan.login.as_ref().map(|login| login.id),
+            last_request: 0,
+            unanswered: 0,
+            must_catch_up: false,
+            world: None,
+            scene: Scene::new(plan.limits),
+            events: Events::default(),
+            epoch: Instant::now(),
+            now_s: 0.0,
+        };
+        plan.login.map(|login| client.ask(Request::Write(login))).transpose()?;
+        Ok(client)
+    }
+
+    pub fn avatar(&self) -> ObjectId {
+        self.avatar.unwrap_or_default()
+    }
+
+    /// Queues a request, and returns its number.
+    pub fn ask(&mut self, request: Request) -> Result<u64, Problem> {
+        if self.unanswered >= MAX_UNANSWERED && matches!(self.state, State::Running(_)) {
+            return Err(FULL);
+        }
+        self.command(Command::Ask(self.last_request + 1, request))?;
+        self.unanswered += 1;
+        self.last_request += 1;
+        Ok(self.last_request)
+    }
+
+    pub fn command(&self, command: Command) -> Result<(), Problem> {
+        match &self.state {
+            State::Running(network) => network.send(command).then_some(()).ok_or(FULL),
+            _ => Err(Problem(Status::Ended, c"the session is over; close this client")),
+        }
+    }
+
+    /// Ends the session after a panic. The scene stays, since the game may hold pointers into it.
+    pub fn give_up(&mut self) {
+        if let State::Running(_) = self.state {
+            self.state = State::Panicked;
+        }
+    }
+
+    pub fn poll(&mut self) -> &[Event] {
+        self.events.clear();
+        if let State::Panicked = self.state {
+            self.end(&Error::Panicked);
+        }
+        let mut left = self.inbox.waiting().max(1);
+        while left > 0
+            && let State::Running(_) = self.state
+            && let Some((message, weight)) = self.inbox.take()
+        {
+            left = left.saturating_sub(weight);
+            self.take(message);
+        }
+        if self.must_catch_up {
+            self.must_catch_up = self.command(Command::CatchUp).is_err();
+        }
+        self.now_s = self.epoch.elapsed().as_secs_f64();
+        self.events.as_slice()
+    }
+
+    pub fn scene(&self) -> &Scene {
+        &self.scene
+    }
+
+    pub fn world(&self) -> Option<World> {
+        let Described { world, copies, name, threshold } = self.world.as_ref()?;
+        Some(World {
+            name: name.as_ptr(),
+            threshold: threshold.as_ptr(),
+            columns: world.land.columns,
+            rows: world.land.rows,
+            region_side_mm: world.land.region_side_mm,
+            avatar_grace_ms: world.avatar_grace_ms,
+            copies: *copies,
+        })
+    }
+
+    pub fn world_pose(&self, id: ObjectId) -> Option<Pose> {
+        self.scene.world_pose(id, &self.world.as_ref()?.world.land)
+    }
+
+    pub fn draw_pose(&self, id: ObjectId) -> Option<DrawPose> {
+        self.scene.draw_pose(id, self.now_s)
+    }
+
+    pub fn draw_poses(&self) -> impl ExactSizeIterator<Item = DrawPose> {
+        self.scene.draw_poses(self.now_s)
+    }
+
+    fn take(&mut self, message: Message) {
+        match message {
+            Message::Welcome(world, copies) => {
+                let [name, threshold] =
+                    [&world.name, &world.threshold.to_string()].map(|it| c_string(it));
+                self.world.get_or_insert(Described { world, copies, name, threshold }).copies =
+                    copies;
+            }
+            Message::Status(status) => self.events.add_status(status),
+            Message::Frame { news, avatar_version, at } => {
+                let at_s = at.duration_since(self.epoch).as_secs_f64();
+                news.into_iter().for_each(|news| self.apply(news, at_s));
+                self.events.add(EventKind::Frame).value = avatar_version.0;
+            }
+            Message::Skipping => self.must_catch_up = true,
+            Message::WholeSet(objects, settings) => self.catch_up(objects, &settings),
+            Message::Answer(request, answer) => {
+                self.unanswered -= 1;
+                let is_login = self.avatar.is_some() && request == LOGIN_REQUEST;
+                let refused_login = answer.as_ref().err().filter(|_| is_login).cloned();
+                self.events.add_answer(request, answer);
+                refused_login.iter().for_each(|error| self.end(error));
+            }
+            Message::Ended(error) => self.end(&error),
+        }
+    }
+
+    fn apply(&mut self, news: News, at_s: f64) {
+        match news {
+            News::Enter(object) | News::Update(object) => {
+                let (new, old) = self.scene.put(object, at_s);
+                self.events.add_state(new, old);
+            }
+            News::Leave(id) => {
+                self.scene.remove(id).into_iter().for_each(|it| self.events.add_leave(it))
+            }
+            News::Settings(settings) => self.events.add_settings(&settings),
+            News::Emitted(id, payload) => self.events.add_emitted(id, payload),
+            News::Dropped(count) => self.events.add(EventKind::Dropped).value = count.into(),
+            News::Status(status) => self.events.add_status(status),
+        }
+    }
+
+    /// Tells the game how the set differs from what it last heard, as one frame.
+    fn catch_up(&mut self, objects: Vec<Object>, settings: &ViewSettings) {
+        let now_s = self.epoch.elapsed().as_secs_f64();
+        self.events.add(EventKind::Skipped);
+        let ids: HashSet<_> = objects.iter().map(|object| object.id).collect();
+        let held = self.scene.objects().map(|object| object.id);
+        for id in Vec::from_iter(held.filter(|id| !ids.contains(id))) {
+            self.apply(News::Leave(id), now_s);
+        }
+        for object in objects {
+            if self.scene.get(object.id) != Some(&object) {
+                self.apply(News::Update(object), now_s);
+            }
+        }
+        self.events.add_settings(settings);
+        self.events.add(EventKind::Frame);
+    }
+
+    fn end(&mut self, error: &Error) {
+        self.state = State::Ended;
+        self.events.add_error(EventKind::Ended, error);
+    }
+}

@@ -1,0 +1,165 @@
+//! The queue from the network's thread to the game's.
+
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        mpsc::{self, Receiver, Sender, TryRecvError},
+    },
+    time::Instant,
+};
+
+use meridian_client::{
+    Error, News, Object, Observer, Scan, Set, Status, Version, ViewSettings, World,
+};
+use tokio::sync::oneshot;
+
+/// Changes of status are queued even while frames are skipped, until the queue is this far over
+/// its bound. That leaves room for the largest frame, and for all answers.
+const MAX_EXTRA: usize = 1 << 20;
+
+/// What the game is told.
+pub enum Message {
+    Welcome(World, u32),
+    Status(Status),
+    Frame {
+        news: Vec<News>,
+        avatar_version: Version,
+        at: Instant,
+    },
+    /// Frames are being skipped, until the game asks for the whole set.
+    Skipping,
+    WholeSet(Vec<Object>, ViewSettings),
+    Answer(u64, Result<Answer, Error>),
+    Ended(Error),
+}
+
+pub enum Answer {
+    /// `None` for a move that was replaced.
+    Written(Option<Version>),
+    Read(Object),
+    Scanned(Box<Scan>),
+}
+
+impl Message {
+    /// What it counts against the queue's bound. The client bounds the answers that it awaits.
+    fn weight(&self) -> usize {
+        if let Self::Frame { news, .. } = self { news.len() + 1 } else { 1 }
+    }
+}
+
+#[derive(Default)]
+struct Gauge {
+    waiting: AtomicUsize,
+    /// Only the network's thread uses it.
+    is_skipping: AtomicBool,
+}
+
+/// The game's end.
+pub struct Inbox {
+    messages: Receiver<Message>,
+    gauge: Arc<Gauge>,
+}
+
+/// The network's end.
+#[derive(Clone)]
+pub struct Outlet {
+    messages: Sender<Message>,
+    gauge: Arc<Gauge>,
+    max_waiting: usize,
+}
+
+pub fn inbox(max_waiting: usize) -> (Outlet, Inbox) {
+    let ((sender, messages), gauge) = (mpsc::channel(), Arc::<Gauge>::default());
+    (Outlet { messages: sender, gauge: Arc::clone(&gauge), max_waiting }, Inbox { messages, gauge })
+}
+
+impl Inbox {
+    /// How much is waiting. A poll takes no more, so that it ends however fast frames come.
+    pub fn waiting(&self) -> usize {
+        self.gauge.waiting.load(Relaxed)
+    }
+
+    /// The next message and its weight. A thread that ended without saying why has panicked.
+    pub fn take(&self) -> Option<(Message, usize)> {
+        match self.messages.try_recv() {
+            Ok(message) => {
+                let weight = message.weight();
+                self.gauge.waiting.fetch_sub(weight, Relaxed);
+                Some((message, weight))
+            }
+            Err(TryRecvError::Empty) => None,
+            Err(TryRecvError::Disconnected) => Some((Message::Ended(Error::Panicked), 1)),
+        }
+    }
+}
+
+impl Outlet {
+    pub fn send(&self, message: Message) {
+        self.gauge.waiting.fetch_add(message.weight(), Relaxed);
+        _ = self.messages.send(message);
+    }
+
+    /// Makes up for the frames that were skipped. Those that follow carry on from this set.
+    pub fn catch_up(&self, set: &Set) {
+        self.send(Message::WholeSet(set.iter().cloned().collect(), set.settings().clone()));
+        self.gauge.is_skipping.store(false, Relaxed);
+    }
+
+    fn has_room(&self, extra: usize) -> bool {
+        self.gauge.waiting.load(Relaxed) < self.max_waiting + extra
+    }
+}
+
+/// Gathers the SDK's news into whole frames.
+pub struct Gatherer {
+    outlet: Outlet,
+    frame: Vec<News>,
+    end: Option<oneshot::Sender<Error>>,
+}
+
+impl Gatherer {
+    pub fn new(outlet: Outlet, end: oneshot::Sender<Error>) -> Self {
+        Self { outlet, frame: Vec::new(), end: Some(end) }
+    }
+
+    fn send_status(&self, message: Message) {
+        if self.outlet.has_room(MAX_EXTRA) {
+            self.outlet.send(message);
+        }
+    }
+}
+
+impl Observer for Gatherer {
+    fn on_welcome(&mut self, world: &World, copies: u32) {
+        self.send_status(Message::Welcome(world.clone(), copies));
+    }
+
+    fn on_news(&mut self, news: News) {
+        match news {
+            News::Status(status) => self.send_status(Message::Status(status)),
+            news => self.frame.push(news),
+        }
+    }
+
+    fn on_frame(&mut self, avatar_version: Version) {
+        if self.outlet.gauge.is_skipping.load(Relaxed) {
+            self.frame.clear();
+        } else if self.outlet.has_room(0) {
+            let next = Vec::with_capacity(self.frame.len().next_power_of_two());
+            let news = mem::replace(&mut self.frame, next);
+            self.outlet.send(Message::Frame { news, avatar_version, at: Instant::now() });
+        } else {
+            self.frame.clear();
+            self.outlet.gauge.is_skipping.store(true, Relaxed);
+            self.outlet.send(Message::Skipping);
+        }
+    }
+
+    fn on_end(&mut self, error: &Error) {
+        if let Some(end) = self.end.take() {
+            _ = end.send(error.clone());
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! The C library for game engines. `docs/c.md` is the guide, and `include/meridian.h` is generated
+//! from this crate, as are the C# package's declarations.
+//!
+//! Each client has a thread that runs the Rust SDK, so a session outlives a loading screen. The
+//! game's thread shares no lock with it: requests go through one queue, and whole frames come back
+//! through another. A poll applies those to the game's own copy of the set, which therefore stands
+//! still between polls.
+
+#![expect(unsafe_code, reason = "C passes pointers")]
+
+mod api;
+mod change;
+mod client;
+mod events;
+mod glide;
+mod inbox;
+mod network;
+mod options;
+mod pointers;
+mod scene;
+mod status;
+mod values;

@@ -1,0 +1,165 @@
+//! The thread that runs the Rust SDK for one client.
+
+use std::{
+    io, mem,
+    panic::{self, AssertUnwindSafe},
+    sync::{Mutex, PoisonError},
+    thread::{self, JoinHandle},
+};
+
+use futures_util::{
+    FutureExt, StreamExt, TryFutureExt, future::LocalBoxFuture, stream::FuturesUnordered,
+};
+use meridian_client::{Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation};
+use tokio::{
+    runtime,
+    sync::{mpsc, oneshot},
+};
+
+use crate::inbox::{Answer, Gatherer, Message, Outlet};
+
+/// The most requests that may await their answers, and so the most commands in the queue.
+pub(crate) const MAX_UNANSWERED: usize = 1 << 16;
+
+/// The threads of clients that have ended, which may still be running the library's code.
+static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
+
+pub enum Command {
+    Ask(u64, Request),
+    SetBudget(u32),
+    SetToken(String),
+    CatchUp,
+    Panic,
+}
+
+pub enum Request {
+    Write(Change),
+    MoveLatest(ObjectId, Place, Option<Rotation>),
+    Read(ObjectId),
+    Scan(RegionId),
+}
+
+/// Dropping it tells the thread to end, and doesn't wait for that.
+pub struct Network {
+    commands: mpsc::Sender<Command>,
+    thread: Option<JoinHandle<()>>,
+    _keep_running: oneshot::Sender<()>,
+}
+
+impl Network {
+    pub fn start(config: Config, outlet: Outlet) -> io::Result<Self> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (commands, queue) = mpsc::channel(MAX_UNANSWERED);
+        let (_keep_running, dropped) = oneshot::channel();
+        let thread = thread::Builder::new().name("meridian".into()).spawn(move || {
+            block_sigpipe();
+            // It outlives a panic, since a second panic while the first unwinds would abort.
+            let mut client = None;
+            let session = async {
+                tokio::select! {
+                    error = serve(config, &mut client, queue, &outlet) => error,
+                    _ = dropped => Error::Stopped,
+                }
+            };
+            let end = panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(session)));
+            outlet.send(Message::Ended(end.unwrap_or(Error::Panicked)));
+        })?;
+        Ok(Self { commands, thread: Some(thread), _keep_running })
+    }
+
+    /// Whether there was room. If the thread has ended, a poll will say why.
+    pub fn send(&self, command: Command) -> bool {
+        !matches!(self.commands.try_send(command), Err(mpsc::error::TrySendError::Full(_)))
+    }
+
+    /// Waits for the threads of all clients that have ended.
+    pub fn join_ended() {
+        let threads = mem::take(&mut *ENDING.lock().unwrap_or_else(PoisonError::into_inner));
+        threads.into_iter().for_each(|thread| _ = thread.join());
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        let mut ending = ENDING.lock().unwrap_or_else(PoisonError::into_inner);
+        ending.retain(|thread| !thread.is_finished());
+        ending.extend(self.thread.take());
+    }
+}
+
+/// Runs until the session ends, and says why it did.
+async fn serve(
+    config: Config,
+    client: &mut Option<Client>,
+    mut commands: mpsc::Receiver<Command>,
+    outlet: &Outlet,
+) -> Error {
+    let (end, mut ended) = oneshot::channel();
+    let client = match Client::connect_observed(config, Gatherer::new(outlet.clone(), end)).await {
+        Ok(connected) => client.insert(connected),
+        Err(error) => return error,
+    };
+    let mut answers = FuturesUnordered::new();
+    let pass_on = |(number, answer): (u64, Result<Answer, Error>)| {
+        // Any other error is the session's, and leaves it open whether the change was made.
+        if matches!(answer, Ok(_) | Err(Error::Refused(_) | Error::Full)) {
+            outlet.send(Message::Answer(number, answer));
+        }
+    };
+    let error = loop {
+        tokio::select! {
+            error = &mut ended => break error.unwrap_or(Error::Panicked),
+            Some(answer) = answers.next() => pass_on(answer),
+            Some(command) = commands.recv() => match command {
+                Command::Ask(number, request) => {
+                    answers.push(ask(client, request).map(move |answer| (number, answer)));
+                }
+                Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
+                Command::SetToken(token) => client.set_token(token),
+                Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
+                Command::Panic => panic!("meridian_test_panic was called"),
+            },
+        }
+    };
+    // A logout's answer comes together with the end, and must not be lost behind it.
+    answers.for_each(async |answer| pass_on(answer)).await;
+    error
+}
+
+fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answer, Error>> {
+    match request {
+        Request::Write(mut change) => {
+            place_subscription(client, &mut change.edit);
+            client.write(change).map_ok(|it| Answer::Written(Some(it))).boxed_local()
+        }
+        Request::MoveLatest(id, place, rotation) => {
+            client.move_latest(id, place, rotation).map_ok(Answer::Written).boxed_local()
+        }
+        Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
+        Request::Scan(region) => client.scan(region).map_ok(Answer::Scanned).boxed_local(),
+    }
+}
+
+/// A subscription's camera must stand in the middle of its region, which depends on the land. If
+/// the area is not allowed, the server will say so.
+fn place_subscription(client: &Client, edit: &mut Edit) {
+    let place = edit.area().and_then(|area| client.world().land.subscription_place(area));
+    match (edit, place) {
+        (Edit::Login(pose, _), Some(place)) => pose.place = place,
+        (Edit::Update(patch), Some(place)) => patch.place = Some(place),
+        _ => {}
+    }
+}
+
+/// A write to a dead server can raise SIGPIPE, which ends a C program. Rust's own programs ignore
+/// it, but a library must not change that for its host, so only this thread blocks it.
+fn block_sigpipe() {
+    #[cfg(unix)]
+    // SAFETY: the set is a local, and is made empty before it is used.
+    unsafe {
+        let mut signals = mem::zeroed();
+        libc::sigemptyset(&raw mut signals);
+        libc::sigaddset(&raw mut signals, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &raw const signals, std::ptr::null_mut());
+    }
+}

@@ -1,0 +1,161 @@
+//! The game's own copy of the set, and where each object is being drawn.
+
+use std::{collections::hash_map::Entry, iter, mem};
+
+use meridian_world::{HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, world_pose};
+
+use crate::glide::{DrawPose, Glide, Limits};
+
+/// Only a poll changes it, and by whole frames, so it never holds a child without its parent.
+pub struct Scene {
+    members: HashMap<ObjectId, Member>,
+    limits: Limits,
+}
+
+struct Member {
+    object: Object,
+    glide: Glide,
+}
+
+impl Scene {
+    pub fn new(limits: Limits) -> Self {
+        Self { members: HashMap::default(), limits }
+    }
+
+    /// Takes an enter or an update that arrived at `at_s`. Returns it, and the state that it replaces.
+    pub fn put(&mut self, object: Object, at_s: f64) -> (&Object, Option<Object>) {
+        match self.members.entry(object.id) {
+            Entry::Vacant(vacant) => {
+                let glide = Glide::standing(&object.pose, at_s);
+                (&vacant.insert(Member { object, glide }).object, None)
+            }
+            Entry::Occupied(occupied) => {
+                let member = occupied.into_mut();
+                member.glide.aim([&member.object, &object], at_s, self.limits);
+                let old = mem::replace(&mut member.object, object);
+                (&member.object, Some(old))
+            }
+        }
+    }
+
+    pub fn remove(&mut self, id: ObjectId) -> Option<Object> {
+        self.members.remove(&id).map(|member| member.object)
+    }
+
+    pub fn get(&self, id: ObjectId) -> Option<&Object> {
+        self.members.get(&id).map(|member| &member.object)
+    }
+
+    pub fn objects(&self) -> impl ExactSizeIterator<Item = &Object> {
+        self.members.values().map(|member| &member.object)
+    }
+
+    /// By the servers' own arithmetic.
+    pub fn world_pose(&self, id: ObjectId, land: &Land) -> Option<Pose> {
+        world_pose(self.get(id)?, land, |parent| self.get(parent))
+    }
+
+    pub fn draw_pose(&self, id: ObjectId, now_s: f64) -> Option<DrawPose> {
+        Some(self.draw(self.members.get(&id)?, now_s))
+    }
+
+    /// In the order of [`objects`](Self::objects).
+    pub fn draw_poses(&self, now_s: f64) -> impl ExactSizeIterator<Item = DrawPose> {
+        self.members.values().map(move |member| self.draw(member, now_s))
+    }
+
+    /// A child glides relative to its parent, and is drawn on that wherever that is being drawn.
+    fn draw(&self, member: &Member, now_s: f64) -> DrawPose {
+        let parent_of = |it: &Member| self.members.get(&it.object.data.parent()?);
+        let ancestors = iter::successors(parent_of(member), |it| parent_of(it));
+        let own = member.glide.at(now_s);
+        let pose =
+            ancestors.take(MAX_GROUP_DEPTH).fold(own, |pose, it| pose.on(it.glide.at(now_s)));
+        pose.drawn(member.object.id.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use glam::{DVec3, Quat, Vec3};
+    use meridian_world::{Data, Offset, Rotation, Transform, Version};
+
+    use super::*;
+
+    fn scene() -> Scene {
+        Scene::new(Limits { teleport_mm: 50_000.0, longest_glide_s: 1.0 })
+    }
+
+    fn object(
+        id: u64,
+        parent: Option<u64>,
+        [x, y, z]: [i32; 3],
+        [yaw, pitch, roll]: [u16; 3],
+    ) -> Object {
+        let rotation = Rotation { yaw, pitch, roll };
+        let pose = Pose { place: Offset::new(x, y, z).into(), size_mm: 100, rotation };
+        let data = Data::default().with_parent(parent.map(ObjectId));
+        Object { id: ObjectId(id), version: Version(1), pose, data }
+    }
+
+    #[track_caller]
+    fn assert_drawn(scene: &Scene, id: u64, now_s: f64, expected: [f64; 3]) {
+        let DrawPose { x, y, z, .. } = scene.draw_pose(ObjectId(id), now_s).unwrap();
+        assert!(
+            DVec3::new(x, y, z).distance(expected.into()) < 2.0,
+            "{x} {y} {z} is not {expected:?}"
+        );
+    }
+
+    #[test]
+    fn a_step_glides_from_where_it_is_drawn_and_a_teleport_does_not() {
+        let mut scene = scene();
+        scene.put(object(1, None, [0, 0, 0], [0; 3]), 0.0);
+        scene.put(object(1, None, [1000, 0, 0], [0; 3]), 0.1);
+        assert_drawn(&scene, 1, 0.1, [0.0; 3]);
+        scene.put(object(1, None, [2000, 0, 0], [0; 3]), 0.2);
+        assert_drawn(&scene, 1, 0.2, [800.0, 0.0, 0.0]);
+        assert_drawn(&scene, 1, 9.0, [2000.0, 0.0, 0.0]);
+        scene.put(object(1, None, [60_000, 0, 0], [0; 3]), 0.3);
+        assert_drawn(&scene, 1, 0.3, [60_000.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn a_child_swings_with_its_parent_the_short_way_round_and_stays_put_when_detached() {
+        let mut scene = scene();
+        scene.put(object(1, None, [5000, 5000, 0], [57_344, 0, 0]), 0.0);
+        scene.put(object(2, Some(1), [2000, 0, 0], [0; 3]), 0.0);
+        scene.put(object(1, None, [6000, 5000, 0], [8192, 0, 0]), 0.1);
+        assert_drawn(&scene, 2, 0.1625, [7500.0, 5000.0, 0.0]);
+        scene.put(object(2, None, [7414, 6414, 0], [8192, 0, 0]), 1.0);
+        assert_drawn(&scene, 2, 1.0, [7414.0, 6414.0, 0.0]);
+    }
+
+    #[test]
+    fn a_group_at_rest_is_drawn_where_the_servers_have_it() {
+        let land = Land { columns: 4, rows: 4, region_side_mm: 256_000 };
+        for seed in 1..200_u16 {
+            let angles =
+                |n: u16| [7919, 10_007, 30_011].map(|it| seed.wrapping_mul(n).wrapping_mul(it));
+            let mut scene = scene();
+            scene.put(object(1, None, [500_000, 500_000, 90_000], angles(1)), 0.0);
+            scene.put(object(2, Some(1), [9000, -4000, 300], angles(2)), 0.0);
+            scene.put(object(3, Some(2), [-700, 2000, 5000], angles(3)), 0.0);
+            let exact = scene.world_pose(ObjectId(3), &land).unwrap();
+            assert_drawn(
+                &scene,
+                3,
+                0.0,
+                [exact.place.x, exact.place.y, exact.place.z].map(f64::from),
+            );
+
+            let DrawPose { qx, qy, qz, qw, .. } = scene.draw_pose(ObjectId(3), 0.0).unwrap();
+            let tip = Quat::from_xyzw(qx, qy, qz, qw) * Vec3::new(1000.0, 2000.0, 3000.0);
+            let exact_tip =
+                Transform::of_root(&exact).place_at(Offset::new(1000, 2000, 3000), &land);
+            let [tip_at, at] =
+                [exact_tip, exact.place].map(|it| Vec3::new(it.x as f32, it.y as f32, it.z as f32));
+            assert!(tip.distance(tip_at - at) < 2.0);
+        }
+    }
+}

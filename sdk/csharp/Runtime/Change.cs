@@ -1,0 +1,57 @@
+using System;
+
+namespace Meridian
+{
+    /// <summary>What a request sets. Whatever is left null or 0 is left out.</summary>
+    public struct Change
+    {
+        /// <summary>The layer to log in on as a camera, which is a viewer that nobody sees.</summary>
+        public const uint CameraLayer = Native.CAMERA_LAYER;
+
+        public ulong Id;
+        /// <summary>Make the change only if the object is at exactly this version.</summary>
+        public ulong? ExpectedVersion;
+        /// <summary>A place in the world, for an object that has no parent.</summary>
+        public Place? Place;
+        public uint? SizeMm;
+        public Rotation? Rotation;
+        /// <summary>The object's opaque bytes, or an event's payload.</summary>
+        public ReadOnlyMemory<byte>? Data;
+        /// <summary>The properties to set. The rest are kept.</summary>
+        public ReadOnlyMemory<Property> Properties;
+        /// <summary>The object to hang from, or 0 to detach. It stays where it is unless told otherwise.</summary>
+        public ulong? Parent;
+        /// <summary>A place relative to the parent.</summary>
+        public Place? Offset;
+        public uint? Layer;
+        /// <summary>The viewer's own threshold, as a decimal such as "0.05". Empty means the world's.</summary>
+        public string Threshold;
+        /// <summary>For a service's login: the private layers that it sees.</summary>
+        public uint[] SeenLayers;
+        /// <summary>For a service: whether this avatar may see the <see cref="AccessLayer"/>.</summary>
+        public AccessVerb Access;
+        public uint AccessLayer;
+        public ControlVerb Control;
+        /// <summary>Whom a service gives control to, or acts for. A player leaves it 0.</summary>
+        public ulong Holder;
+        /// <summary>The term of control in which a player acts.</summary>
+        public ulong Term;
+        /// <summary>Only viewers no farther than this get the event.</summary>
+        public uint? RadiusMm;
+        /// <summary>In a service's login, subscribes to this area. In an update, moves the subscription.</summary>
+        public Area? Area;
+    }
+
+    /// <summary>A property to set. An empty value clears it.</summary>
+    public struct Property
+    {
+        public byte Number;
+        public ReadOnlyMemory<byte> Value;
+
+        public Property(byte number, ReadOnlyMemory<byte> value)
+        {
+            Number = number;
+            Value = value;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+using System;
+using System.Collections.Generic;
+using System.Runtime.InteropServices;
+using System.Text;
+
+namespace Meridian
+{
+    /// <summary>
+    /// Lays one call's arguments out in native memory, which makes no garbage. The library copies
+    /// them, so they are freed as soon as it returns.
+    /// </summary>
+    internal sealed unsafe class Marshaller
+    {
+        readonly List<IntPtr> blocks = new List<IntPtr>();
+
+        public static string Text(byte* text)
+        {
+            int length = 0;
+            while (text[length] != 0) length++;
+            return Encoding.UTF8.GetString(text, length);
+        }
+
+        public static ReadOnlySpan<byte> Span(NativeBytes bytes)
+        {
+            return new ReadOnlySpan<byte>(bytes.data, (int)bytes.length);
+        }
+
+        public void Free()
+        {
+            foreach (IntPtr block in blocks) Marshal.FreeHGlobal(block);
+            blocks.Clear();
+        }
+
+        public NativeOptions Copy(Options options)
+        {
+            string[] names = options.Servers ?? Array.Empty<string>();
+            var servers = (byte**)Allocate(names.Length * sizeof(byte*));
+            for (int i = 0; i < names.Length; i++) servers[i] = Copy(names[i]);
+            NativeChange* login = null;
+            if (options.Login.HasValue)
+            {
+                login = (NativeChange*)Allocate(sizeof(NativeChange));
+                *login = Copy(Verb.Login, options.Login.Value);
+            }
+            return new NativeOptions
+            {
+                abi_version = Native.ABI_VERSION,
+                servers = servers,
+                server_count = (UIntPtr)names.Length,
+                token = Copy(options.Token),
+                trusted_pem = Copy(options.TrustedPem),
+                login = login,
+                budget_bytes_per_s = options.BudgetBytesPerS,
+                patience_ms = options.PatienceMs,
+                teleport_mm = options.TeleportMm,
+                longest_glide_ms = options.LongestGlideMs,
+                max_waiting_events = options.MaxWaitingEvents,
+            };
+        }
+
+        public NativeChange Copy(Verb verb, Change change)
+        {
+            var native = new NativeChange
+            {
+                verb = (uint)verb,
+                fields = change.Threshold == null ? 0 : (uint)Field.Threshold,
+                id = change.Id,
+                threshold = Copy(change.Threshold),
+                access = (uint)change.Access,
+                access_layer = change.AccessLayer,
+                control = (uint)change.Control,
+                holder = change.Holder,
+                term = change.Term,
+            };
+            native.expected_version = Note(change.ExpectedVersion, Field.ExpectedVersion, ref native);
+            native.place = Note(change.Place, Field.Place, ref native);
+            native.size_mm = Note(change.SizeMm, Field.Size, ref native);
+            native.rotation = Note(change.Rotation, Field.Rotation, ref native);
+            native.data = Copy(Note(change.Data, Field.Data, ref native));
+            native.parent = Note(change.Parent, Field.Parent, ref native);
+            native.offset = Note(change.Offset, Field.Offset, ref native);
+            native.layer = Note(change.Layer, Field.Layer, ref native);
+            native.radius_mm = Note(change.RadiusMm, Field.Radius, ref native);
+            native.area = Note(change.Area, Field.Area, ref native);
+
+            Span<Property> properties = MemoryMarshal.AsMemory(change.Properties).Span;
+            native.properties = (NativeProperty*)Allocate(properties.Length * sizeof(NativeProperty));
+            native.property_count = (UIntPtr)properties.Length;
+            for (int i = 0; i < properties.Length; i++)
+            {
+                Property property = properties[i];
+                native.properties[i] = new NativeProperty { number = property.Number, value = Copy(property.Value) };
+            }
+            uint[] layers = change.SeenLayers ?? Array.Empty<uint>();
+            native.seen_layers = (uint*)Allocate(layers.Length * sizeof(uint));
+            native.seen_layer_count = (UIntPtr)layers.Length;
+            for (int i = 0; i < layers.Length; i++) native.seen_layers[i] = layers[i];
+            return native;
+        }
+
+        public byte* Copy(string text)
+        {
+            if (text == null) return null;
+            int length = Encoding.UTF8.GetByteCount(text);
+            var bytes = (byte*)Allocate(length + 1);
+            fixed (char* chars = text) Encoding.UTF8.GetBytes(chars, text.Length, bytes, length);
+            bytes[length] = 0;
+            return bytes;
+        }
+
+        static T Note<T>(T? value, Field field, ref NativeChange change) where T : struct
+        {
+            if (value.HasValue) change.fields |= (uint)field;
+            return value.GetValueOrDefault();
+        }
+
+        NativeBytes Copy(ReadOnlyMemory<byte> bytes)
+        {
+            var data = (byte*)Allocate(bytes.Length);
+            bytes.Span.CopyTo(new Span<byte>(data, bytes.Length));
+            return new NativeBytes { data = data, length = (UIntPtr)bytes.Length };
+        }
+
+        void* Allocate(int length)
+        {
+            if (length == 0) return null;
+            blocks.Add(Marshal.AllocHGlobal(length));
+            return (void*)blocks[blocks.Count - 1];
+        }
+    }
+}

@@ -1,0 +1,73 @@
+using System;
+
+namespace Meridian
+{
+    /// <summary>
+    /// One version of one object. You may keep it, but its data, properties and area are lent only
+    /// until the next poll. Asking for them later throws, and a span must not be used after it.
+    /// </summary>
+    public unsafe struct WorldObject
+    {
+        readonly NativeObject native;
+        readonly Handle lender;
+        readonly long loan;
+
+        internal WorldObject(NativeObject* native, Handle lender)
+        {
+            this.native = *native;
+            this.lender = lender;
+            loan = lender.Loan;
+        }
+
+        public ulong Id => native.id;
+        public ulong Version => native.version;
+        /// <summary>The object that it hangs from, or 0.</summary>
+        public ulong Parent => native.parent;
+        /// <summary>Relative to its parent, if it has one.</summary>
+        public Place Place => native.pose.place;
+        /// <summary>Relative to its parent, if it has one.</summary>
+        public Rotation Rotation => native.pose.rotation;
+        public uint SizeMm => native.pose.size_mm;
+        public uint Layer => native.layer;
+        public bool IsAvatar => Has(ObjectFlag.Avatar);
+        /// <summary>Whether a player may claim it while it has no holder.</summary>
+        public bool IsClaimable => Has(ObjectFlag.Claimable);
+        public bool IsHeld => Has(ObjectFlag.Held);
+        /// <summary>The avatar that has control. It is 0 if none has, and for a player if another has.</summary>
+        public ulong Holder => native.holder;
+        /// <summary>The term of control, to name in a claim or in a holder's change.</summary>
+        public ulong Term => native.term;
+        /// <summary>Bit n is set if it has property n.</summary>
+        public ulong PropertyMask => native.properties;
+
+        public ReadOnlySpan<byte> Data => Marshaller.Span(Lent().data);
+
+        /// <summary>The area of a subscription's camera, from a read or a scan.</summary>
+        public Area? Area
+        {
+            get
+            {
+                NativeObject lent = Lent();
+                Area area;
+                return lender.Found(Native.meridian_object_area(&lent, &area)) ? area : (Area?)null;
+            }
+        }
+
+        /// <summary>A property's value, which is empty if it has none with this number.</summary>
+        public ReadOnlySpan<byte> Property(byte number)
+        {
+            NativeObject lent = Lent();
+            NativeBytes value;
+            lender.Check(Native.meridian_property(&lent, number, &value));
+            return Marshaller.Span(value);
+        }
+
+        bool Has(ObjectFlag flag) => (native.flags & (uint)flag) != 0;
+
+        NativeObject Lent()
+        {
+            lender.CheckLoan(loan);
+            return native;
+        }
+    }
+}

@@ -1,0 +1,190 @@
+// Every part of the protocol, over TLS, as a service and as players.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using Meridian;
+using static Test;
+
+static class Features
+{
+    const ulong Ada = 1, Bob = 2, Cup = 10, Door = 100, Cart = 101, Lamp = 102, Watcher = 103;
+    static readonly Place Here = new Place(100000, 100000, 0);
+    static Client service, ada, bob;
+
+    public static void Run()
+    {
+        service = Open();
+        ada = Open(new Change { Id = Ada, Place = Here, SizeMm = 1800 }, "ADA");
+        bob = Open(new Change { Id = Bob, Place = new Place(101000, 100000, 0), SizeMm = 1800 }, "BOB");
+        Until(() => ada.Sees(Bob) && bob.Sees(Ada));
+        ObjectsAndProperties();
+        Events();
+        LayersAndThresholds();
+        Control();
+        Attachments();
+        CamerasAndSubscriptions();
+        HandlersThatMisbehave();
+        Endings();
+    }
+
+    static Answer Await(Action<Action<Answer>> request)
+    {
+        Answer? answer = null;
+        request(it => answer = it);
+        Until(() => answer.HasValue, 0);
+        return answer.Value;
+    }
+
+    static ulong Make(Func<Change, Action<Answer>, ulong> verb, Change change, Status expected = Status.Ok)
+    {
+        Answer answer = Await(then => verb(change, then));
+        if (answer.Status != expected) throw new Exception($"{answer.Status} for {change.Id}: {answer.Message}");
+        return answer.Version;
+    }
+
+    static void ObjectsAndProperties()
+    {
+        Check(ada.World.Name == "town" && ada.World.Threshold == "0.02" && ada.Seen(Bob).IsAvatar);
+        var properties = new[] { new Property(0, Bytes("red")), new Property(63, Bytes("full")) };
+        Make(ada.Create, new Change { Id = Cup, Place = Here, SizeMm = 90, Data = Bytes("cüp"), Properties = properties });
+        Until(() => ada.Sees(Cup));
+        ulong changed = 0;
+        ada.Updated += (it, mask) => changed |= mask;
+        Make(ada.Update, new Change { Id = Cup, Rotation = new Rotation(1, 2, 3), Properties = new[] { new Property(63, default) } });
+        Until(() => ada.Seen(Cup).Version == 2);
+        WorldObject cup = ada.Seen(Cup);
+        Check(changed == 1ul << 63 && cup.PropertyMask == 1 && cup.Rotation.roll == 3);
+        Check(Text(cup.Data) == "cüp" && Text(cup.Property(0)) == "red" && cup.Property(63).IsEmpty);
+        var all = new List<WorldObject>();
+        ada.Objects.CopyTo(all);
+        Check(all.Select(it => it.Id).OrderBy(id => id).SequenceEqual(new[] { Ada, Bob, Cup }));
+
+        ada.Poll();
+        Throws<InvalidOperationException>(() => Text(cup.Data));
+        Check(cup.SizeMm == 90);
+        Make(ada.Update, new Change { Id = Cup, ExpectedVersion = 1 }, Status.WrongVersion);
+        Check(Throws<MeridianException>(() => ada.Create(new Change { Id = Cup })).Status == Status.InvalidArgument);
+        Check(Await(then => ada.Read(Cup, then)).Object.Version == 2);
+        Check(Await(then => ada.Read(Cup + 1, then)).Status == Status.UnknownId);
+    }
+
+    static void Events()
+    {
+        var heard = new List<string>();
+        ada.Emitted += (id, payload) => heard.Add($"{id} {Text(payload)}");
+        Make(bob.Emit, new Change { Id = Bob, Data = Bytes("psst"), RadiusMm = 100 });
+        Make(bob.Emit, new Change { Id = Bob, Data = Bytes("hello") });
+        Until(() => heard.Count > 0);
+        Check(heard.Single() == "2 hello");
+    }
+
+    static void LayersAndThresholds()
+    {
+        string settings = "";
+        ada.SettingsChanged += (threshold, layers) => settings = $"{threshold}/{string.Join(",", layers)}";
+        Make(service.Create, new Change { Id = Door, Place = new Place(150000, 100000, 0), SizeMm = 2000, Layer = 7 });
+        Make(service.Update, new Change { Id = Ada, Access = AccessVerb.Grant, AccessLayer = 7 });
+        Until(() => ada.Seen(Door).Layer == 7);
+        Make(ada.Update, new Change { Id = Ada, Threshold = "0.1" });
+        Until(() => !ada.Sees(Door));
+        Check(settings == "0.1/7");
+        Make(ada.Update, new Change { Id = Ada, Threshold = "" });
+        Make(service.Update, new Change { Id = Ada, Access = AccessVerb.Revoke, AccessLayer = 7 });
+        Until(() => settings == "/");
+        Scan scan = Await(then => service.Scan(0, then)).Scan;
+        Check(scan.Owned.Length == 4 && scan.Revocations.Single().layer == 7);
+    }
+
+    static void Control()
+    {
+        Make(service.Create, new Change { Id = Cart, Place = Here, SizeMm = 4000, Control = ControlVerb.SetClaimable });
+        Until(() => ada.Seen(Cart).IsClaimable);
+        ulong term = Make(ada.Update, new Change { Id = Cart, Control = ControlVerb.Claim, Term = ada.Seen(Cart).Term });
+        Until(() => ada.Seen(Cart).Holder == Ada && bob.Seen(Cart).IsHeld);
+        var push = new Change { Id = Cart, Place = Here, Control = ControlVerb.Use, Term = term };
+        Make(ada.Update, push);
+        Make(service.Update, new Change { Id = Cart, Control = ControlVerb.Set, Holder = Bob });
+        Make(ada.Update, push, Status.NotInControl);
+        Until(() => bob.Seen(Cart).Holder == Bob);
+    }
+
+    static void Attachments()
+    {
+        Make(service.Create, new Change { Id = Lamp, Parent = Cart, Offset = new Place(-2000, 0, 900), SizeMm = 900 });
+        Until(() => ada.Seen(Lamp).Parent == Cart);
+        // The cart drives off and turns north. At every poll the lamp is drawn 2 m behind it.
+        service.MoveLatest(Cart, new Place(105000, 100000, 0), new Rotation(16384));
+        DrawPose[] poses = null;
+        Until(() =>
+        {
+            Check(ada.Objects.TryGetDrawPose(Cart, out DrawPose cart));
+            int count = ada.Objects.GetDrawPoses(ref poses);
+            DrawPose lamp = poses.Take(count).Single(it => it.id == Lamp);
+            double yaw = 2 * Math.Atan2(cart.qz, cart.qw);
+            Check(Math.Abs(cart.x - 2000 * Math.Cos(yaw) - lamp.x) + Math.Abs(cart.y - 2000 * Math.Sin(yaw) - lamp.y) < 1);
+            return cart.x == 105000;
+        });
+        Check(ada.Objects.TryGetWorldPose(Lamp, out ExactPose exact) && exact.place.y == 98000);
+        Make(service.Update, new Change { Id = Lamp, Parent = 0 });
+        Until(() => ada.Seen(Lamp).Place.y == 98000);
+        Make(service.Update, new Change { Id = Lamp, Parent = Cart });
+        Make(service.DeleteWithChildren, new Change { Id = Cart });
+        Until(() => !ada.Sees(Lamp));
+    }
+
+    static void CamerasAndSubscriptions()
+    {
+        Client camera = Open(new Change { Id = Watcher + 1, Place = Here, SizeMm = 1, Layer = Change.CameraLayer, SeenLayers = new uint[] { 7 } });
+        Client watcher = Open(new Change { Id = Watcher, Area = new Area(140000, 0, 200000, 200000) });
+        Until(() => camera.Sees(Door) && watcher.Sees(Door));
+        Make(watcher.Update, new Change { Id = Watcher, Area = new Area(0, 0, 120000, 120000) });
+        Until(() => watcher.Sees(Cup) && !watcher.Sees(Door));
+        Area? area = null;
+        service.Read(Watcher, it => area = it.Object.Area);
+        Until(() => area?.max_x == 120000);
+        Close(camera);
+        Close(watcher);
+    }
+
+    static void HandlersThatMisbehave()
+    {
+        Client client = Open(new Change { Id = Watcher + 2, Place = Here, SizeMm = 1800 });
+        var entered = new List<ulong>();
+        client.Entered += it =>
+        {
+            entered.Add(it.Id);
+            client.Poll();
+        };
+        // Each enter throws, and none is lost by that.
+        while (entered.Count < 4) Throws<InvalidOperationException>(() => Until(() => false, 0));
+        Check(entered.Distinct().Count() == 4);
+
+        string data = null;
+        client.Updated += (it, _) =>
+        {
+            Close(client);
+            data = Text(it.Data);
+        };
+        ada.Update(new Change { Id = Cup, Data = Bytes("last") });
+        Until(() => data == "last");
+        Throws<ObjectDisposedException>(() => client.Read(Cup));
+    }
+
+    static void Endings()
+    {
+        Client stranger = Open(null, "NO_TOKEN");
+        Check(Await(then => stranger.Read(Cup, then)).Status == Status.Ended);
+        Check(stranger.End.Status == Status.ClosedUnauthenticated);
+
+        Status? end = null;
+        bob.Ended += why => end = why.Status;
+        bob.SetBudget(50000);
+        bob.SetToken("forged");
+        Until(() => end == Status.ClosedUnauthenticated);
+
+        Check(Await(then => ada.LogOut(then)).Status == Status.Ok);
+        Until(() => ada.End?.Status == Status.ClosedAvatarGone);
+        Check(Throws<MeridianException>(() => ada.Read(Cup)).Status == Status.Ended);
+    }
+}
