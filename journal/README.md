@@ -65,6 +65,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | **Knowing that it works** | | |
 | [Checking](checking.md) | A text history, checked pair by pair at every instant. | estimated; the choice is measured |
 | [Simulation](simulation.md) | Many small runs of the real logic, in virtual time. | argued; the choice is measured |
+| [Simulated overload](simulated-overload.md) | Work has a price from a real profile, and each client stands for hundreds. | argued; the prices are measured |
 | [Aiming faults](aimed-faults.md) | Scripted scenarios, rehearsed once without the fault. | argued; the choice is measured |
 | [Bots](bots.md) | One conductor, workers of one kind each, and a proxy for partitions. | argued |
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |

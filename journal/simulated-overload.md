@@ -1,4 +1,75 @@
 # Making work take time in the simulator
 
-In the simulator a step of a server took no virtual time, however much it did. So no seed could overload a server.
-`simulate --overload` draws scenarios of its own in which work has a price.
+In the simulator a server's step took no virtual time, however much it did. So no seed could overload a server, and
+[the rules for overload](overload-rules.md) could be tried only on real processes, at over a minute a run. `simulate --overload`
+draws scenarios of its own in which work has a price. One takes about 0.6 s, and replays exactly. Seeds without the flag mean what they always did.
+
+    cargo run --bin simulate -- 0 --count 600 --overload
+    MERIDIAN_LOG=meridian_simulator=trace cargo run --bin simulate -- 217 --overload    # each step's load, views and mirror
+
+## The model
+
+- **The world** is the bench's own `city` script, on 3 to 9 servers, with a 150th to a 300th of its population. Each client and
+  object is charged as that many real ones, so a simulated server needs about the 0.43 cores that a real one does.
+- **The threads** are driven as in the real server. A turn takes all waiting input, the logic runs, and its output is held back until the
+  work is paid for. Clients are read once a step, and only if the front wants their input.
+- **The CPU** works like a container's quota. The servers are measured for 2 s, and each machine then gets an allowance of which the busiest needs 60%.
+  Unlike in the bench, where all servers share the same cores, an idle server's allowance is of no use to a busy one.
+- **The faults**, in twenty seeds: nine squeeze every machine to between 12 and 60% of what it used, for 1 to 30 s. Two squeeze a third of them, two add a
+  crash to a squeeze, and one breaks every connection. Three slow one machine and two slow one disk, with the busiest at 30%, since one standby may get all
+  the sick one's work. One has no fault, to show that the prices alone make nobody late.
+- **A seed fails** if it breaks any promise, which includes being late 5 s after the overload. It also fails if a near object pauses for over 5 s, or an avatar is lost.
+
+We argued against two other designs, and built neither. Timing the real calls would not replay. Charging by the bytes of packets would need no
+counters, but in so thin a world most bytes are headers and heartbeats.
+
+## The prices
+
+`proof/simulator/calibrate city --side 4 --servers 4` profiles a real run, and sorts its samples by kind of work. We ran it once at full size,
+and once with `--scale 0.005`, which leaves what a server pays however little it has to do. The difference is what grows with the
+load. Each price is a cost divided by how often the simulator counts that work in the same world. These are 7f5b59c's, on a quiet 32-core EPYC.
+
+| work | nearly empty | full size | counted a second | price |
+| --- | --- | --- | --- | --- |
+| a step of the front | 10.2 | 63.6 | 50 | 200 µs; the growth goes to frames |
+| a turn of the host | 7.8 | 21.1 | 430 | 18 µs; the growth goes to requests |
+| a packet between servers | 8.2 | 20.9 | 880 | 9 µs; the growth goes to logged bytes |
+| an fsync | 6.4 | 15.2 | 55 | 235 µs, with the log's fixed cost; the growth goes to logged bytes |
+| a logged byte | 6.6 | 19.4 | 4.6 million | 7 ns |
+| a request, at its owner | 0.5 | 20.6 | 26,000 | 1.3 µs |
+| a published byte | 0.4 | 4.9 | 770,000 | 6 ns |
+| a mirrored byte | 0.5 | 21.4 | 770,000 | 27 ns |
+| a change, at the front | 1.1 | 30.6 | 26,000 | 1.1 µs |
+| reading an avatar's socket | 0.2 | 7.5 | 7,800 | 0.9 µs |
+| working out a frame | 1.0 | 75.9 | 11,700 | 11 µs |
+| writing to an avatar's socket | 1.2 | 125.4 | 11,700 | 10.6 µs |
+
+The two middle columns are thousandths of a core for one server, and add up to 44 and 427. Three rarer prices are rougher. A third run, with `--faults reconnect`,
+gave 75 µs for a connection and 300 µs for opening a view. Adding an object to a mirror, 4 µs, is from [an earlier entry](collapse.md).
+
+## What it found
+
+Each row is seeds 0 to 599. The first is the server of 90e1464, with today's prices and scenarios.
+
+| servers | seeds that fail | of those, late after 5 s | longest recovery |
+| --- | --- | --- | --- |
+| the old rules | 147 | 118 | 23 never came to rest |
+| the new rules, as first written | 24 | 12 | late until the load ended |
+| a resting server is no yardstick (8673774) | 19 | 6 | the same |
+| the next two fixes (0cc4892, fe8953a) | 15 | 3 | the same |
+
+- **Servers were found slow one after another.** One that has given its work away is idle, so it looked well, and the next stood out against it. In a mild
+  squeeze of four servers, all four ended up resting (seed 101). Now a resting server counts as behind, and comes back once most of the others are overloaded.
+- **An idle server proves nothing either.** One that had just come back made two busy ones stand out (seed 281). Now heartbeats say how much CPU a server
+  uses, and a starved one compares itself with those that get more than it does.
+- **A late server made itself more work.** It measures a client's round trip with a ping, whose answer waits for its own slow steps. So it took every client
+  to be far away, wrote each a frame every 60 ms in place of 100, and stayed late after the squeeze had ended (seed 322). Now a late server believes no measurement.
+
+## What it can't see
+
+- Limits that count things, such as the length of a queue, are never reached in so thin a world. Only a step's intake and the load of a crowd are scaled down.
+- A set has about five objects, so slowing the distant ones saves nothing. Prices are also the same in a large batch as in a small one, where real servers
+  acknowledge two or three times as many changes for each core when squeezed. Both make it harsher than the real thing.
+- With so few viewers, one server may have five times as many as another. That is harsher too.
+- Memory, the kernel's buffers, and threads borrowed to write frames.
+- With `--links internet`, 17 of 300 seeds failed. In at least four of them the cause was the simulator's own: prices begin before the farthest clients have finished logging in.
