@@ -147,12 +147,16 @@ impl Authority {
     }
 }
 
+/// Leaves out the P-384 key exchange. It costs many times what the others do, and anybody can make
+/// a server do a handshake.
 #[expect(
     deprecated,
     reason = "ring lacks post-quantum key exchange, but builds anywhere, and fast"
 )]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 }
 
 fn server_config() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>, rustls::Error> {

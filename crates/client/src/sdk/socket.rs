@@ -4,7 +4,7 @@ use std::{error::Error, sync::Arc};
 
 use futures_util::{SinkExt, StreamExt};
 use rustls::{
-    ClientConfig, RootCertStore,
+    ClientConfig, NamedGroup, RootCertStore,
     crypto::ring,
     pki_types::{CertificateDer, pem::PemObject},
 };
@@ -78,7 +78,10 @@ fn trusting(pem: Option<&str>) -> Result<Connector, rustls::Error> {
         let problem = "there is no certificate to trust; check `Config::trusted_pem`";
         return Err(rustls::Error::General(problem.to_owned()));
     }
-    let config = ClientConfig::builder_with_provider(ring::default_provider().into())
+    // The first key exchange is the one that is tried, and a wrong guess costs a round trip.
+    let mut provider = ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    let config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
