@@ -17,9 +17,6 @@ use crate::{
 /// A sight this long may have been cut off at the largest number that it can be.
 const LONGEST_TRUE_SIGHT: f32 = 1e19;
 
-/// The rival: apply the exact rule to each object that the world's threshold lets through.
-const TESTS_EACH_EXACTLY: bool = true;
-
 /// What one eye may see.
 #[derive(Debug, Default)]
 pub(crate) struct Filter {
@@ -70,12 +67,6 @@ fn hide_small<L: Lanes>(
     let shrink = (bodies.threshold().to_f64() / threshold.to_f64()).powi(2) as f32;
     let [low, high] = [1.0 - DOUBT, 1.0 + DOUBT].map(|doubt| lanes.splat(shrink * doubt));
     let (eye, mut all_hidden) = (offset(from, cell.origin), 0);
-    if TESTS_EACH_EXACTLY {
-        let is_hidden = |&slot: &usize| !bodies.is_visible_by(threshold, cell.keys[slot], from);
-        let hidden: Vec<_> = seen.iter().filter(is_hidden).collect();
-        hidden.iter().for_each(|&slot| seen.remove(slot));
-        return !hidden.is_empty();
-    }
     for (at, (block, word)) in cell.columns.blocks().zip(&mut seen.words).enumerate() {
         if *word == 0 {
             continue;
