@@ -320,6 +320,27 @@ impl Record {
         }
     }
 
+    /// The answer to a change that names a term in which its player has no control. Receipts from
+    /// before `horizon` may be gone.
+    ///
+    /// No copy of such a change can ever be made, so it needs no receipt. Any player may send one
+    /// to any id, and must neither fill the receipts of others nor learn whether the id is in use.
+    pub fn fence(
+        record: Option<&Self>,
+        edit: &Edit,
+        (writer, sequence, born): (WriterId, u64, Stamp),
+        horizon: Stamp,
+    ) -> Option<Outcome> {
+        let nothing = Self::default();
+        let record = record.unwrap_or(&nothing);
+        edit.control().filter(|it| !it.is_allowed_by(&record.control()))?;
+        Some(match record.receipts.recall(writer, sequence, born) {
+            None if born < horizon => Err(Refusal::Forgotten),
+            None | Some(Err(Refusal::Unavailable)) => Err(Refusal::NotInControl),
+            Some(outcome) => outcome,
+        })
+    }
+
     /// What only the record can tell of whether a player may make `edit`.
     fn check_player(&self, edit: &Edit) -> Result<(), Refusal> {
         if self.tenure().is_some() && edit.control().is_none() {

@@ -2,27 +2,24 @@
 
 mod collection;
 mod groups;
+mod holders;
 mod recovery;
 mod snapshot;
 mod strays;
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
-    hint::black_box,
-};
+use std::{borrow::Cow, collections::BTreeSet, hint::black_box};
 
 use meridian_world::{
-    Bounds, Change, Edit, Emission, Emitted, HashMap, Land, Object, ObjectId, Outcome, Pose,
-    Refusal, RegionId, Stamp, Version,
+    Bounds, Edit, Emission, Emitted, HashMap, Land, Object, ObjectId, Outcome, Pose, Refusal,
+    RegionId, Stamp, Version,
 };
 use serde::Deserialize;
 
 use self::groups::Before;
 pub use self::snapshot::SnapshotPart;
 use crate::{
-    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, HolderCheck, Merged,
-    Operation, Replaced, Request, Shipment, Transition, WriterId,
+    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, Merged, Operation,
+    Replaced, Request, Shipment, Transition,
     census::{Census, News},
     format::Stored,
     format1,
@@ -248,7 +245,9 @@ impl Region {
         let is_fenced = is_fenced && self.bug != Some(Bug::IgnoreTerms);
         if is_fenced {
             let asked = (writer, sequence, born);
-            if let Some(outcome) = Self::fence(record.as_deref(), change, asked, &self.horizon) {
+            if let Some(outcome) =
+                Record::fence(record.as_deref(), &change.edit, asked, self.horizon.stamp())
+            {
                 let residence = record.and_then(|record| record.residence(id, &self.land));
                 return Some(Answer::Changed(outcome, residence.unwrap_or(self.id)));
             }
@@ -308,26 +307,6 @@ impl Region {
     /// A record that is known to be here.
     fn record(&mut self, id: ObjectId) -> &mut Record {
         self.records.get_mut(&id).expect("a group is all in one region")
-    }
-
-    /// The answer to a change that names a term in which its player has no control.
-    ///
-    /// No copy of such a change can ever be made, so it needs no receipt. Any player may send one
-    /// to any id, and must neither fill the receipts of others nor learn whether the id is in use.
-    fn fence(
-        record: Option<&Record>,
-        change: &Change,
-        (writer, sequence, born): (WriterId, u64, Stamp),
-        horizon: &Horizon,
-    ) -> Option<Outcome> {
-        let nothing = Record::default();
-        let record = record.unwrap_or(&nothing);
-        change.edit.control().filter(|it| !it.is_allowed_by(&record.control()))?;
-        Some(match record.receipts.recall(writer, sequence, born) {
-            None if born < horizon.stamp() => Err(Refusal::Forgotten),
-            None | Some(Err(Refusal::Unavailable)) => Err(Refusal::NotInControl),
-            Some(outcome) => outcome,
-        })
     }
 
     /// Tells of changes just made, and hands the record off if it now belongs elsewhere.
@@ -456,37 +435,7 @@ impl Region {
                 self.settle(Unsettled { id, before, sets_data: false }, effects);
             }
         }
-        let held = self.records.iter().filter_map(|(id, record)| Some((*id, record.tenure()?)));
-        for (id, tenure) in BTreeMap::from_iter(held) {
-            self.check_holder(HolderCheck::new(id, tenure, self.id), effects);
-        }
-    }
-
-    fn check_holder(&mut self, check: HolderCheck, effects: &mut impl Effects) {
-        let id = check.destination();
-        let next = if self.records.contains_key(&id) { self.id } else { self.next_stop(id) };
-        if next != self.id {
-            return check
-                .passed_on()
-                .into_iter()
-                .for_each(|it| effects.passed_on(next, Command::CheckHolder(it)));
-        }
-        match (check.verdict(), self.records.get_mut(&id)) {
-            (None, Some(avatar)) if avatar.is_avatar() => {}
-            (None, _) if check.origin() == self.id => {
-                self.check_holder(check.turned_back(), effects)
-            }
-            (None, _) => {
-                effects.passed_on(check.origin(), Command::CheckHolder(check.turned_back()))
-            }
-            (Some(tenure), Some(record)) if record.tenure() == Some(tenure) => {
-                let mut before = Before::default();
-                before.note(self.forest(), id, false);
-                self.record(id).end_tenure(tenure);
-                self.publish(before, None, effects);
-            }
-            (Some(_), _) => {}
-        }
+        self.check_holders(effects);
     }
 
     fn scan(&self) -> Answer {

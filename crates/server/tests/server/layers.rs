@@ -202,6 +202,10 @@ fn the_first_player_that_sees_a_free_object_claims_it() {
     assert_eq!(ada.write(claim(FAR, ADA, far)), Err(Refusal::NotInControl));
     assert_eq!(ada.write(claim(SECRET, ADA, secret)), Err(Refusal::NotInControl));
     assert!(bob.write(claim(SECRET, BOB, secret)).is_ok());
+    service.write(create(NOTHING, 1)).unwrap();
+    bob.see(&[ADA, BOB, NEAR, SECRET, NOTHING]);
+    let held = bob.set.get(ObjectId(SECRET)).unwrap().data.extras().control;
+    assert_eq!(held.holder, Some(ObjectId(BOB)));
     let term = ada.write(claim(NEAR, ADA, near)).unwrap();
     assert_eq!(bob.write(claim(NEAR, BOB, near)), Err(Refusal::NotInControl));
     assert_eq!(bob.write(claim(NEAR, BOB, term)), Err(Refusal::NotInControl));
