@@ -50,6 +50,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Extras](extras.md) | All the new state is behind one pointer in an object's data. | argued; the choice is measured |
 | [Properties](properties.md) | The view finds what changed, by comparing. | argued; the choice is measured |
 | [Events](events.md) | An event is a change that takes no version, and a handoff repeats the last few. | two rivals simulated, the rest argued |
+| [Layers](layers.md) | A viewer's threshold and layers are saved on its avatar, and a camera is an avatar that nobody sees. | measured for the index, argued for the rest |
+| [Control](control.md) | A holder names its term, and regions check that it is still logged in. | argued; the choice is model checked |
 | [Subscriptions](subscriptions.md) | A subscriber is a camera in the middle of a region, with another rule. | argued |
 | **Running a cluster** | | |
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |

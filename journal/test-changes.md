@@ -211,11 +211,6 @@ a version that has leapt above the one held, so now only such an object is spare
 
 **A second reader has yet to check it.**
 
-## Wrong guesses
-
-Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the
-cure applied everywhere. The narrower cures pass the same seeds, so the extra width had bought nothing.
-
 ## The checker and the attackers' test know of layers and control
 
 `every_attack_is_played_and_breaks_nothing` now plays all 22 attacks, where it played the first 15. Its assertions are the same, and two more attacks must be refused.
@@ -228,3 +223,8 @@ With layers, the checker's rules gained cases that apply only to histories that 
   and a leave is judged by the coarsest threshold that the viewer ever asked for.
 
 **A second reader has yet to check it.**
+
+## Wrong guesses
+
+Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the
+cure applied everywhere. The narrower cures pass the same seeds, so the extra width had bought nothing.

@@ -4,6 +4,7 @@ mod distance;
 mod events;
 mod flicker;
 mod format;
+mod layers;
 mod recovered;
 mod safety;
 mod story;

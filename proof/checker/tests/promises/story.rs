@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use meridian_checker::{History, Promise, Recorder, Report, Run};
 use meridian_world::{
     Change, Data, Edit, Moment, Object, ObjectId, Outcome, Patch, Place, Pose, RegionId, Version,
-    World,
+    ViewSettings, Viewpoint, World,
 };
 
 /// The witness. It logs in at 1 s, at x = 100 m. Things 1 m wide are seen from under 50 m.
@@ -46,6 +46,7 @@ pub enum Event {
     Leave(ObjectId),
     Heard(ObjectId, Vec<u8>),
     Dropped(u32),
+    Settings(ViewSettings),
 }
 
 pub struct Frame {
@@ -117,6 +118,9 @@ impl Story {
             }
             Edit::Update(patch) => versions.last().unwrap().1.clone().map(|mut old| {
                 patch.apply_to_data(&mut old.data).unwrap();
+                if let Some(change) = edit.control() {
+                    old.data.edit_extras(|it| it.control = change.applied_to(it.control, version));
+                }
                 Object { version, pose: patch.applied_to(old.pose), ..old }
             }),
             Edit::Delete | Edit::DeleteWithChildren => None,
@@ -142,11 +146,11 @@ impl Story {
     /// The same, but shows each object as it was at `shown_ms(id, now_ms)`.
     pub fn serve_as_of(mut self, shown_ms: impl Fn(u64, u64) -> u64) -> Self {
         let mut set: BTreeMap<u64, Version> = BTreeMap::new();
+        let mut told = ViewSettings::NONE;
         for at_ms in (1100..END_MS).step_by(100) {
             let Some(avatar) = self.as_of(AVATAR, shown_ms(AVATAR, at_ms)) else { continue };
-            let is_visible = |object: &&Object| {
-                self.run.world.threshold.is_visible(&object.pose, avatar.pose.place)
-            };
+            let from = Viewpoint::of(avatar, avatar.pose.place, self.run.world.threshold);
+            let is_visible = |object: &&Object| from.sees(&object.pose, object.data.extras().layer);
             let event = |&id: &u64| match self.as_of(id, shown_ms(id, at_ms)).filter(is_visible) {
                 None => set.remove(&id).map(|_| Event::Leave(ObjectId(id))),
                 Some(object) => match set.insert(id, object.version) {
@@ -154,7 +158,11 @@ impl Story {
                     Some(held) => (held != object.version).then(|| Event::Update(object.clone())),
                 },
             };
-            let events = self.versions.keys().filter_map(event).collect();
+            let mut events: Vec<_> = self.versions.keys().filter_map(event).collect();
+            let settings = &avatar.data.extras().settings;
+            if std::mem::replace(&mut told, settings.clone()) != *settings {
+                events.push(Event::Settings(settings.clone()));
+            }
             self.frames.push(Frame { at_ms, avatar_version: avatar.version, events });
         }
         let last = self.versions.keys().filter_map(|id| self.as_of(*id, END_MS)).cloned();
@@ -198,6 +206,7 @@ impl Story {
                     Event::Leave(id) => witness.leave(*id),
                     Event::Heard(id, payload) => witness.heard(*id, payload),
                     Event::Dropped(count) => witness.dropped(*count),
+                    Event::Settings(settings) => witness.settings(settings),
                 }
             }
             witness.frame(ms(frame.at_ms), frame.avatar_version);
