@@ -181,6 +181,9 @@ impl Recipe {
             Workload::CrowdSeveral => crowd::add_several(site, fans),
         }
         let is_fleet = matches!(self.workload, Workload::Fleet | Workload::FleetLoose);
+        if is_fleet && self.riders > 0 {
+            rooms::add_private(site);
+        }
         if is_fleet {
             chatter::add_small_talk(site);
         }

@@ -2,13 +2,62 @@
 
 use meridian_world::{Access, ControlChange, Layer, ObjectId, Threshold};
 
-use super::{chatter::repeat, site::Site};
+use super::{
+    chatter::repeat,
+    city::{prop, standing},
+    path::{Body, Gait, Path},
+    site::{Fence, Site},
+};
 use crate::{Act, Action, Kind, Right, Step};
 
 /// So few that viewers and objects often share one.
 const SHARED: [Layer; 3] = [Layer(1), Layer(2), Layer(100_000)];
 /// Only tokens grant it, so a player that has it may always hide there.
 const MODERATORS: Layer = Layer(3);
+
+const ROOMS_A_REGION: f64 = 10.0;
+const FIRST_ROOM: u32 = 1000;
+const ROOM_REACH_M: f64 = 5.0;
+const FURNISHINGS: usize = 30;
+const MEMBERS: usize = 2;
+const GUESTS: usize = 2;
+
+/// Adds rooms, each with a layer of its own, among the people of the city and across its borders.
+pub fn add_private(site: &mut Site) {
+    for number in 0..site.per_region(ROOMS_A_REGION) {
+        let spot = if site.chance(0.25) { site.on_border(0.2) } else { site.haunt() };
+        let inland = Fence { reach_m: site.land.reach_m - ROOM_REACH_M, ..site.land };
+        let walls = Fence { centre: inland.clamp(spot), reach_m: ROOM_REACH_M };
+        add_room(site, walls, Layer(FIRST_ROOM + number));
+    }
+}
+
+fn add_room(site: &mut Site, walls: Fence, layer: Layer) {
+    let gait = Gait { busy: 0.6, ..Gait::steady(1.5) }.inside(walls);
+    for number in 0..FURNISHINGS {
+        let body = Body { spot: site.within(walls), height_m: 1.0, ..prop(site) };
+        let moves = number.is_multiple_of(5);
+        let path = if moves { Path::wandering(site, body, gait) } else { Path::spawn(site, body) };
+        site.add(Kind::Object, path);
+        at_spawns(site, site.last_track(), Right::Layer(layer));
+    }
+    for number in 0..MEMBERS + GUESTS {
+        let spot = site.within(walls);
+        let body = standing(site, spot);
+        let path = Path::wandering(site, body, gait);
+        site.add(Kind::Avatar, path);
+        let track = site.last_track();
+        if number < MEMBERS {
+            at_spawns(site, track, Right::Sees(layer));
+            at_spawns(site, track, Right::Layer(layer));
+        } else {
+            let verbs = [Access::Grant, Access::Revoke];
+            repeat(site, track, 2000..10_000, |site| {
+                Act::Right(Right::Access(site.one_of(&verbs)(layer)))
+            });
+        }
+    }
+}
 
 /// Gives every avatar this threshold from its login on.
 pub fn add_threshold(site: &mut Site, threshold: Threshold) {
