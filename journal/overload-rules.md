@@ -75,4 +75,7 @@ lost a server to a snapshot in front of its heartbeat. A feed carries merged mov
 - Borrowing threads to write frames helps a server with much to do. On a starved one it took the CPU from the host.
 - Servers invited helpers just after a squeeze, by measures that hadn't come down yet. The snapshots started the next overload.
 - Among 64 servers, 13 found themselves slow while all were starting, and 2 more by being the last to come out of a squeeze. Moving their work took the recovery to 12 s.
+  So nobody judges itself in its first 5 s, or within 3 s of a general overload.
+- A server that is well again rests for 30 s, and meanwhile its standby may have too much to do (3 of 900 simulator seeds). We let it come back after an eighth
+  of that if any peer was overloaded. The same three seeds failed, and a fourth did too, so that was not kept.
 - The bench's own throttle signalled the servers in a fixed order, which starved the last one.

@@ -78,6 +78,9 @@ pub struct Outlier {
     state: State,
     rest: Duration,
     returned_at: Option<Moment>,
+    /// Until then the servers are still starting, or coming out of an overload at different speeds.
+    /// To be the last of them is not to be slow.
+    settles_at: Option<Moment>,
 }
 
 impl Default for Outlier {
@@ -86,6 +89,7 @@ impl Default for Outlier {
             state: State::Working { strikes: 0 },
             rest: timing::FIRST_REST_WHEN_SLOW,
             returned_at: None,
+            settles_at: None,
         }
     }
 }
@@ -107,7 +111,12 @@ impl Outlier {
         peers: impl Iterator<Item = &'a Presence>,
     ) {
         let peers = Comparison::new(waiting, peers);
-        let stands_out = own >= Load::OVERLOADED && waiting.is_some() && peers.are_better_off();
+        let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
+        if peers.are_mostly_overloaded() {
+            *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
+        }
+        let is_starved = own >= Load::OVERLOADED && waiting.is_some();
+        let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND => {
                 State::Resting { until: now + self.rest }
@@ -153,6 +162,11 @@ mod tests {
         }
     }
 
+    /// A server that has been running for long enough to judge itself.
+    fn settled() -> Outlier {
+        Outlier { settles_at: Some(Moment(0)), ..Outlier::default() }
+    }
+
     fn is_slow_after_a_while(
         outlier: &mut Outlier,
         own: (u16, Option<Waiting>),
@@ -163,13 +177,13 @@ mod tests {
     }
 
     fn is_slow(own: (u16, Option<Waiting>), peers: &[Presence]) -> bool {
-        is_slow_after_a_while(&mut Outlier::default(), own, peers)
+        is_slow_after_a_while(&mut settled(), own, peers)
     }
 
     /// The seconds at which a server comes back, if it is starved whenever it has work, and has
     /// this load without.
     fn returns(idle_load: u16) -> Vec<u64> {
-        let (mut outlier, mut returns) = (Outlier::default(), Vec::new());
+        let (mut outlier, mut returns) = (settled(), Vec::new());
         for second in 0..500 {
             let was_slow = outlier.is_slow();
             let own = if was_slow { (Load(idle_load), None) } else { (Load(900), STARVED) };
@@ -200,8 +214,22 @@ mod tests {
     }
 
     #[test]
+    fn the_last_to_start_or_to_come_out_of_an_overload_is_not_slow() {
+        let found_slow_at = |mut outlier: Outlier, peers_overloaded_until: u64| {
+            (0..200).find(|&tenth| {
+                let peer = busy(if tenth < peers_overloaded_until { 900 } else { 30 });
+                outlier.review(Moment(tenth * 100_000), (Load(900), STARVED), [peer].iter());
+                outlier.is_slow()
+            })
+        };
+        assert_eq!(found_slow_at(settled(), 0), Some(2));
+        assert_eq!(found_slow_at(Outlier::default(), 0), Some(52));
+        assert_eq!(found_slow_at(settled(), 100), Some(131));
+    }
+
+    #[test]
     fn a_rest_ends_once_most_of_those_at_work_are_overloaded() {
-        let outlier = &mut Outlier::default();
+        let outlier = &mut settled();
         assert!(is_slow_after_a_while(outlier, (900, STARVED), &[30, 30, 30].map(busy)));
         assert!(is_slow_after_a_while(outlier, (5, None), &[400, 30, 30].map(busy)));
         assert!(!is_slow_after_a_while(outlier, (5, None), &[400, 400, 30].map(busy)));
