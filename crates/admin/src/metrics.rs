@@ -53,6 +53,8 @@ impl Page<'_> {
         self.gauge("planned_copies", "The fewest copies that the map gives any region", map.copies())?;
         self.gauge("servers_unreachable", "Members that it can't reach by any path", unreachable)?;
         self.counter("unsound_messages", "Messages from peers dropped as nonsense", vitals.host.unsound_messages)?;
+        self.counter("feed_deliveries_forwarded", "Deliveries of other servers' feeds that it passed on", vitals.host.forwarded_deliveries)?;
+        self.counter("feed_rewinds", "Times that a mirror asked it for deliveries again", vitals.host.feed_rewinds)?;
         self.counter("relayed_packets", "Packets carried for servers that lost each other", vitals.host.relayed_packets)
     }
 

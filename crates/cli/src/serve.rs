@@ -67,6 +67,9 @@ pub struct Args {
     /// How many threads may write frames at once. 0 means one for each core.
     #[arg(long, default_value_t = 0)]
     threads: usize,
+    /// To how many servers this one writes the same changes. Those pass them on to the rest.
+    #[arg(long, default_value_t = 8, value_name = "SERVERS", value_parser = clap::value_parser!(u16).range(1..))]
+    feed_fan_out: u16,
     /// Stop at once when stdin closes, so as not to outlive a parent process.
     #[arg(long)]
     exit_with_stdin: bool,
@@ -104,6 +107,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut config = Config::new(id, incarnation, args.data, secret, peers, clients);
     config.routes = args.route.into_iter().collect();
     config.threads = args.threads;
+    config.settings.feed.fan_out = args.feed_fan_out.into();
     config.client_tls = client_tls;
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();

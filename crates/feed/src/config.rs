@@ -5,10 +5,13 @@
 pub struct Config {
     /// How much new ground a mirror takes in one step. The default is about 4,000 objects.
     pub slice_bytes: usize,
+    /// To how many servers one entry's changes are written. Those pass them on to the rest. In a
+    /// city, the default lets a server write to all of its neighbours itself.
+    pub fan_out: usize,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { slice_bytes: 256 << 10 }
+        Self { slice_bytes: 256 << 10, fan_out: 8 }
     }
 }

@@ -1,19 +1,31 @@
 //! The events of one committed entry, sorted out to the subscribers that they reach.
+//!
+//! Whatever happens inside a region reaches every subscriber whose interest covers that region, as
+//! those of a crowd's helpers do. So they share those events, which are encoded and kept once.
 
 use std::borrow::Cow;
 
+use bytes::Bytes;
 use meridian_region::{InGroup, Transition};
-use meridian_world::{Bounds, Emitted, Land, ObjectId, RegionId};
+use meridian_world::{Area, Bounds, Emitted, Land, ObjectId, RegionId};
 
-use crate::{interest::Ruler, large_objects::LargeObjects, message::Event, subscriber::Subscriber};
+use crate::{
+    interest::{Reach, Ruler},
+    large_objects::LargeObjects,
+    message::Event,
+    subscriber::Subscriber,
+};
 
 /// The subscribers, as one region sees them.
 #[derive(Debug)]
 pub(crate) struct Audience {
     region: RegionId,
+    area: Area,
     /// Each one's squared distance and position, nearest first. A cup's change looks at the first
     /// one or two, however large the cluster.
     by_distance: Vec<(u64, usize)>,
+    /// How many of the first share their events.
+    sharing: usize,
     has_backfills: bool,
 }
 
@@ -25,10 +37,14 @@ impl Audience {
             true => 0,
             false => them.interest().gap_squared(area),
         };
+        let covers =
+            |them: &Subscriber| them.interest().covers(area) && !them.is_backfilling(region);
         let mut by_distance = Vec::from_iter(subscribers.iter().map(gap).zip(0..));
-        by_distance.sort_unstable();
+        by_distance.sort_unstable_by_key(|&(gap, at)| (gap, !covers(&subscribers[at]), at));
+        let covering = subscribers.iter().filter(|them| covers(them)).count();
+        let sharing = if covering > 1 { covering } else { 0 };
         let has_backfills = subscribers.iter().any(|them| them.is_backfilling(region));
-        Self { region, by_distance, has_backfills }
+        Self { region, area, by_distance, sharing, has_backfills }
     }
 
     /// The positions of the nearest `count`.
@@ -36,10 +52,17 @@ impl Audience {
         self.by_distance[..count].iter().map(|&(_, at)| at)
     }
 
-    /// The positions of those within a squared distance, nearest first.
+    /// The rank and position of each that is within a squared distance, from rank `first` on.
     #[inline]
-    fn within(&self, farthest: u64) -> impl Iterator<Item = usize> {
-        self.by_distance.iter().take_while(move |(gap, _)| *gap <= farthest).map(|&(_, at)| at)
+    fn within(&self, first: usize, farthest: u64) -> impl Iterator<Item = (usize, usize)> {
+        let near = self.by_distance[first..].iter().take_while(move |(gap, _)| *gap <= farthest);
+        (first..).zip(near.map(|&(_, at)| at))
+    }
+
+    /// Whether there are some who share, and each of these reaches them for certain.
+    #[inline]
+    fn shares(&self, reaches: [Option<Reach>; 2]) -> bool {
+        self.sharing > 0 && reaches.into_iter().flatten().all(|it| it.starts_in(self.area))
     }
 }
 
@@ -50,6 +73,8 @@ pub struct Edition<'a> {
     audience: &'a Audience,
     subscribers: &'a mut [Subscriber],
     large_objects: &'a mut LargeObjects,
+    /// The latest events of those who share.
+    shared: Vec<u8>,
     encoded: Vec<u8>,
     reached: usize,
 }
@@ -60,7 +85,8 @@ impl<'a> Edition<'a> {
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
         large_objects: &'a mut LargeObjects,
     ) -> Self {
-        Self { ruler, audience, subscribers, large_objects, encoded: Vec::new(), reached: 0 }
+        let (shared, encoded) = (Vec::new(), Vec::new());
+        Self { ruler, audience, subscribers, large_objects, shared, encoded, reached: 0 }
     }
 
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
@@ -76,40 +102,60 @@ impl<'a> Edition<'a> {
             false => before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0),
         };
         self.encoded.clear();
-        for (rank, at) in self.audience.within(farthest).enumerate() {
-            let them = &mut self.subscribers[at];
-            let reaches = them.interest().is_reached_by(after);
-            if self.audience.has_backfills && them.take_untold(self.audience.region, transition) {
-                Event::restate(transition, reaches, them.events());
-                self.reached = self.reached.max(rank + 1);
-                continue;
-            }
-            match (them.interest().is_reached_by(before), reaches) {
-                (false, false) => continue,
-                (true, true) if is_unchanged && transition.departure.is_none() => continue,
+        let mut tell = |reached, reaches, events: &mut Vec<u8>| {
+            match (reached, reaches) {
+                (false, false) => return,
+                (true, true) if is_unchanged && transition.departure.is_none() => return,
                 (true, true) => {
                     if self.encoded.is_empty() {
                         Event::of(transition, true, true).append_to(&mut self.encoded);
                     }
-                    them.events().extend_from_slice(&self.encoded);
+                    events.extend_from_slice(&self.encoded);
                 }
-                (reached, _) => Event::of(transition, reached, reaches).append_to(them.events()),
+                _ => Event::of(transition, reached, reaches).append_to(events),
             }
             if transition.before.is_none() || is_visitor {
-                Event::repeat(transition, them.events());
+                Event::repeat(transition, events);
             }
-            self.reached = self.reached.max(rank + 1);
+        };
+        let first = if self.audience.shares([before, after]) {
+            tell(before.is_some(), after.is_some(), &mut self.shared);
+            self.audience.sharing
+        } else {
+            hand_out(&mut self.shared, self.audience, self.subscribers);
+            0
+        };
+        for (rank, at) in self.audience.within(first, farthest) {
+            let them = &mut self.subscribers[at];
+            let reaches = them.interest().is_reached_by(after);
+            if self.audience.has_backfills && them.take_untold(self.audience.region, transition) {
+                Event::restate(transition, reaches, them.events());
+            } else {
+                tell(them.interest().is_reached_by(before), reaches, them.events());
+            }
+            if them.has_events() {
+                self.reached = self.reached.max(rank + 1);
+            }
         }
     }
 
     /// Sends an event to each subscriber whose viewers may have its object in their sets.
     pub fn add_event(&mut self, id: ObjectId, event: &Emitted) {
         let reach = self.ruler.reach(event.group.unwrap_or(event.pose.into()));
-        // The object may be outside the region, so the audience's order is no help.
-        for (rank, at) in self.audience.within(u64::MAX).enumerate() {
+        let event = Event::Emitted(id, Cow::Borrowed(event));
+        // If the object is outside the region, the audience's order is no help.
+        let farthest = if reach.starts_in(self.audience.area) { reach.squared } else { u64::MAX };
+        let first = if self.audience.shares([Some(reach), None]) {
+            event.append_to(&mut self.shared);
+            self.audience.sharing
+        } else {
+            hand_out(&mut self.shared, self.audience, self.subscribers);
+            0
+        };
+        for (rank, at) in self.audience.within(first, farthest) {
             let them = &mut self.subscribers[at];
             if them.interest().is_reached_by(Some(reach)) {
-                Event::Emitted(id, Cow::Borrowed(event)).append_to(them.events());
+                event.append_to(them.events());
                 self.reached = self.reached.max(rank + 1);
             }
         }
@@ -121,14 +167,24 @@ impl<'a> Edition<'a> {
         let [before, after] = [before, after].map(|it| it.map(|it| self.ruler.reach(it)));
         let farthest = before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0);
         self.audience.has_backfills
-            || self.audience.within(farthest).any(|at| {
+            || self.audience.within(0, farthest).any(|(_, at)| {
                 let interest = self.subscribers[at].interest();
                 interest.is_reached_by(before) != interest.is_reached_by(after)
             })
     }
 
     /// How far into the audience the entry reached, for [`Publisher::publish`](crate::Publisher::publish).
-    pub fn finish(self) -> usize {
-        self.reached
+    pub fn finish(mut self) -> usize {
+        hand_out(&mut self.shared, self.audience, self.subscribers);
+        self.reached.max(self.audience.sharing)
+    }
+}
+
+/// Gives those who share the events that have gathered for them.
+fn hand_out(shared: &mut Vec<u8>, audience: &Audience, subscribers: &mut [Subscriber]) {
+    if !shared.is_empty() {
+        let events = Bytes::copy_from_slice(shared);
+        audience.nearest(audience.sharing).for_each(|at| subscribers[at].share(events.clone()));
+        shared.clear();
     }
 }

@@ -20,6 +20,14 @@ impl Interest {
         self.0.iter().map(|mine| mine.gap_squared(area)).min().unwrap_or(u64::MAX)
     }
 
+    /// Whether one of its rectangles holds all of `area`.
+    pub(crate) fn covers(&self, area: Area) -> bool {
+        let holds = |mine: &Area, axis: usize| {
+            mine.min[axis] <= area.min[axis] && area.max[axis] <= mine.max[axis]
+        };
+        self.0.iter().any(|mine| holds(mine, 0) && holds(mine, 1))
+    }
+
     /// A part of the two interests that holds all the land that is in only one.
     pub(crate) fn contrast(&self, other: &Self) -> Self {
         let is_in_both = |area: &Area| self.0.contains(area) && other.0.contains(area);
@@ -51,6 +59,14 @@ fn join_along(axis: usize, mut areas: Vec<Area>) -> Vec<Area> {
 pub(crate) struct Reach {
     from: Area,
     pub squared: u64,
+}
+
+impl Reach {
+    /// Whether the object itself is in `area`.
+    #[inline]
+    pub fn starts_in(self, area: Area) -> bool {
+        area.gap_squared(self.from) == 0
+    }
 }
 
 /// Turns sizes into reaches by one multiplication. It errs only toward sending too much.

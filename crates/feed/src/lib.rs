@@ -4,6 +4,8 @@
 //! the change reaches. A [`Mirror`] on each server merges those feeds into one copy of its part of
 //! the world, in which no object ever goes back to an older version, however the feeds lag.
 //!
+//! Where many servers watch one region, they pass its deliveries on to each other, in a [`Tree`].
+//!
 //! Any message here may be lost or repeated. A delivery that was lost lately is sent again, and the
 //! cure for every other doubt is a new snapshot.
 
@@ -25,6 +27,7 @@ mod stream;
 mod subscriber;
 #[cfg(test)]
 mod tests;
+mod tree;
 mod withheld;
 
 pub use config::Config;
@@ -35,3 +38,4 @@ pub use message::{Ask, Delivery, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;
 pub use publisher::Publisher;
+pub use tree::{Bundle, Tree};

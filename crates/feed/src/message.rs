@@ -81,7 +81,7 @@ impl Delivery {
 
     /// The size of its events.
     pub fn bytes(&self) -> usize {
-        self.pages.iter().map(|page| page.events.len()).sum()
+        self.pages.iter().flat_map(|page| &page.parts).map(Bytes::len).sum()
     }
 }
 
@@ -95,8 +95,8 @@ pub(crate) struct Page {
     pub revision: u64,
     /// Some of the last snapshot, or of the last change of interest, is still to come.
     pub is_partial: bool,
-    /// Encoded one by one, so that a change bound for many servers is encoded once.
-    pub events: Bytes,
+    /// The events, encoded one by one. Other servers' pages may have some of the same parts.
+    pub parts: Vec<Bytes>,
     /// For each source asked about, how many of its handoffs have been admitted.
     pub admitted: Vec<(RegionId, u64)>,
 }
@@ -189,20 +189,24 @@ impl<'a> Event<'a> {
 
 impl Page {
     pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: Vec<u8>) -> Self {
-        let (events, admitted) = (events.into(), Vec::new());
-        Self { region, stamp, kind, revision: 0, is_partial: false, events, admitted }
+        let parts = Vec::from_iter((!events.is_empty()).then(|| events.into()));
+        Self { region, stamp, kind, revision: 0, is_partial: false, parts, admitted: Vec::new() }
     }
 
     /// The events in order. One that is garbled, or can't happen on `land`, is `None`, and the last.
     pub fn events(&self, land: Land) -> impl Iterator<Item = Option<Event<'_>>> {
-        let mut rest = &self.events[..];
+        let (mut parts, mut rest) = (self.parts.iter(), &[][..]);
         std::iter::from_fn(move || {
-            let unread = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
-            let read = postcard::take_from_bytes::<Event>(unread).ok();
-            Some(read.filter(|(event, _)| event.fits(&land)).map(|(event, after)| {
-                rest = after;
-                event
-            }))
+            while rest.is_empty() {
+                rest = parts.next()?;
+            }
+            let read = postcard::take_from_bytes::<Event>(rest).ok();
+            let Some((event, after)) = read.filter(|(event, _)| event.fits(&land)) else {
+                (parts, rest) = ([].iter(), &[]);
+                return Some(None);
+            };
+            rest = after;
+            Some(Some(event))
         })
     }
 }

@@ -106,6 +106,19 @@ impl<K: Copy> Mirror<K> {
         delivery: &Delivery,
         scene: &mut impl Scene<Key = K>,
     ) {
+        self.take_delivery(now, from, delivery, scene);
+        while let Some(next) = self.streams.get_mut(&from).and_then(Stream::take_next) {
+            self.take_delivery(now, from, &next, scene);
+        }
+    }
+
+    fn take_delivery(
+        &mut self,
+        now: Moment,
+        from: ServerId,
+        delivery: &Delivery,
+        scene: &mut impl Scene<Key = K>,
+    ) {
         let Some(stream) = self.streams.get_mut(&from) else { return };
         let sender = (from, delivery.subscription);
         let is_whole = match stream.accept(now, delivery) {

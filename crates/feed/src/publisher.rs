@@ -6,7 +6,7 @@ use meridian_region::Region;
 use meridian_world::{HashMap, Land, RegionId, ServerId, Stamp, World};
 
 use crate::{
-    Ask, Config, Delivery, Edition, Interest, edition::Audience, interest::Ruler,
+    Ask, Bundle, Config, Delivery, Edition, Interest, edition::Audience, interest::Ruler,
     message::PageKind, snapshots::Snapshots, subscriber::Subscriber,
 };
 
@@ -25,6 +25,8 @@ pub struct Publisher {
     asks: BTreeMap<RegionId, BTreeMap<ServerId, Ask>>,
     /// Subscribers that are owed a delivery.
     owed: BTreeSet<ServerId>,
+    /// Those that are owed one for some changes, which other servers may pass on.
+    owed_changes: BTreeSet<ServerId>,
     /// Subscribers that are owed a region's first snapshot. Until then they ignore its changes.
     unopened: VecDeque<(RegionId, ServerId)>,
     snapshots: Snapshots,
@@ -44,6 +46,7 @@ impl Publisher {
             audiences: HashMap::default(),
             asks: BTreeMap::new(),
             owed: BTreeSet::new(),
+            owed_changes: BTreeSet::new(),
             unopened: VecDeque::new(),
             snapshots: Snapshots::new(land, ruler, config.slice_bytes),
             ticks: 0,
@@ -178,7 +181,7 @@ impl Publisher {
             let subscriber = &mut self.subscribers[at];
             if subscriber.has_events() {
                 subscriber.send_events(region, PageKind::Changes);
-                self.owed.insert(subscriber.server());
+                self.owed_changes.insert(subscriber.server());
             }
         }
         self.answer_asks(region);
@@ -198,8 +201,19 @@ impl Publisher {
         self.owed.extend(self.subscribers.iter().map(Subscriber::server));
     }
 
-    /// The next delivery to send.
+    /// The deliveries that are due and have nothing but changes, which may go by a
+    /// [`Tree`](crate::Tree). The rest must go straight to their servers: one that says only that
+    /// nothing was lost, or is sent again, is of use only if it doesn't share the fate of the others.
+    pub fn take_changes(&mut self) -> Bundle {
+        let servers = std::mem::take(&mut self.owed_changes).into_iter();
+        let deliver =
+            |server| Some((server, find(&mut self.subscribers, server)?.deliver(self.ticks)));
+        Bundle(servers.filter(|it| !self.owed.contains(it)).filter_map(deliver).collect())
+    }
+
+    /// The next delivery to send straight to its server.
     pub fn poll_delivery(&mut self) -> Option<(ServerId, Delivery)> {
+        self.owed.append(&mut self.owed_changes);
         loop {
             let server = self.owed.pop_first()?;
             let Some(them) = find(&mut self.subscribers, server) else { continue };

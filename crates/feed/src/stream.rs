@@ -1,10 +1,13 @@
 //! One mirror's subscription to one publisher, and how it notices that something was lost.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_world::{Moment, timing};
 
 use crate::{Delivery, ToPublisher};
+
+/// More deliveries than this don't wait for one that is missing. A rewind brings them again.
+const MAX_EARLY: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct Stream {
@@ -20,6 +23,8 @@ pub(crate) struct Stream {
     requested_at: Option<Moment>,
     /// While a delivery is missing: the rewinds so far, and when to ask for another.
     missing: Option<(u32, Moment)>,
+    /// Those that have overtaken it, by number.
+    early: BTreeMap<u64, Delivery>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -27,7 +32,7 @@ pub(crate) enum Arrival {
     Next,
     /// A repeat, or left over from an earlier subscription.
     Stale,
-    /// Something before it is missing, and will be asked for.
+    /// Something before it is missing. That is asked for, unless it comes by the next step.
     Early,
     /// The publisher has started again, so the mirror must too.
     Broken,
@@ -43,6 +48,7 @@ impl Stream {
             heard_at: now,
             requested_at: None,
             missing: None,
+            early: BTreeMap::new(),
         }
     }
 
@@ -54,8 +60,10 @@ impl Stream {
             Arrival::Broken
         } else if delivery.number > number {
             self.position = Some((stream, number));
-            self.missing.take_if(|(rewinds, _)| *rewinds != delivery.rewinds);
-            self.missing.get_or_insert((delivery.rewinds, now));
+            if self.early.len() < MAX_EARLY {
+                self.early.insert(delivery.number, delivery.clone());
+            }
+            self.miss(now, delivery.rewinds);
             Arrival::Early
         } else if delivery.number < number {
             Arrival::Stale
@@ -66,8 +74,23 @@ impl Stream {
                 self.revision = Some(delivery.revision);
             }
             (self.heard_at, self.missing) = (now, None);
+            self.early.remove(&number);
+            if let Some(rewinds) = self.early.values().map(|it| it.rewinds).max() {
+                self.miss(now, rewinds);
+            }
             Arrival::Next
         }
+    }
+
+    /// Deliveries take different ways, so one that has been overtaken is given a step to come.
+    fn miss(&mut self, now: Moment, rewinds: u32) {
+        self.missing.take_if(|(known, _)| *known < rewinds);
+        self.missing.get_or_insert((rewinds, now + timing::STEP / 2));
+    }
+
+    /// A delivery that came early, if it is next by now.
+    pub fn take_next(&mut self) -> Option<Delivery> {
+        self.early.remove(&self.position?.1)
     }
 
     /// The request for what is missing, if that is due now.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use meridian_region::{Region, Transition};
 use meridian_world::{RegionId, ServerId};
 
@@ -18,7 +19,8 @@ use crate::{
 pub(crate) struct Subscriber {
     server: ServerId,
     interest: Interest,
-    /// The events of the entry being applied.
+    /// The events of the entry being applied: the parts so far, and then its own latest.
+    parts: Vec<Bytes>,
     events: Vec<u8>,
     backfills: BTreeMap<RegionId, Backfill>,
     /// How much of those the mirror has room for.
@@ -32,6 +34,7 @@ impl Subscriber {
         Self {
             server,
             interest,
+            parts: Vec::new(),
             events: Vec::new(),
             backfills: BTreeMap::new(),
             granted_bytes: None,
@@ -57,6 +60,19 @@ impl Subscriber {
     #[inline]
     pub fn events(&mut self) -> &mut Vec<u8> {
         &mut self.events
+    }
+
+    /// Adds events that other subscribers get too.
+    pub fn share(&mut self, events: Bytes) {
+        self.end_part();
+        self.parts.push(events);
+    }
+
+    fn end_part(&mut self) {
+        if !self.events.is_empty() {
+            self.parts.push(Bytes::copy_from_slice(&self.events));
+            self.events.clear();
+        }
     }
 
     pub fn is_backfilling(&self, region: RegionId) -> bool {
@@ -126,13 +142,14 @@ impl Subscriber {
     }
 
     pub fn has_events(&self) -> bool {
-        !self.events.is_empty()
+        !(self.parts.is_empty() && self.events.is_empty())
     }
 
     /// Sends the events that have gathered, if only to say that there are none.
     pub fn send_events(&mut self, region: &Region, kind: PageKind) {
-        self.send(Page::new(region.id(), region.stamp(), kind, self.events.to_vec()));
-        self.events.clear();
+        self.end_part();
+        let parts = std::mem::take(&mut self.parts);
+        self.send(Page { parts, ..Page::new(region.id(), region.stamp(), kind, Vec::new()) });
         if kind == PageKind::Resigned {
             self.backfills.remove(&region.id());
         }

@@ -125,7 +125,7 @@ impl Run {
         let world = World::from_toml(config).unwrap();
         let owners = world.land.regions().map(|id| Owner {
             region: Region::new(id, world.land),
-            publisher: Publisher::new(&world, Config { slice_bytes }, seed),
+            publisher: Publisher::new(&world, Config { slice_bytes, ..Config::default() }, seed),
             requests: VecDeque::new(),
             deliveries: VecDeque::new(),
             stalled_until: Moment(0),

@@ -9,8 +9,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_feed::{Publisher, ToPublisher};
-use meridian_mesh::{Health, Mesh, Outlier, Presence};
+use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
+use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{ForceError, KeptCopy, Replicas, Saved, Stored, Write};
@@ -66,6 +66,7 @@ pub struct Host {
     /// For each region, the owner as last heard.
     owners: Vec<Option<ServerId>>,
     publisher: Publisher,
+    tree: Tree,
     presence: Presence,
     announced_at: Moment,
     reachable: Vec<ServerId>,
@@ -102,6 +103,10 @@ pub struct HostCounters {
     pub dropped_commands: u64,
     /// Packets carried between two servers that had lost each other.
     pub relayed_packets: u64,
+    /// Deliveries of other servers' feeds that were passed on.
+    pub forwarded_deliveries: u64,
+    /// Times that a mirror asked for deliveries again.
+    pub feed_rewinds: u64,
     /// Messages from other servers that made no sense. Any at all means a bug.
     pub unsound_messages: u64,
     /// From proposing an entry until it is committed.
@@ -130,6 +135,7 @@ impl Host {
             successions: Successions::default(),
             owners: vec![None; map.world.land.region_count()],
             publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
+            tree: Tree::new(settings.feed.fan_out),
             presence: Presence::default(),
             announced_at: now,
             reachable: Vec::new(),
@@ -388,6 +394,8 @@ impl Host {
         self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
         // A slow leader hands its regions over, but may be too slow even for that.
         self.replicas.set_deaf(self.mesh.deaf().chain(slow().filter(|_| !is_slow)));
+        let linked = peers.iter().filter(|(id, hop, said)| id == hop && said.health > Health::Slow);
+        self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, said.load >= Load::BEHIND)));
         self.publisher.keep_alive();
         let (host_load, median_load) = (self.lateness.own_load(), self.mesh.median_load(load));
         let news = News::Peers(Peers { reachable: peers, host_load, median_load, is_slow });
@@ -413,8 +421,24 @@ impl Host {
         while let Some((to, message)) = self.replicas.poll_message() {
             self.send(to, Message::Host(ForHost::Replication(message)));
         }
+        let changes = self.publisher.take_changes();
+        self.distribute((self.settings.me, self.clock), changes);
         while let Some((to, delivery)) = self.publisher.poll_delivery() {
             self.send(to, Message::Front(ForFront::Feed(delivery)));
+        }
+    }
+
+    /// Keeps this server's own delivery, and sends the rest on. `origin` is their publisher and its clock.
+    fn distribute(&mut self, origin: (ServerId, Stamp), mut bundle: Bundle) {
+        let me = self.settings.me;
+        for (_, own) in Vec::from_iter(bundle.0.extract_if(.., |(to, _)| *to == me)) {
+            self.receive(origin.0, origin.1, Message::Front(ForFront::Feed(own)));
+        }
+        if origin.0 != me {
+            self.counters.forwarded_deliveries += bundle.0.len() as u64;
+        }
+        for (to, bundle) in self.tree.split(bundle) {
+            self.mesh.send(to, Message::Host(ForHost::Bundle(origin, bundle)));
         }
     }
 
@@ -447,6 +471,7 @@ impl Host {
             Message::Host(ForHost::PassOn(region, commands)) => {
                 self.enqueue(region, &commands, true)
             }
+            Message::Host(ForHost::Bundle(origin, bundle)) => self.distribute(origin, bundle),
             Message::Host(ForHost::Feed(request)) => self.serve_mirror(from, request),
         }
     }
@@ -458,6 +483,7 @@ impl Host {
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);
             }
             ToPublisher::Rewind { stream, number, rewinds } => {
+                self.counters.feed_rewinds += 1;
                 self.publisher.rewind(server, stream, number, rewinds);
             }
             ToPublisher::Grant { shared_by } => self.publisher.grant(server, shared_by),

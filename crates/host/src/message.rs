@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use meridian_access::Usage;
-use meridian_feed::{Delivery, ToPublisher};
+use meridian_feed::{Bundle, Delivery, ToPublisher};
 use meridian_mesh::{Load, Payload, Presence};
 use meridian_region::{Answer, Command};
 use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, Version};
@@ -38,9 +38,8 @@ impl Message {
             Self::Front(ForFront::Answers { answers, .. }) => {
                 answers.iter().all(|it| it.fits(land))
             }
-            Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_) | ForFront::Usage(_)) => {
-                true
-            }
+            Self::Host(ForHost::Feed(_) | ForHost::Bundle(..))
+            | Self::Front(ForFront::Feed(_) | ForFront::Usage(_)) => true,
         }
     }
 }
@@ -56,6 +55,8 @@ pub enum ForHost {
     Rush(RegionId, Bytes, (ObjectId, Version)),
     /// Commands that had come to a server that isn't the owner.
     PassOn(RegionId, Bytes),
+    /// Deliveries for this server, and for it to pass on. With their publisher, and its clock then.
+    Bundle((ServerId, Stamp), Bundle),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod mirror;
 mod publisher;
 mod stream;
+mod tree;
 
 use std::{collections::BTreeMap, time::Duration};
 

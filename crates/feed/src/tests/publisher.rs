@@ -14,7 +14,7 @@ use crate::{
 
 const MIRROR: ServerId = ServerId(9);
 /// Every snapshot here fits one page.
-const WHOLE: Config = Config { slice_bytes: 1 << 26 };
+const WHOLE: Config = Config { slice_bytes: 1 << 26, fan_out: 8 };
 
 fn region(id: u32) -> Region {
     Region::new(RegionId(id), world().land)

@@ -18,14 +18,25 @@ fn a_repeated_delivery_is_not_taken_for_the_next() {
 }
 
 #[test]
-fn each_loss_is_reported_at_once_and_once() {
+fn each_loss_is_reported_at_the_next_step_and_once() {
     let mut stream = Stream::new(1, at(0));
-    let reports = [(1, 0), (2, 0), (1, 1)].map(|(number, rewinds)| {
-        assert_eq!(stream.accept(at(0), &delivery(number, rewinds)), Arrival::Early);
-        stream.take_rewind(at(0))
+    let reports = [(0, 1, 0), (20, 2, 0), (40, 1, 1)].map(|(ms, number, rewinds)| {
+        assert_eq!(stream.accept(at(ms), &delivery(number, rewinds)), Arrival::Early);
+        assert_eq!(stream.take_rewind(at(ms)), None);
+        stream.take_rewind(at(ms + 20))
     });
     let rewind = |rewinds| Some(ToPublisher::Rewind { stream: 0, number: 0, rewinds });
     assert_eq!(reports, [rewind(0), None, rewind(1)]);
+}
+
+#[test]
+fn a_delivery_that_was_only_overtaken_is_not_asked_for_but_the_next_gap_is() {
+    let mut stream = Stream::new(1, at(0));
+    [1, 3, 0].into_iter().for_each(|number| _ = stream.accept(at(0), &delivery(number, 0)));
+    let next = stream.take_next().unwrap();
+    assert_eq!((stream.accept(at(0), &next), stream.take_next()), (Arrival::Next, None));
+    let rewind = ToPublisher::Rewind { stream: 0, number: 2, rewinds: 0 };
+    assert_eq!(stream.take_rewind(at(20)), Some(rewind));
 }
 
 #[test]

@@ -184,6 +184,7 @@ impl Scenario {
         if seed >= FIRST_SEED_WITH_LARGE_FEEDS {
             let mut dice = Dice::new(scenario.luck ^ 18);
             scenario.feed.slice_bytes = dice.scale(200..=4000) as usize;
+            scenario.feed.fan_out = dice.pick(&[1, 1, 2, 3]);
         }
         scenario
     }

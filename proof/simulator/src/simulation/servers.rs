@@ -279,6 +279,8 @@ impl Simulation<'_> {
             ("recovered: censuses ended", host.censuses),
             ("commands for a deposed owner", host.dropped_commands),
             ("packets relayed round a cut", host.relayed_packets),
+            ("feeds: deliveries passed on", host.forwarded_deliveries),
+            ("feeds: rewinds", host.feed_rewinds),
             ("batches retried", front.gateway.retried_batches),
             ("operations that missed their object", front.gateway.misses),
             ("clients: redirected", front.sessions.redirects),
