@@ -74,6 +74,7 @@ impl Page<'_> {
         self.gauge("connections_unplaced", "Clients that want frames, and have no view that writes any", sessions.unplaced)?;
         self.gauge("viewers", "Views that run here", views.views)?;
         self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", views.throttled)?;
+        self.gauge("distant_refresh_ms", "How often the median one of those is sent a distant object", views.lap.as_millis() as usize)?;
         self.gauge("overload_level", "1 rations, 2 refuses logins, 3 pushes back", front.overload as usize)?;
         self.gauge("load_percent", "What a step takes of its time, in the slowest of front, host and disk", front.load.0.into())?;
         self.gauge("timeout_stretch_percent", "How long timeouts take, which is over 100 while most servers are overloaded", (100.0 * front.stretch) as usize)?;

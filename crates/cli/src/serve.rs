@@ -70,6 +70,9 @@ pub struct Args {
     /// To how many servers this one writes the same changes. Those pass them on to the rest.
     #[arg(long, default_value_t = 8, value_name = "SERVERS", value_parser = clap::value_parser!(u16).range(1..))]
     feed_fan_out: u16,
+    /// Send every viewer in a crowd all that its budget allows, so that distant objects are fresher.
+    #[arg(long, env = "MERIDIAN_SPEND_BUDGETS")]
+    spend_budgets: bool,
     /// Stop at once when stdin closes, so as not to outlive a parent process.
     #[arg(long)]
     exit_with_stdin: bool,
@@ -108,6 +111,7 @@ pub fn run(args: Args) -> Result<()> {
     config.routes = args.route.into_iter().collect();
     config.threads = args.threads;
     config.settings.feed.fan_out = args.feed_fan_out.into();
+    config.settings.view.spends_budgets = args.spend_budgets;
     config.client_tls = client_tls;
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();

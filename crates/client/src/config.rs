@@ -18,6 +18,8 @@ pub struct Config {
     pub avatar: Option<(ObjectId, Place)>,
     /// The most that this viewer wants to be sent. 0 means the server's default.
     pub budget_bytes_per_s: u32,
+    /// Whether to have all of that spent in a crowd, on fresher distant objects.
+    pub spends_budget: bool,
     /// Whether to move the connection to the server that computes the view, when asked. That saves
     /// the cluster some work, and makes no difference to the client.
     pub follows_view: bool,
@@ -36,6 +38,7 @@ impl Config {
             trusted_pem: None,
             avatar: None,
             budget_bytes_per_s: 0,
+            spends_budget: false,
             follows_view: true,
             patience: Duration::from_secs(30),
             max_unanswered: 1 << 20,

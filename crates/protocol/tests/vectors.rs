@@ -144,7 +144,8 @@ fn requests_are_encoded_as_the_vectors_say() {
         ("empty_submit", Kind::Submit(wire::Submit { answers_read: 300, ..Default::default() })),
         ("read", Kind::Read(wire::Read { request: 1, id: 7 })),
         ("scan", Kind::Scan(wire::Scan { request: 2, region: 0 })),
-        ("set_budget", Kind::SetBudget(wire::SetBudget { bytes_per_s: 0 })),
+        ("set_budget", Kind::SetBudget(wire::SetBudget::default())),
+        ("spend_budget", Kind::SetBudget(wire::SetBudget { bytes_per_s: 99, spend_all: true })),
         ("pong", Kind::Pong(wire::Pong { ping: u32::MAX })),
         ("renew", Kind::Renew(wire::Renew { token: "jéton".to_owned() })),
     ] {

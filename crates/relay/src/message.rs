@@ -90,6 +90,8 @@ pub struct Opening {
 pub struct Terms {
     /// The budget that it asked for, or 0.
     pub budget_bytes_per_s: u32,
+    /// Whether it asked for all of that to be spent in a crowd.
+    pub spends_budget: bool,
     /// The steps from one of its frames to the next.
     pub steps_per_tick: u32,
     /// The optional parts of the protocol that it understands.

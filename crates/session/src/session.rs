@@ -102,7 +102,7 @@ impl Session {
                 shared.accounts.charge_watch(cx.now, &self.who)?;
                 viewing.watch(watch, cx, shared)?;
             }
-            (Some(Kind::SetBudget(it)), Some(viewing)) => viewing.set_budget(it.bytes_per_s),
+            (Some(Kind::SetBudget(it)), Some(viewing)) => viewing.set_budget(it),
             (Some(Kind::Pong(it)), Some(viewing)) => {
                 viewing.round_trip.handle_pong(cx.now, it.ping, cx.is_late)
             }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use meridian_gateway::{ConnectionId, Subject};
 use meridian_protocol::{
     Features,
-    wire::{self, close::Reason},
+    wire::{self, SetBudget, close::Reason},
 };
 use meridian_region::{Operation, WriterId};
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ToView, ViewId};
@@ -73,8 +73,8 @@ impl Viewing {
         self.terms.steps_per_tick = steps_per_tick(config, self.round_trip.get());
     }
 
-    pub fn set_budget(&mut self, bytes_per_s: u32) {
-        self.terms.budget_bytes_per_s = bytes_per_s;
+    pub fn set_budget(&mut self, SetBudget { bytes_per_s, spend_all }: SetBudget) {
+        (self.terms.budget_bytes_per_s, self.terms.spends_budget) = (bytes_per_s, spend_all);
     }
 
     /// Whether it can't wait for its turn to be reviewed, since its set is growing old.

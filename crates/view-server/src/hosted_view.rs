@@ -145,6 +145,7 @@ impl HostedView {
         self.viewer.set_features(terms.features);
         self.viewer.set_steps_per_tick(self.steps_per_tick);
         self.viewer.set_budget(terms.budget_bytes_per_s);
+        self.viewer.set_spends_budget(terms.spends_budget || config.spends_budgets);
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
     }
 

@@ -9,7 +9,7 @@ use meridian_mesh::Health;
 use meridian_region::{Found, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, limits};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, limits, timing};
 
 use crate::{
     FrameSink, Threading,
@@ -55,6 +55,8 @@ pub struct ViewCounters {
     pub views: usize,
     /// Those whose distant objects are being slowed now.
     pub throttled: usize,
+    /// The median, among those, of the time in which each distant object has one turn.
+    pub lap: Duration,
 }
 
 /// One server's mirror, and its views.
@@ -277,8 +279,12 @@ impl ViewServer {
 
     /// What has been done so far, and how things stand.
     pub fn counters(&self) -> ViewCounters {
-        let throttled = self.views.iter().filter(|view| view.is_throttled()).count();
-        ViewCounters { views: self.views.len(), throttled, ..self.counters }
+        let throttled = self.views.iter().filter(|view| view.is_throttled());
+        let mut laps = Vec::from_iter(throttled.map(|view| view.viewer().lap_steps() as u32));
+        let throttled = laps.len();
+        let median = if throttled > 0 { *laps.select_nth_unstable(throttled / 2).1 } else { 0 };
+        let lap = timing::STEP * median;
+        ViewCounters { views: self.views.len(), throttled, lap, ..self.counters }
     }
 
     /// The viewers that are served here.

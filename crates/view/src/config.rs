@@ -15,6 +15,8 @@ pub struct Config {
     pub steps_per_tick: u32,
     /// The budget of a viewer that asks for no less.
     pub budget_bytes_per_s: u32,
+    /// Whether every viewer in a crowd is sent all that its budget allows, even if it hasn't asked.
+    pub spends_budgets: bool,
     /// A mistake to make on purpose. It has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,
 }
@@ -53,6 +55,7 @@ impl Default for Config {
             step_ms: timing::STEP.as_millis() as u32,
             steps_per_tick: (timing::TICK.as_millis() / timing::STEP.as_millis()) as u32,
             budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S,
+            spends_budgets: false,
             bug: None,
         }
     }

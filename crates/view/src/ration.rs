@@ -3,7 +3,8 @@
 //! Most viewers get them all. A crowded one gets its nearest objects every tick, those that look
 //! largest a few times a second, and the rest in turn: objects are dealt into lots, and a hand goes
 //! round the lots just fast enough to keep the promise. So nothing starves, an object's last change
-//! always arrives, and no priority is kept for any pair.
+//! always arrives, and no priority is kept for any pair. For a viewer that wants all of its budget
+//! spent, the hand goes as fast as that allows.
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
@@ -49,6 +50,10 @@ const TYPICAL_UPDATE_BYTES: f32 = 10.0;
 /// How many seconds' budget may be saved up, and how many owed for enters that couldn't wait.
 const CREDIT_S: RangeInclusive<f32> = -10.0..=0.5;
 
+/// A frame spends this share of what is saved up, if all is to be spent. Its size is only a guess,
+/// and the rest makes up for an error.
+const SHARE_TO_SPEND: f32 = 0.5;
+
 /// Which owed updates to send, if not all.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Share {
@@ -75,6 +80,7 @@ pub(crate) struct Delays {
 pub(crate) struct Ration {
     config: Config,
     budget_bytes_per_s: f32,
+    spends_budget: bool,
     credit_bytes: f32,
     /// A subscriber is sent everything. Only its socket can slow that.
     is_unlimited: bool,
@@ -105,6 +111,7 @@ impl Ration {
         let mut ration = Self {
             config,
             budget_bytes_per_s: 0.0,
+            spends_budget: false,
             credit_bytes: 0.0,
             is_unlimited: false,
             recent: VecDeque::new(),
@@ -126,6 +133,10 @@ impl Ration {
 
     pub fn set_unlimited(&mut self, is_unlimited: bool) {
         self.is_unlimited = is_unlimited;
+    }
+
+    pub fn set_spends_budget(&mut self, spends: bool) {
+        self.spends_budget = spends;
     }
 
     pub fn budget_bytes_per_s(&self) -> Option<f32> {
@@ -193,10 +204,14 @@ impl Ration {
         let overdue = if must_catch_up { now } else { overdue };
         let overdue = (self.paid < overdue).then_some(overdue);
         let (config, has_credit) = (self.config, self.credit_bytes > 0.0);
+        let is_spending = self.spends_budget && delays.overload.is_none();
+        let spare_bytes = if is_spending { SHARE_TO_SPEND * self.credit_bytes } else { 0.0 };
+        let affordable_laps = spare_bytes / (owed as f32 * TYPICAL_UPDATE_BYTES);
         let rota =
             self.rota.get_or_insert_with(|| Box::new(Rota::new(now * Step::from(config.step_ms))));
         let pace = if now < delays.haste_until && has_credit { HASTE } else { 1.0 };
-        let (first_lot, lots) = rota.turn(pace * elapsed_ms / lap_ms, overdue.unwrap_or(0), now);
+        let laps = (pace * elapsed_ms / lap_ms).max(affordable_laps);
+        let (first_lot, lots) = rota.turn(laps, overdue.unwrap_or(0), now);
         let every = |span_ms: u32, last: &mut Step| {
             let is_time = now - *last >= config.steps_in(span_ms);
             *last = if is_time { now } else { *last };

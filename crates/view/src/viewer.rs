@@ -71,6 +71,17 @@ impl Viewer {
         self.ration.set_budget(bytes_per_s);
     }
 
+    /// Whether, in a crowd, distant objects are as fresh as the budget allows, and not only as
+    /// fresh as is promised.
+    pub fn set_spends_budget(&mut self, spends: bool) {
+        self.ration.set_spends_budget(spends);
+    }
+
+    /// How many steps its distant objects take to have one turn each, or 0 if none is waiting.
+    pub fn lap_steps(&self) -> Step {
+        self.looked.saturating_sub(self.ration.oldest())
+    }
+
     /// Whether updates have lately been kept waiting.
     pub fn is_throttled(&self) -> bool {
         self.ration.is_throttled()

@@ -175,6 +175,11 @@ export class Client {
     this.#session.setBudget(bytesPerS);
   }
 
+  /** Changes whether all of the budget is spent in a crowd, on fresher distant objects. */
+  setSpendsBudget(spends: boolean): void {
+    this.#session.setSpendsBudget(spends);
+  }
+
   /** Replaces the token with a newer one that has the same claims, before the old one expires. */
   setToken(token: string): void {
     this.#session.setToken(token);

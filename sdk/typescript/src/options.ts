@@ -16,6 +16,8 @@ export interface Options {
   subscription?: Subscription;
   /** The most that this viewer wants to be sent. The server has a default. */
   budgetBytesPerS?: number;
+  /** Whether to have all of that spent in a crowd, on fresher distant objects. */
+  spendsBudget?: boolean;
   /** How long to look for a server before ending with an `UnreachableError`. 30 s by default. */
   patienceMs?: number;
   /** Opens WebSockets some other way, for example to trust a private certificate in Node. */

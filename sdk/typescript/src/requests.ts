@@ -126,8 +126,8 @@ export function scan(request: number, region: number): Encoded {
   return message(5, [...number(1, request), ...number(2, region)]);
 }
 
-export function setBudget(bytesPerS: number): Encoded {
-  return message(6, number(1, bytesPerS));
+export function setBudget(bytesPerS: number, spendAll: boolean): Encoded {
+  return message(6, [...number(1, bytesPerS), ...number(2, Number(spendAll))]);
 }
 
 export function pong(ping: number): Encoded {

@@ -52,6 +52,7 @@ export class Session {
   #caller?: { resolve(): void; reject(error: Error): void };
   #token: string;
   #budgetBytesPerS: number;
+  #spendsBudget: boolean;
   #ticket?: Uint8Array;
   #floor = NO_BYTES;
   #flags = { throttled: false, pushedBack: false };
@@ -66,6 +67,7 @@ export class Session {
     this.avatar = (options.avatar ?? options.subscription)?.id ?? 0;
     this.#token = options.token ?? "";
     this.#budgetBytesPerS = options.budgetBytesPerS ?? 0;
+    this.#spendsBudget = options.spendsBudget ?? false;
     this.#roster = new Roster(options.servers);
     this.#dialer = new Dialer({
       roster: this.#roster,
@@ -105,7 +107,12 @@ export class Session {
 
   setBudget(bytesPerS: number): void {
     this.#budgetBytesPerS = bytesPerS;
-    this.#current?.connection.send(requests.setBudget(bytesPerS));
+    this.#current?.connection.send(requests.setBudget(bytesPerS, this.#spendsBudget));
+  }
+
+  setSpendsBudget(spends: boolean): void {
+    this.#spendsBudget = spends;
+    this.setBudget(this.#budgetBytesPerS);
   }
 
   setToken(token: string): void {
@@ -173,7 +180,7 @@ export class Session {
     const sender = new Sender(connection, this.changes, this.queries);
     this.#hangUp();
     this.#current = { connection, pulse, sender };
-    if (this.#budgetBytesPerS > 0) this.setBudget(this.#budgetBytesPerS);
+    if (this.#budgetBytesPerS > 0 || this.#spendsBudget) this.setBudget(this.#budgetBytesPerS);
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
 

@@ -38,6 +38,12 @@ test("three servers are dialled at once, and the first to greet is sent the whol
   assert.deepEqual(end("b").heard(), ["hello ticket 6", "watch", "budget 99", "submit 1 at 6"]);
 });
 
+test("a wish to spend the default budget is sent with the login", (t) => {
+  const { end } = stage(t, { servers: ["a"], avatar, spendsBudget: true });
+  end("a").greet(6);
+  assert.ok(end("a").heard().includes("budget spent"));
+});
+
 test("while nobody greets, one more is dialled each second, and a slow one may still win", (t) => {
   const { end, open, wait } = stage(t, { servers: ["a", "b", "c", "d"] });
   wait(1000);

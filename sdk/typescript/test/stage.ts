@@ -64,7 +64,7 @@ function describe(request: Uint8Array): string {
       4: (it) => it.varint() && "resent",
     }),
     4: kind("read", { 2: (it) => it.varint() }),
-    6: kind("budget", { 1: (it) => it.varint() }),
+    6: kind("budget", { 1: (it) => it.varint(), 2: (it) => it.varint() && "spent" }),
     7: kind("pong", { 1: (it) => it.varint() }),
     8: kind("renew", { 1: (it) => it.string() }),
   });

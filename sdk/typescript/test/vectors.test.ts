@@ -143,7 +143,8 @@ test("requests are encoded as the vectors say", () => {
     empty_submit: requests.submit(300, { changes: [], timestamp: undefined, isResent: false }),
     read: requests.read(1, 7),
     scan: requests.scan(2, 0),
-    set_budget: requests.setBudget(0),
+    set_budget: requests.setBudget(0, false),
+    spend_budget: requests.setBudget(99, true),
     pong: requests.pong(2 ** 32 - 1),
     renew: requests.renew("jéton"),
   };

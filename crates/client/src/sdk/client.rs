@@ -353,6 +353,11 @@ impl Client {
         self.shared.act(|state| state.session.set_budget(bytes_per_s));
     }
 
+    /// Changes whether all of the budget is spent in a crowd, on fresher distant objects.
+    pub fn set_spends_budget(&self, spends: bool) {
+        self.shared.act(|state| state.session.set_spends_budget(spends));
+    }
+
     /// Replaces the token for later connections. Call it at least 10 s before the old one expires.
     pub fn set_token(&self, token: String) {
         self.shared.lock().session.set_token(token);

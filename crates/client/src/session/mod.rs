@@ -134,7 +134,14 @@ impl<S: Holder> Session<S> {
     /// Changes the most that this viewer wants to be sent. 0 means the server's default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.config.budget_bytes_per_s = bytes_per_s;
-        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s }));
+        let spend_all = self.config.spends_budget;
+        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s, spend_all }));
+    }
+
+    /// Changes whether all of the budget is spent in a crowd, on fresher distant objects.
+    pub fn set_spends_budget(&mut self, spends: bool) {
+        self.config.spends_budget = spends;
+        self.set_budget(self.config.budget_bytes_per_s);
     }
 
     /// Replaces the token with a newer one that has the same claims. Call it before the old one

@@ -63,7 +63,7 @@ impl<S: Holder> Session<S> {
         let old = self.current.replace(Current { id, url, pulse });
         self.actions.extend(old.map(|old| Action::Close(old.id)));
         self.outbox.rewind();
-        if self.config.budget_bytes_per_s > 0 {
+        if self.config.budget_bytes_per_s > 0 || self.config.spends_budget {
             self.set_budget(self.config.budget_bytes_per_s);
         }
         self.take_flags(Some(false), Some(false));

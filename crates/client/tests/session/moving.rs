@@ -103,6 +103,7 @@ fn behind_a_load_balancer_a_server_that_is_leaving_is_left_at_the_same_address()
 fn a_transfer_reads_the_new_connection_only_after_the_last_message_of_the_old() {
     let mut stage = transferring();
     stage.session.set_budget(5000);
+    stage.session.set_spends_budget(true);
     stage.walk(3);
     stage.show("d", floor(b"third"), &[3]);
     stage.show("a", answers([2]), &[9]);
@@ -115,7 +116,7 @@ fn a_transfer_reads_the_new_connection_only_after_the_last_message_of_the_old() 
     assert_eq!(stage.open(), ["d"]);
     assert_eq!(stage.session.set().0, [1, 9, 8, 3, 4], "in order, and never renumbered");
     assert_eq!(stage.events(), [Event::Status(Status::Connected { url: "d".to_owned() })]);
-    let budget = Kind::SetBudget(wire::SetBudget { bytes_per_s: 5000 });
+    let budget = Kind::SetBudget(wire::SetBudget { bytes_per_s: 5000, spend_all: true });
     assert_eq!(stage.end("d").inbox.remove(0), budget, "and no Watch");
     assert_eq!(
         stage.submits("d"),

@@ -192,3 +192,27 @@ fn a_lower_budget_is_kept_and_stretches_the_limits_in_proportion() {
         assert!(crowd.client.viewer.is_throttled());
     }
 }
+
+#[test]
+fn a_viewer_that_spends_its_budget_gets_distant_objects_sooner_and_keeps_within_it() {
+    for (size, budget, most_ticks) in
+        [(4_000, 200_000, 3), (12_000, 200_000, 8), (4_000, 50_000, 20)]
+    {
+        let mut crowd = Crowd::new(size, budget, field);
+        let thrifty = crowd.play(3, size);
+        crowd.client.viewer.set_spends_budget(true);
+        crowd.play(8, size);
+        let figures = crowd.play(5, size);
+        assert!(thrifty.age >= 15 && figures.age <= most_ticks, "{thrifty:?} {figures:?}");
+        let share = figures.bytes_per_s as f32 / budget as f32;
+        assert!((0.9..=1.0).contains(&share) && figures.nearest_age == 0, "{figures:?}");
+    }
+}
+
+#[test]
+fn an_overloaded_server_spends_nothing_extra() {
+    let mut crowd = Crowd::new(4_000, 0, field);
+    crowd.client.viewer.set_spends_budget(true);
+    crowd.stage.view.set_overload(Some(3.0));
+    assert!(crowd.play(3, crowd.size).bytes_per_s < 50_000);
+}
