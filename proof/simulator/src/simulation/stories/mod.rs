@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod distance;
+mod forwarders;
 mod handoff;
 mod journey;
 mod transfers;
