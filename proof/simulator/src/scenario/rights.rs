@@ -121,6 +121,7 @@ impl Cast<'_> {
 
     /// One of two, so that a change often comes from the holder.
     fn player(&mut self) -> ObjectId {
-        self.dice.pick(&[self.avatars[0], self.avatars[self.avatars.len() - 1]])
+        let ends = [self.avatars.first(), self.avatars.last()];
+        self.dice.pick(&ends).copied().unwrap_or(ObjectId(1))
     }
 }
