@@ -18,13 +18,6 @@ use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::team::Team;
 
-/// The region's owner sends its whole feed to each member.
-const MAX_TEAM: usize = 16;
-/// Each member past this many counts as load on the owner, so that it is left to feed the others.
-/// A smaller team can't spare it.
-const SMALL_TEAM: usize = 8;
-const FEEDING_OF_COMFORT: Work = 33;
-
 /// Shares of a load, in percent. The gaps between them are what prevents oscillation.
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
 const RETIRE_BELOW: Mark = Mark { comfort: [60, 170], mean: [105, 95] };
@@ -68,8 +61,6 @@ pub(crate) struct Crowds {
     /// write: as last counted, and being counted.
     carried: BTreeMap<Option<RegionId>, Work>,
     tally: BTreeMap<Option<RegionId>, Work>,
-    /// The work of feeding the large teams of this server's own regions.
-    feeding: Work,
     /// Every server that takes clients.
     everyone: Team,
     /// Those of them that are given nothing more. To pass clients among them would only add work.
@@ -90,12 +81,6 @@ struct Help {
     team_size: usize,
 }
 
-/// Where a server comes among those that help with `region` or mean to. Lower is earlier.
-fn place_in_line(said: &Presence, server: ServerId, region: RegionId) -> Option<(bool, ServerId)> {
-    let is_preparing = said.preparing.contains(&region);
-    (is_preparing || said.helping.contains(&region)).then_some((is_preparing, server))
-}
-
 fn percent(share: Work, of: Work) -> Work {
     of * share / 100
 }
@@ -107,7 +92,6 @@ impl Crowds {
             comfort,
             carried: BTreeMap::new(),
             tally: BTreeMap::new(),
-            feeding: 0,
             everyone: Team::default(),
             behind: Vec::new(),
             sheds_writers_from: Moment(0),
@@ -134,20 +118,12 @@ impl Crowds {
         is_mirrored: impl Fn(RegionId) -> bool,
     ) {
         self.carried = std::mem::take(&mut self.tally);
-        let own = self.teams.iter().filter(|(region, _)| usual[region.index()] == Some(self.me));
-        let fed: usize = own.map(|(_, team)| team.0.len().saturating_sub(SMALL_TEAM)).sum();
-        self.feeding = fed as Work * percent(FEEDING_OF_COMFORT, self.comfort);
         let invitations = peers.iter().flat_map(|(_, said)| &said.invitations);
         for &(region, _) in invitations.filter(|(_, guest)| has_room && *guest == self.me) {
             let help = Help { is_ready: false, needed_at: now, team_size: 0 };
             self.helping.entry(region).or_insert(help).needed_at = now;
         }
         self.helping.retain(|&region, help| {
-            // Every member invites, so more may come than there is room for.
-            let rivals = peers.iter().filter_map(|(peer, said)| place_in_line(said, *peer, region));
-            if 1 + rivals.filter(|&it| it < (!help.is_ready, self.me)).count() >= MAX_TEAM {
-                return false;
-            }
             if !help.is_ready && is_mirrored(region) {
                 help.is_ready = true;
                 self.counters.joined += 1;
@@ -195,7 +171,7 @@ impl Crowds {
             self.carried.iter().filter_map(|(r, work)| Some((*work, (*r)?))).collect();
         heaviest_first.sort_unstable_by(|a, b| b.cmp(a));
 
-        let all = self.load() - self.writing() - self.feeding;
+        let all = self.load() - self.writing();
         let mut unhelped = all;
         for (work, region) in heaviest_first {
             if unhelped <= all / 2 {
@@ -213,7 +189,7 @@ impl Crowds {
             let coming = servers.iter().filter(|(_, said)| said.preparing.contains(&region));
             team.0.extend(coming.map(|(server, said)| (*server, said.work)));
             for &(outsider, load) in &lightest_first {
-                if !team.has(outsider) && team.mean() > bearable && team.0.len() < MAX_TEAM {
+                if !team.has(outsider) && team.mean() > bearable {
                     team.0.push((outsider, load));
                     self.invitations.push((region, outsider));
                 }
@@ -322,6 +298,6 @@ impl Crowds {
     }
 
     fn load(&self) -> Work {
-        self.carried.values().sum::<Work>() + self.feeding
+        self.carried.values().sum()
     }
 }

@@ -143,19 +143,6 @@ fn help_that_is_on_its_way_counts() {
 }
 
 #[test]
-fn a_guest_for_whom_a_team_has_no_room_stays_away() {
-    for (others, comes) in [(MAX_TEAM - 2, true), (MAX_TEAM - 1, false)] {
-        let (me, region) = (ServerId(99), RegionId(0));
-        let (invitations, preparing) = (vec![(region, me)], vec![region]);
-        let said = Presence { invitations, preparing, ..Presence::default() };
-        let peers: Vec<_> = (1..=others as u32).map(|id| (ServerId(id), &said)).collect();
-        let mut crowds = Crowds::new(me, COMFORT);
-        crowds.review(Moment(0), (&peers, true), &[Some(ServerId(0))], |_| false);
-        assert_eq!(crowds.helped_regions().count() == 1, comes);
-    }
-}
-
-#[test]
 fn a_server_that_is_heavy_for_one_team_sheds_nobody_within_another() {
     let (mut crowds, [crowded, quiet]) = (Crowds::new(ServerId(0), COMFORT), [0, 1].map(RegionId));
     let helper = |region, work| Presence { work, helping: vec![region], ..Presence::default() };
@@ -193,13 +180,13 @@ fn a_member_that_has_lost_most_of_its_share_is_filled_again() {
 }
 
 #[test]
-fn the_owner_of_a_crowd_with_a_large_team_is_spared_its_viewers() {
-    let mut cluster = Cluster::of(32);
+fn a_team_grows_for_as_long_as_its_crowd_needs_and_then_stays_put() {
+    let mut cluster = Cluster::of(64);
     cluster.arrive(0, 16_000);
-    cluster.run(300);
+    cluster.run(600);
     cluster.moves = 0;
     cluster.run(600);
-    let on_the_owner = cluster.viewers.iter().filter(|(_, server)| server.0 == 0).count();
-    assert!(on_the_owner < 100, "it has {on_the_owner}");
+    let team = std::collections::BTreeSet::from_iter(cluster.viewers.iter().map(|(_, it)| *it));
+    assert!(team.len() > 16, "it has {}", team.len());
     assert_eq!(cluster.moves, 0);
 }
