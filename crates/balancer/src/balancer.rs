@@ -258,12 +258,6 @@ impl Balancer {
         (now >= self.settles_at).then(|| self.crowds.shed_writer(now, work, lot)).flatten()
     }
 
-    /// This server's regions that have too many viewers for one server.
-    pub fn crowded_regions(&self) -> impl Iterator<Item = RegionId> {
-        let is_invited_to = |region| self.own.invitations.iter().any(|(it, _)| *it == region);
-        self.mirrored_regions().filter(move |&it| self.crowds.has_team(it) || is_invited_to(it))
-    }
-
     /// Whether this server has so much to do that it should take on nothing optional.
     pub fn is_hard_pressed(&self) -> bool {
         self.crowds.is_hard_pressed()

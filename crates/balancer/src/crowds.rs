@@ -233,10 +233,6 @@ impl Crowds {
         self.helping.keys().copied()
     }
 
-    pub fn has_team(&self, region: RegionId) -> bool {
-        self.teams.contains_key(&region)
-    }
-
     pub fn is_helping(&self, region: RegionId) -> bool {
         self.helping.get(&region).is_some_and(|help| help.is_ready)
     }

@@ -21,10 +21,6 @@ const MAX_RUN: usize = 256;
 /// Each pursuit is a command of its own. Further tracks that have missed are sent again in batches.
 const MAX_PURSUITS_A_STEP: usize = 256;
 const PURSUIT_HOPS: u8 = 16;
-/// A region that takes longer over an answer than is promised for a change's whole way is slow,
-/// and counts as such for a while.
-const SLOW_ANSWER: Duration = Duration::from_millis(250);
-const SLOW_SPELL: Duration = Duration::from_secs(1);
 
 /// What the gateway needs from the rest of the front.
 pub trait Clients {
@@ -68,8 +64,6 @@ pub struct Gateway {
     /// The tracks that have been given a change which names a parent, since the last flush.
     attaching: Vec<TrackKey>,
     routes: Vec<Route>,
-    /// For each region, until when it counts as slow.
-    slow_until: Vec<Moment>,
     /// The last known owner of each region.
     owners: BTreeMap<RegionId, ServerId>,
     next_batch: u64,
@@ -83,8 +77,7 @@ struct Flight {
     owner: ServerId,
     /// It may pass through any region, and not just the one that it was sent to.
     is_pursuit: bool,
-    /// When its first copy left, and its last.
-    launched_at: Moment,
+    /// When its last copy left.
     sent_at: Moment,
     give_up_at: Moment,
     runs: Vec<(TrackKey, usize)>,
@@ -132,7 +125,6 @@ impl Gateway {
             outrun: HashSet::default(),
             attaching: Vec::new(),
             routes,
-            slow_until: vec![Moment(0); land.region_count()],
             owners: BTreeMap::new(),
             next_batch,
             waiting: 0,
@@ -206,11 +198,6 @@ impl Gateway {
         key.map_or(0, |key| self.writers[key].queue.len())
     }
 
-    /// Whether `region` has lately been late with its answers.
-    pub fn is_slow(&self, now: Moment, region: RegionId) -> bool {
-        now < self.slow_until[region.index()]
-    }
-
     /// `seen_in` says where the mirror last saw an object.
     pub fn submit(
         &mut self,
@@ -254,7 +241,6 @@ impl Gateway {
         for region in overdue {
             let patience = &mut self.routes[region.index()].patience;
             *patience = timing::LAST_BATCH_PATIENCE.min(2 * *patience);
-            self.slow_until[region.index()] = now + SLOW_SPELL;
         }
         self.give_leads(clients);
         let mut batches = Vec::new();
@@ -316,8 +302,7 @@ impl Gateway {
         }
         let give_up_at = now + self.routes[region.index()].patience;
         self.next_batch += 1;
-        let flight =
-            Flight { region, owner, is_pursuit, launched_at: now, sent_at: now, give_up_at, runs };
+        let flight = Flight { region, owner, is_pursuit, sent_at: now, give_up_at, runs };
         let order = flight.order(Batch {
             gateway: self.me,
             number: self.next_batch,
@@ -399,9 +384,6 @@ impl Gateway {
         let patience = (3 * (now - flight.sent_at))
             .clamp(timing::FIRST_BATCH_PATIENCE, timing::LAST_BATCH_PATIENCE);
         self.routes[flight.region.index()] = Route { patience, ..HEALTHY };
-        if now - flight.launched_at > SLOW_ANSWER {
-            self.slow_until[flight.region.index()] = now + SLOW_SPELL;
-        }
         let mut answers = answers.into_iter();
         for runs in flight.runs.chunks(LOOKAHEAD) {
             self.writers.prefetch(runs.iter().map(|(key, _)| *key));
@@ -497,7 +479,7 @@ impl Gateway {
 
     /// Whatever may have gone to an earlier owner of `region` is sent again at once.
     pub fn handle_new_owner(&mut self, region: RegionId, owner: ServerId) {
-        (self.routes[region.index()], self.slow_until[region.index()]) = (HEALTHY, Moment(0));
+        self.routes[region.index()] = HEALTHY;
         let has_moved = self.owners.insert(region, owner) != Some(owner);
         self.recall(|flight| {
             (flight.region == region && flight.owner != owner) || (flight.is_pursuit && has_moved)

@@ -30,8 +30,6 @@ const STEPS_PER_TIDY: usize = 100;
 /// Either takes over a millisecond. With less of one, a second thread isn't worth waking.
 const HEAVY_FEED_BYTES: usize = 64 << 10;
 const MANY_READS: usize = 400;
-/// Twice what a server of a busy city sends.
-const HEAVY_STEP_BYTES: u64 = 1 << 20;
 
 /// One server's clients and views.
 pub struct Front<O> {
@@ -40,8 +38,6 @@ pub struct Front<O> {
     /// By the steady clock.
     next_step: Moment,
     host_load: Load,
-    /// The size of all of a step's frames, smoothed.
-    sent_bytes_a_step: u64,
     feed_lag: Timings,
     to_host: VecDeque<ToHost>,
 }
@@ -54,7 +50,6 @@ impl<O: Outlet> Front<O> {
             steps: 0,
             next_step: now.next_beat(settings.view.step_length(), Duration::ZERO),
             host_load: Load::default(),
-            sent_bytes_a_step: 0,
             feed_lag: Timings::default(),
             to_host: VecDeque::new(),
         }
@@ -185,8 +180,7 @@ impl<O: Outlet> Front<O> {
         let missed = self.keep_time(real_now);
         self.review_cluster(now, load);
         self.parts.make_rounds(now, (self.steps, STEPS_PER_REVIEW), missed);
-        let sent = self.parts.write_frames(now, workers);
-        self.sent_bytes_a_step = (15 * self.sent_bytes_a_step + sent) / 16;
+        self.parts.write_frames(now, workers);
         if self.parts.look_up_missing_objects(now) {
             // A viewer's deadline is running, so they can't wait for the next step.
             self.forward(now);
@@ -197,13 +191,9 @@ impl<O: Outlet> Front<O> {
     /// Returns the front's own load.
     fn measure_load(&mut self, now: Moment) -> Load {
         let Parts { timeouts, overload, gateway, balancer, views, .. } = &mut self.parts;
-        // A crowd's sets may be taking the network from its region's log. That shows in no step.
-        let is_log_starved = self.sent_bytes_a_step > HEAVY_STEP_BYTES
-            && balancer.crowded_regions().any(|region| gateway.is_slow(now, region));
         overload.note_step(timeouts.real_now(), Sessions::<O>::has_backlog(gateway));
         let (has_line, is_line_full) = views.arrival_pressure();
-        let refuses_logins =
-            is_log_starved || is_line_full || overload.level() >= OverloadLevel::RefusingLogins;
+        let refuses_logins = is_line_full || overload.level() >= OverloadLevel::RefusingLogins;
         // A step that left new views waiting had more to do than fitted in it.
         let load = overload.load().max(if has_line { Load::BEHIND } else { Load(0) });
         balancer.note_step(now, load.max(self.host_load), refuses_logins);

@@ -211,13 +211,12 @@ impl ViewServer {
     /// Writes the frames that are due, and ends the views that can't or shouldn't go on.
     ///
     /// `sink_of` gives a session on this server, unless its client is too far behind for a frame.
-    /// Returns the size of the frames.
     pub fn write_frames<S: FrameSink>(
         &mut self,
         threading: &Threading,
         workers: &impl Workers,
         mut sink_of: impl FnMut(ConnectionId) -> Option<S>,
-    ) -> u64 {
+    ) {
         let state = &mut self.state;
         let checks_all =
             state.view.take_has_an_avatar_jumped() | std::mem::take(&mut self.has_coverage_changed);
@@ -261,7 +260,6 @@ impl ViewServer {
         ending.into_iter().for_each(|(name, footing)| self.end(name, footing));
         self.counters.frame_bytes += written.bytes;
         self.counters.holdbacks += written.holdbacks;
-        written.bytes
     }
 
     fn end(&mut self, name: Name, footing: Footing) {

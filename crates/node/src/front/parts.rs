@@ -166,15 +166,13 @@ impl<O: Outlet> Parts<O> {
         });
     }
 
-    /// Returns the size of the frames.
-    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers) -> u64 {
+    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers) {
         let (mut lend, sender) = (self.sessions.lend(), (now, self.me, &self.signer));
         let sink_of =
             move |id| lend(id).filter(|it| !it.is_backed_up()).map(|it| LocalSink(it, sender));
-        let bytes = self.views.write_frames(&self.threading, workers, sink_of);
+        self.views.write_frames(&self.threading, workers, sink_of);
         self.deliver(now);
         self.sessions.end_step(now);
-        bytes
     }
 
     /// Has the gateway read the objects that the views need news of. Returns whether there are any.
