@@ -31,8 +31,8 @@ use crate::{
 /// Beyond any link's token, and not the peer listener's.
 pub const WAKER: Token = Token(usize::MAX - 1);
 
-/// Even when steps follow each other with no rest, arrivals get this share of the time. A client
-/// that can't get in loses its avatar in the end.
+/// Even when steps follow each other with no rest, arrivals and links get this share of the time. A client
+/// that can't get in loses its avatar in the end, and a link that isn't read loses its views.
 const STEP_TIME_OVER_DOOR_TIME: u32 = 2;
 
 /// Asking has the kernel go through all the threads.
@@ -240,7 +240,8 @@ impl FrontThread {
             // Relayed frames are passed on as they come, since they have waited for one step already.
             let now = shared.clock.now();
             self.peers.receive(now, |from, packet| self.front.handle_packet(now, from, packet));
-            let has_more = self.clients.serve_arrivals(shared.clock.now(), &mut self.front);
+            let has_more = self.clients.serve_arrivals(shared.clock.now(), &mut self.front)
+                || self.peers.has_unread();
             self.give_output(shared)?;
             let now = shared.clock.now();
             if now >= self.front.next_step() && !(has_more && now < door_open_until) {

@@ -17,6 +17,8 @@ const WRITE_WORK_BYTES: usize = 8 << 10;
 const FIRST_FRAME_BYTES: usize = 64 << 10;
 /// A larger frame is a set being filled, which says nothing of the frames to come.
 const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
+/// A view that is running costs as much to move as this many objects do, however small its set.
+const LEAST_MOVED_OBJECTS: usize = 3_000;
 /// What a viewer is taken to cost until its frames say otherwise.
 const NEWCOMER_WORK: Work = 16 << 10;
 
@@ -70,8 +72,8 @@ impl HostedView {
         opening: &Opening,
         state: &mut MirrorState,
     ) -> Self {
-        let fresh = HeldSet { floor: state.least_floor(now), ..HeldSet::default() };
-        let held = if *opening.held == HeldSet::default() { &fresh } else { &*opening.held };
+        let fresh = Arc::new(HeldSet { floor: state.least_floor(now), ..HeldSet::default() });
+        let held = if *opening.held == HeldSet::default() { &fresh } else { &opening.held };
         // Asked now, so that the answers are here by the time that the avatar is.
         state.mirror.await_stamp_everywhere(held.floor);
         Self {
@@ -211,14 +213,14 @@ impl HostedView {
         written.enters + written.updates + written.leaves
     }
 
-    /// Counts its work, and has it leave if it belongs elsewhere. A move between two frames costs
-    /// the next server a whole set, so each takes one of the `spare_moves`.
+    /// Counts its work, and has it leave if it belongs elsewhere. A move costs both servers its
+    /// whole set, so it takes that many of the `spare_objects`.
     pub fn review(
         &mut self,
         conditions: &Conditions,
         balancer: &mut Balancer,
         state: &mut MirrorState,
-        spare_moves: &mut usize,
+        spare_objects: &mut usize,
     ) {
         let Conditions { now, config, .. } = *conditions;
         let frames_a_tick =
@@ -233,7 +235,7 @@ impl HostedView {
         self.work = (7 * self.work + work) / 8;
         let lot = (self.writer.0 ^ now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 16;
         let verdict = balancer.judge(self.place, lot);
-        let may_go = !self.is_leaving() && (self.frames == 0 || *spare_moves > 0);
+        let may_go = !self.is_leaving() && *spare_objects > 0;
         let to = if let Verdict::Belongs(region) = verdict {
             balancer.count(Some(region), self.work);
             let may_go = may_go && now - self.opened_at > timing::SETTLING_IN;
@@ -243,7 +245,10 @@ impl HostedView {
             let Verdict::Elsewhere(server) = verdict else { return };
             may_go.then_some(server)
         };
-        *spare_moves -= usize::from(to.is_some() && self.frames > 0);
+        if to.is_some() {
+            let least = if self.frames > 0 { LEAST_MOVED_OBJECTS } else { 0 };
+            *spare_objects = spare_objects.saturating_sub(self.viewer.set_size().max(least));
+        }
         self.leaving = self.leaving.or(to.map(|server| Departure { to: Some(server) }));
     }
 

@@ -194,7 +194,7 @@ impl ViewServer {
         balancer: &mut Balancer,
         (turn, of): (usize, usize),
     ) {
-        let (mut spare_moves, mut abandoned) = (limits::VIEW_MOVES_PER_STEP, Vec::new());
+        let (mut spare_objects, mut abandoned) = (limits::MOVED_OBJECTS_PER_STEP, Vec::new());
         for view in self.views.share(turn, of) {
             let (server, _) = view.session();
             if view.is_abandoned(conditions.now)
@@ -202,7 +202,7 @@ impl ViewServer {
             {
                 abandoned.push(name_of(view.session()));
             } else {
-                view.review(conditions, balancer, &mut self.state, &mut spare_moves);
+                view.review(conditions, balancer, &mut self.state, &mut spare_objects);
             }
         }
         abandoned.into_iter().for_each(|name| self.close(name));

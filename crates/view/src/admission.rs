@@ -10,7 +10,7 @@
 
 mod held_groups;
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, sync::Arc};
 
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look};
@@ -92,6 +92,9 @@ impl Claims {
 #[derive(Debug)]
 pub(crate) struct Admission {
     floor: Stamp,
+    /// The set that the viewer came with, until its first look. Thousands may be waiting for
+    /// theirs, and a copy for each would take gigabytes.
+    unread: Option<Arc<HeldSet>>,
     /// What the client holds, and no frame has named yet, in order of id.
     brought: Vec<Brought>,
     /// Present while any of that has a parent.
@@ -138,16 +141,20 @@ impl Gate<'_> {
 }
 
 impl Admission {
-    pub fn new(held: &HeldSet, now: Step) -> Self {
-        let brought = (held.objects.iter().zip(0..)).map(|(&(id, known), position)| Brought {
-            id,
-            position,
-            known,
-            is_rebound: false,
-            is_mirrored: false,
-        });
-        let (brought, groups) = (brought.collect(), HeldGroups::new(&held.parents));
-        Self { floor: held.floor, brought, groups, began: now, is_holding_back: false }
+    pub fn new(held: Arc<HeldSet>, now: Step) -> Self {
+        Self {
+            floor: held.floor,
+            groups: HeldGroups::new(&held.parents),
+            unread: Some(held),
+            brought: Vec::new(),
+            began: now,
+            is_holding_back: false,
+        }
+    }
+
+    /// How many of the brought objects no frame has named yet.
+    pub fn unnamed_count(&self) -> usize {
+        self.brought.len() + self.unread.as_ref().map_or(0, |held| held.objects.len())
     }
 
     pub fn floor(&self) -> Stamp {
@@ -160,7 +167,8 @@ impl Admission {
 
     /// The brought objects that no frame has named yet.
     pub fn unnamed(&self) -> impl Iterator<Item = (ObjectId, Known)> {
-        self.brought.iter().map(|brought| (brought.id, brought.known))
+        let unread = self.unread.iter().flat_map(|held| held.objects.iter().copied());
+        unread.chain(self.brought.iter().map(|brought| (brought.id, brought.known)))
     }
 
     /// Whether this is one of them.
@@ -175,6 +183,16 @@ impl Admission {
 
     /// Works out which brought parents must wait for their children. Call it before each look.
     pub fn prepare(&mut self, eye: &Eye, gate: &mut Gate) {
+        if let Some(held) = self.unread.take() {
+            let brought = (held.objects.iter().zip(0..)).map(|(&(id, known), position)| Brought {
+                id,
+                position,
+                known,
+                is_rebound: false,
+                is_mirrored: false,
+            });
+            self.brought = brought.collect();
+        }
         let Some(mut groups) = self.groups.take() else { return };
         groups.pin(|id, groups| {
             let Some(at) = self.position_of(id) else { return true };

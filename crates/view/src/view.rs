@@ -1,5 +1,7 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
+use std::sync::Arc;
+
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_protocol::frame::Carry;
@@ -173,16 +175,16 @@ impl View {
     }
 
     /// A viewer for a client that has `held`. It starts with the default budget and tick.
-    pub fn add_viewer(&mut self, avatar: ObjectId, held: &HeldSet) -> Viewer {
+    pub fn add_viewer(&mut self, avatar: ObjectId, held: &Arc<HeldSet>) -> Viewer {
         self.viewer_count += 1;
-        let loose = || HeldSet { parents: Vec::new(), ..held.clone() };
+        let loose = || Arc::new(HeldSet { parents: Vec::new(), ..HeldSet::clone(held) });
         let loose = self.config.has(Bug::ForgetHeldParents).then(loose);
         Viewer {
             avatar,
             avatar_key: None,
             avatar_slot: 0,
             features: Features::ALL,
-            admission: Admission::new(loose.as_ref().unwrap_or(held), self.now),
+            admission: Admission::new(loose.unwrap_or_else(|| held.clone()), self.now),
             ration: Ration::new(self.config, 0, self.now),
             hearing: Hearing::new(
                 self.heard_by(held),

@@ -92,6 +92,11 @@ impl Viewer {
         self.ration.set_steps_per_tick(steps);
     }
 
+    /// How many objects its client holds.
+    pub fn set_size(&self) -> usize {
+        self.eye.seen().len() + self.admission.unnamed_count()
+    }
+
     /// Makes it due in the coming step, whenever its turn is.
     pub fn hurry(&mut self) {
         self.due = 0;

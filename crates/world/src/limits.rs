@@ -38,8 +38,9 @@ pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
-/// The most views that set out in one step while they could stay.
-pub const VIEW_MOVES_PER_STEP: usize = 10;
+/// The views that set out in one step, while they could stay, have about this many objects in their
+/// sets. That takes a few milliseconds: ten views in a city, and two or three in a crowd.
+pub const MOVED_OBJECTS_PER_STEP: usize = 30_000;
 /// The most clients that are asked to move in one step. Each costs two servers a handshake.
 pub const REDIRECTS_PER_STEP: usize = 10;
 

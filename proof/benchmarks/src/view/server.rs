@@ -72,7 +72,7 @@ impl Server {
     }
 
     pub fn add_viewer(&mut self, avatar: ObjectId) {
-        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default()));
+        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default().into()));
         if avatar.0.is_multiple_of(100) {
             self.witnesses.insert(avatar, Witness::new(avatar, self.threshold));
         }
