@@ -47,8 +47,15 @@ With it, any player could have made its view ten times as dear by asking for les
 **A threshold saves less in a crowd.** In `city` those viewers were sent 0.7 million updates a second in place of 8.5 to 9.0. At the concert the bytes fell by only a fifth, from 58 to 66 kB/s to 44 to 54.
 A fan still sees others from 22 m, which is more than its budget can carry fresh, so the rationing sets the bytes either way.
 
+## Still failing
+
+`simulate 1000000020000 --count 3000 --links internet` misses a deadline in about one seed of 300, such as 1000000020155, 1000000020515, 1000000020635 and 1000000020836. In those four a distant player claims
+an object, or puts one on a layer, in the first second after its login, and the change shows 2 to 50 ms late. It seems to be waiting for the first view. The checker's rule is unchanged.
+
 ## Wrong guesses
 
 - A change that needs its view's word, such as putting an object on a layer, first held up *all* the session's later changes. That kept them in order at no cost in code. Once the simulator had players with tokens,
   seed 1000000002009 showed an avatar's moves 1 ms late, behind a creation that was waiting for the first view to open. Now only changes to the same object wait, and a new view is asked at once.
+- The question of what a player sees was first put to its view by name. A transfer renames the view, so a claim that reached the old connection waited until the client sent it again, a round trip later.
+  Seeds 1000000020556 and 1000000020634 showed it with `--links internet`. Now the question names the avatar, and the mirror answers it.
 - Every view's first frame first named its settings, even the default ones. That added three bytes to each move of every view, in worlds that use none of this. A test of the bytes caught it.

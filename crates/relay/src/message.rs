@@ -58,8 +58,14 @@ pub enum ToView {
         /// How the client wants to be served now.
         terms: Terms,
     },
-    /// Whether the viewer sees this object. Answered by [`FromView::Seen`].
-    Sees(ObjectId),
+    /// Whether an avatar sees an object. Answered by [`FromView::Seen`], even once the view has
+    /// been adopted.
+    Sees {
+        /// The session's avatar.
+        avatar: ObjectId,
+        /// The object.
+        id: ObjectId,
+    },
     /// Write one last frame at once, and end.
     Stop,
     /// End without a word.

@@ -91,6 +91,11 @@ impl<O: Outlet> Connection<O> {
         }
     }
 
+    /// Where it may hear what its viewer sees.
+    pub(crate) fn witness(&self) -> Option<Address> {
+        self.session()?.viewing()?.link().witness()
+    }
+
     /// The one view that it listens to.
     pub(crate) fn view(&self) -> Option<Address> {
         self.session()?.viewing()?.link().address()

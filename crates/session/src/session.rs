@@ -444,7 +444,7 @@ impl Session {
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
         let Some(viewing) = &mut self.viewing else { return Ok(()) };
-        if self.held.is_news_to(viewing.link().live().map(|live| live.at)) {
+        if self.held.is_news_to(viewing.link().witness()) {
             self.held.questions().for_each(|id| viewing.ask_if_seen(id, shared));
         }
         if !viewing.needs_attention() {

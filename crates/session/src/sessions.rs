@@ -70,7 +70,9 @@ impl<O: Outlet> Sessions<O> {
     /// A view has something to say. One that no session listens to is closed.
     pub fn handle_view(&mut self, cx: &mut Context, from: (ServerId, ViewId), message: FromView) {
         let id = from.1.connection;
-        if self.table.get(id).and_then(Connection::view) == Some(from) {
+        let is_sight = matches!(message, FromView::Seen(..));
+        let source = if is_sight { Connection::witness } else { Connection::view };
+        if self.table.get(id).and_then(source) == Some(from) {
             self.act_on_session(cx, id, |session, line, cx, shared| {
                 session.hear(message, line, cx, shared)
             });

@@ -29,7 +29,7 @@ pub(crate) enum ViewLink {
     /// Frames are coming.
     Live(Live),
     /// Another connection has adopted the view. This one only takes changes until it is closed.
-    Moved { since: Moment },
+    Moved { since: Moment, from: Option<Address> },
 }
 
 pub(crate) struct Live {
@@ -68,6 +68,16 @@ impl ViewLink {
 
     pub fn live(&self) -> Option<&Live> {
         if let Self::Live(live) = self { Some(live) } else { None }
+    }
+
+    /// Whom to ask what the viewer sees. Changes go on coming for a round trip after a move, and
+    /// would take another if they had to wait until the client sent them again.
+    pub fn witness(&self) -> Option<Address> {
+        match *self {
+            Self::Live(Live { at, .. }) => Some(at),
+            Self::Moved { from, .. } => from,
+            _ => None,
+        }
     }
 
     /// How many frames that view has brought.
@@ -115,7 +125,7 @@ impl ViewLink {
     pub fn end(&mut self, now: Moment, ending: Option<Ending>) -> Result<bool, Farewell> {
         let ending = ending.filter(|it| self.expect(it.frames).is_ok());
         let (handed_back, advice) = ending.map_or((None, None), |it| (it.held, it.next));
-        let (held, was_live) = match mem::replace(self, Self::Moved { since: now }) {
+        let (held, was_live) = match mem::replace(self, Self::Moved { since: now, from: None }) {
             Self::Opening { held, .. } => (Some(held), false),
             Self::Live(Live { copy, floor, .. }) => {
                 let followed = || {

@@ -206,7 +206,7 @@ impl Viewing {
                     "no Watch followed the Hello; connect again",
                 ));
             }
-            ViewLink::Moved { since } if cx.now - since > timing::WATCH_TIME => {
+            ViewLink::Moved { since, .. } if cx.now - since > timing::WATCH_TIME => {
                 return Err(Farewell::new(
                     Reason::TooSlow,
                     "the session has moved; close this connection",
@@ -265,7 +265,8 @@ impl Viewing {
 
     /// Asks the view whether it sees `id`, if there is a view that can say.
     pub fn ask_if_seen(&self, id: ObjectId, shared: &mut Shared) {
-        shared.to_views.extend(self.link.live().map(|live| (live.at, ToView::Sees(id))));
+        let question = ToView::Sees { avatar: self.avatar.id(), id };
+        shared.to_views.extend(self.link.witness().map(|at| (at, question)));
     }
 
     pub fn take_frame(
@@ -301,7 +302,7 @@ impl Viewing {
     }
 
     pub fn handle_move(&mut self, now: Moment) {
-        self.link = ViewLink::Moved { since: now };
+        self.link = ViewLink::Moved { since: now, from: self.link.address() };
     }
 
     /// Gives the view up for dead, which is safe even if it is not.

@@ -107,16 +107,17 @@ impl ViewServer {
             (ToView::Open(opening), _) => self.open(conditions, session, &opening),
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
+            (ToView::Sees { avatar, id }, _) => {
+                // A mirror that has lost the avatar says nothing, and the next view is asked.
+                self.state
+                    .view
+                    .sight_of(avatar, id)
+                    .map(|(from, is_seen)| FromView::Seen(id, is_seen.then(|| Box::new(from))))
+            }
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {
                 let is_idle = view.handle_poll(now, (credit, terms), config, is_overloaded);
                 is_idle.then_some(FromView::Status { frames: view.frames() })
-            }
-            (ToView::Sees(id), Some(view)) => {
-                // A view that has lost its avatar says nothing, and the next one is asked.
-                let (mirror, viewer) = (&self.state.view, view.viewer());
-                let from = |is_seen| mirror.viewpoint_of(viewer).filter(|_| is_seen).map(Box::new);
-                mirror.sees(viewer, id).map(|is_seen| FromView::Seen(id, from(is_seen)))
             }
             (ToView::Stop, Some(view)) => return view.stop(),
         };

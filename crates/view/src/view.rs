@@ -129,12 +129,14 @@ impl View {
         Some(Viewpoint::of(self.get(viewer.avatar)?, self.place_of(viewer)?, self.threshold))
     }
 
-    /// Whether the mirror has `id` in sight of the viewer, unless it lacks the viewer's avatar.
-    pub fn sees(&self, viewer: &Viewer, id: ObjectId) -> Option<bool> {
-        let from = self.viewpoint_of(viewer)?;
+    /// An avatar's place and settings, and whether `id` is in its sight, if the mirror has the avatar.
+    pub fn sight_of(&self, avatar: ObjectId, id: ObjectId) -> Option<(Viewpoint, bool)> {
+        let place = self.objects.placed(self.objects.find(avatar, None)?, &self.index)?.place;
+        let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
         let found =
             self.objects.find(id, None).map(|key| self.objects.observe_key(key, &self.index));
-        Some(id == viewer.avatar || found.is_some_and(|it| it.is_visible(&from)))
+        let is_seen = id == avatar || found.is_some_and(|it| it.is_visible(&from));
+        Some((from, is_seen))
     }
 
     /// A hint that [`View::place_of`] is about to be asked.
