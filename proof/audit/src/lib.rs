@@ -9,6 +9,8 @@
 pub mod check;
 pub mod client;
 pub mod cluster;
+mod eye;
+mod pose;
 pub mod record;
 mod sight;
 mod wire;

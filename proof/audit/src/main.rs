@@ -35,6 +35,9 @@ enum Command {
         /// A service's login token, if the cluster asks for one
         #[arg(long, env = "MERIDIAN_TOKEN", default_value = "", hide_env_values = true)]
         token: String,
+        /// The cluster's shared secret for tokens. Without it, the players act as services
+        #[arg(long, value_name = "FILE")]
+        token_key: Option<PathBuf>,
         /// The certificate authority to trust for wss://
         #[arg(long, value_name = "PEM")]
         authority: Option<PathBuf>,
@@ -51,6 +54,9 @@ enum Command {
         /// A file with a line for each fault: START END WHAT, in seconds since 1970
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
+        /// Write the first violation of each promise in each second to this file
+        #[arg(long, value_name = "FILE")]
+        evidence: Option<PathBuf>,
         #[command(flatten)]
         scope: Scope,
     },
@@ -75,17 +81,23 @@ async fn main() -> Result<ExitCode> {
         Command::Local { plan, load, scope } => {
             println!("{load:?} on {} servers", plan.servers);
             let (record, folder) = cluster::run(plan, load).await?;
-            let has_passed = report(&record, scope);
+            let report = check(&record, scope);
+            println!("{report}");
+            let has_passed = report.has_passed();
             if !has_passed {
                 let folder = folder.keep();
                 record.save(&folder.join("record"))?;
+                std::fs::write(folder.join("evidence"), report.evidence())?;
                 println!("The record and the servers' logs are in {}", folder.display());
             }
             has_passed
         }
-        Command::Record { file, urls, token, authority, seconds, load } => {
+        Command::Record { file, urls, token, token_key, authority, seconds, load } => {
             println!("{load:?}");
-            let access = Access::new(urls, token, authority.as_deref())?;
+            let mut access = Access::new(urls, token, authority.as_deref())?;
+            if let Some(path) = token_key {
+                access = access.with_token_key(&path)?;
+            }
             let period = async { tokio::time::sleep(Duration::from_secs(seconds)).await };
             workload::play(access, load, period).await?.save(&file)?;
             true
@@ -94,21 +106,20 @@ async fn main() -> Result<ExitCode> {
             println!("{}", trace(&Record::load(&file)?, id, session).join("\n"));
             true
         }
-        Command::Check { file, faults, scope } => {
+        Command::Check { file, faults, evidence, scope } => {
             let mut record = Record::load(&file)?;
             if let Some(path) = faults {
                 let lines = std::fs::read_to_string(path).context("reading the faults")?;
                 let lines = lines.lines().filter(|line| !line.trim().is_empty());
                 record.faults = lines.map(str::parse).collect::<Result<_>>()?;
             }
-            report(&record, scope)
+            let report = check(&record, scope);
+            println!("{report}");
+            if let Some(path) = evidence {
+                std::fs::write(path, report.evidence()).context("writing the evidence")?;
+            }
+            report.has_passed()
         }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn report(record: &Record, scope: Scope) -> bool {
-    let report = check(record, scope);
-    println!("{report}");
-    report.has_passed()
 }

@@ -44,6 +44,8 @@ pub struct Record {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Log {
     pub avatar: u64,
+    /// For a player, the layers in its token. Any other session is a service's.
+    pub token_layers: Option<Vec<u32>>,
     pub entries: Vec<(u64, Entry)>,
     pub ending: Ending,
     pub ended_us: u64,

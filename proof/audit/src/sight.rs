@@ -4,14 +4,18 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
 
-use crate::wire::{Place, Rotation};
-use crate::world::{MAX_DATA_BYTES, State};
+use crate::wire::{Control, Place, Property, Rotation};
+use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, Properties, State};
 
 const Z: u8 = 0x04;
 const YAW: u8 = 0x08;
 const TILT: u8 = 0x10;
 const SIZE: u8 = 0x20;
 const DATA: u8 = 0x40;
+const PROPERTIES: u8 = 0x83;
+const RESTATEMENT: u64 = 3;
+const SETTINGS: u64 = 3;
+const EVENTS: u64 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Event {
@@ -24,9 +28,25 @@ pub enum Event {
     Repeat,
 }
 
+impl Event {
+    pub fn is_leave(self) -> bool {
+        matches!(self, Self::Leave | Self::Drop)
+    }
+}
+
+/// A frame's emitted events, each an id and a payload, and how many it dropped.
+#[derive(Default)]
+pub struct News {
+    pub events: Vec<(u64, Bytes)>,
+    pub dropped: u64,
+}
+
 #[derive(Default)]
 pub struct Sight {
     pub set: HashMap<u64, State>,
+    /// The settings that frames last spelled out.
+    pub threshold: String,
+    pub layers: Vec<u32>,
     handles: HashMap<u64, u64>,
     positions: Vec<Option<u64>>,
 }
@@ -52,12 +72,17 @@ impl Sight {
 
     /// Starts a new view.
     pub fn renumber(&mut self) {
+        (self.threshold, self.layers) = Default::default();
         self.handles.clear();
         self.positions = self.ids().into_iter().map(Some).collect();
     }
 
     /// Applies a frame, and tells of each event. An error means that the frame is malformed.
-    pub fn apply(&mut self, frame: &[u8], mut tell: impl FnMut(Event, u64, &State)) -> Result<()> {
+    pub fn apply(
+        &mut self,
+        frame: &[u8],
+        mut tell: impl FnMut(Event, u64, &State),
+    ) -> Result<News> {
         let mut reader = Reader(frame);
         reader.varint()?;
         for _ in 0..reader.varint()? {
@@ -69,22 +94,9 @@ impl Sight {
             tell(Event::Leave, id, &self.set.remove(&id).context("a second leave")?);
         }
         for _ in 0..reader.varint()? {
-            let head = reader.varint()?;
-            let id = self.take_position(head / 4)?;
-            self.bind(reader.varint()?, id)?;
-            let held = self.set.get_mut(&id).context("a rebind out of the set")?;
-            let held_version = held.version;
-            match head % 4 {
-                0 => continue,
-                1 => *held = State { data: held.data.clone(), ..reader.state()? },
-                2 => *held = reader.state_and_data()?,
-                _ => bail!("a carry of 3"),
+            if let Some((event, id)) = self.rebind(&mut reader)? {
+                tell(event, id, &self.set[&id]);
             }
-            tell(
-                if held.version == held_version { Event::Repeat } else { Event::Update },
-                id,
-                held,
-            );
         }
         for _ in 0..reader.varint()? {
             let (handle, id, state) =
@@ -97,8 +109,58 @@ impl Sight {
             let (id, state) = self.update(&mut reader)?;
             tell(Event::Update, id, state);
         }
-        ensure!(reader.0.is_empty(), "bytes after the last section, but no extension is defined");
-        Ok(())
+        self.read_extensions(reader)
+    }
+
+    fn rebind(&mut self, reader: &mut Reader) -> Result<Option<(Event, u64)>> {
+        let (head, handle) = (reader.varint()?, reader.varint()?);
+        let id = if head == RESTATEMENT {
+            let id = reader.varint()?;
+            ensure!(self.handles.get(&handle) == Some(&id), "{id} is restated as another handle");
+            id
+        } else {
+            let id = self.take_position(head / 4)?;
+            self.bind(handle, id)?;
+            id
+        };
+        let held = self.set.get_mut(&id).context("a rebind out of the set")?;
+        let held_version = held.version;
+        match head % 4 {
+            0 => return Ok(None),
+            1 => {
+                reader.state(held)?;
+                undo_zigzag(held, true);
+            }
+            3 if head != RESTATEMENT => bail!("a carry of 3"),
+            _ => *held = reader.state_and_data()?,
+        }
+        let is_repeat = held.version == held_version && head != RESTATEMENT;
+        Ok(Some((if is_repeat { Event::Repeat } else { Event::Update }, id)))
+    }
+
+    /// A client would skip an unknown kind. To the audit it means that the documents are behind.
+    fn read_extensions(&mut self, mut reader: Reader) -> Result<News> {
+        let mut news = News::default();
+        while !reader.0.is_empty() {
+            let (kind, mut body) = (reader.varint()?, Reader(reader.counted()?));
+            match kind {
+                SETTINGS => {
+                    self.threshold = String::from_utf8(body.counted()?.to_vec())?;
+                    self.layers.clear();
+                    while !body.0.is_empty() {
+                        self.layers.push(body.small()?);
+                    }
+                }
+                EVENTS => {
+                    news.dropped += body.varint()?;
+                    while !body.0.is_empty() {
+                        news.events.push((body.varint()?, Bytes::copy_from_slice(body.counted()?)));
+                    }
+                }
+                _ => bail!("an extension of kind {kind}, which is not defined"),
+            }
+        }
+        Ok(news)
     }
 
     fn take_position(&mut self, position: u64) -> Result<u64> {
@@ -112,7 +174,10 @@ impl Sight {
     }
 
     fn update(&mut self, reader: &mut Reader) -> Result<(u64, &State)> {
-        let flags = reader.fixed(1)? as u8;
+        let (mut flags, mut changed) = (reader.fixed(1)? as u8, Vec::new());
+        if flags == PROPERTIES {
+            (changed, flags) = (reader.properties()?, reader.fixed(1)? as u8);
+        }
         let is_wide = flags & 3 == 3;
         let head = if is_wide { 0 } else { reader.fixed(3)? << 8 | u32::from(flags) };
         let handle = if is_wide { reader.varint()? } else { u64::from(head >> 12) };
@@ -121,6 +186,7 @@ impl Sight {
         if is_wide {
             state.version = reader.varint()?;
             reader.whole_place(flags, &mut state.place)?;
+            undo_zigzag(state, flags & Z != 0);
         } else {
             state.version += u64::from(head >> 6).wrapping_sub(state.version) % 64;
             reader.brief_place(flags, &mut state.place)?;
@@ -135,7 +201,12 @@ impl Sight {
             state.size_mm = reader.fixed(3)?;
         }
         if is_wide && flags & DATA != 0 {
-            state.data = reader.data()?;
+            let parent = state.parent;
+            reader.data(state)?;
+            ensure!(state.parent == parent, "an update changes the parent of {id}");
+        }
+        if !changed.is_empty() {
+            state.properties = state.properties.with(&changed);
         }
         Ok((id, state))
     }
@@ -143,7 +214,7 @@ impl Sight {
 
 struct Reader<'a>(&'a [u8]);
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
     fn fixed(&mut self, bytes: usize) -> Result<u32> {
         Ok(self.0.try_get_uint_le(bytes)? as u32)
     }
@@ -152,35 +223,70 @@ impl Reader<'_> {
         Ok(prost::encoding::decode_varint(&mut self.0)?)
     }
 
-    fn length_mm(&mut self) -> Result<u32> {
+    fn small(&mut self) -> Result<u32> {
         Ok(self.varint()?.try_into()?)
     }
 
-    fn data(&mut self) -> Result<Bytes> {
-        let length = self.varint()? as usize;
-        ensure!(length <= MAX_DATA_BYTES, "{length} bytes of data");
-        Ok(Bytes::copy_from_slice(self.0.split_off(..length).context("it ends early")?))
+    fn take(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..length).context("it ends early")
     }
 
-    fn state(&mut self) -> Result<State> {
-        Ok(State {
-            version: self.varint()?,
-            place: Place { x: self.length_mm()?, y: self.length_mm()?, z: self.length_mm()? },
-            size_mm: self.length_mm()?,
-            rotation: Rotation { yaw: self.fixed(2)?, pitch: self.fixed(2)?, roll: self.fixed(2)? },
-            data: Bytes::new(),
-        })
+    fn counted(&mut self) -> Result<&'a [u8]> {
+        let length = self.varint()? as usize;
+        self.take(length)
+    }
+
+    fn data(&mut self, state: &mut State) -> Result<()> {
+        let head = self.varint()? as usize;
+        let (length, mask) = (head % 2048, head / 2048);
+        ensure!(length <= MAX_DATA_BYTES && mask < 0x20, "{length} bytes of data, and mask {mask}");
+        state.data = Bytes::copy_from_slice(self.take(length)?);
+        state.is_avatar = mask & 0x01 != 0;
+        state.parent = if mask & 0x02 != 0 { self.varint()? } else { 0 };
+        let properties = if mask & 0x04 != 0 { self.properties()? } else { Vec::new() };
+        state.properties = Properties::default().with(&properties);
+        state.layer = if mask & 0x08 != 0 { self.small()? } else { 0 };
+        state.control = (mask & 0x10 != 0).then(|| self.control()).transpose()?;
+        Ok(())
+    }
+
+    fn control(&mut self) -> Result<Control> {
+        let (flags, term) = (self.varint()?, self.varint()?);
+        let holder = (flags & 0x02 != 0).then(|| self.varint()).transpose()?;
+        Ok(Control { holder, is_claimable: flags & 0x01 != 0, term })
+    }
+
+    fn properties(&mut self) -> Result<Vec<Property>> {
+        let count = self.fixed(1)?;
+        let property = |_| {
+            let (number, value) = (self.fixed(1)?, Bytes::copy_from_slice(self.counted()?));
+            ensure!(number <= MAX_PROPERTY, "property {number}");
+            Ok(Property { number, value })
+        };
+        (0..count).map(property).collect()
+    }
+
+    fn state(&mut self, state: &mut State) -> Result<()> {
+        state.version = self.varint()?;
+        self.whole_place(Z, &mut state.place)?;
+        state.size_mm = self.small()?;
+        state.rotation =
+            Rotation { yaw: self.fixed(2)?, pitch: self.fixed(2)?, roll: self.fixed(2)? };
+        Ok(())
     }
 
     fn state_and_data(&mut self) -> Result<State> {
-        let state = self.state()?;
-        Ok(State { data: self.data()?, ..state })
+        let mut state = State::default();
+        self.state(&mut state)?;
+        self.data(&mut state)?;
+        undo_zigzag(&mut state, true);
+        Ok(state)
     }
 
     fn whole_place(&mut self, flags: u8, place: &mut Place) -> Result<()> {
-        (place.x, place.y) = (self.length_mm()?, self.length_mm()?);
+        (place.x, place.y) = (self.small()?, self.small()?);
         if flags & Z != 0 {
-            place.z = self.length_mm()?;
+            place.z = self.small()?;
         }
         Ok(())
     }
@@ -196,6 +302,16 @@ impl Reader<'_> {
             place.z = nearest(place.z, self.fixed(2)?, 16);
         }
         Ok(())
+    }
+}
+
+/// An offset's varints are signed.
+fn undo_zigzag(state: &mut State, has_z: bool) {
+    if state.parent != 0 {
+        let Place { x, y, z } = &mut state.place;
+        for number in [x, y].into_iter().chain(has_z.then_some(z)) {
+            *number = (*number >> 1) ^ (*number & 1).wrapping_neg();
+        }
     }
 }
 

@@ -6,6 +6,8 @@ use prost::{DecodeError, Message};
 include!(concat!(env!("OUT_DIR"), "/meridian.v2.rs"));
 
 pub const PROTOCOL: u32 = 2;
+/// `EXTRAS` and `EVENTS`.
+pub const FEATURES: u64 = 0x21;
 /// The window that holds until the Welcome, and the least that a Welcome may name.
 pub const MIN_WINDOW: u32 = 1024;
 
@@ -24,6 +26,17 @@ impl Change {
     /// A change with no fields set.
     pub fn new(verb: change::Verb, id: u64) -> Self {
         Self { id, verb: verb.into(), ..Self::default() }
+    }
+
+    /// Whether it needs the term of control that it names.
+    pub fn names_term(&self) -> bool {
+        self.control.is_some_and(|it| it.verb() != control_change::Verb::Set)
+    }
+}
+
+impl Refusal {
+    pub fn is_about_groups(self) -> bool {
+        matches!(self, Self::UnknownParent | Self::WrongParent | Self::Cycle | Self::GroupTooLarge)
     }
 }
 

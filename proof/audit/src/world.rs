@@ -1,36 +1,105 @@
-//! The land, the states of objects, and the rule.
+//! The land, and the states of objects.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{self, Change, Place, Refusal, Rotation};
+use crate::wire::{self, Change, Control, Offset, Place, Property, Refusal, Rotation};
+use crate::wire::{change::Verb, control_change};
 
 pub const MAX_ID: u64 = (1 << 53) - 1;
 pub const MAX_HEIGHT_MM: u32 = 4_096_000;
 pub const MAX_SIZE_MM: u32 = 500_000;
 pub const MAX_DATA_BYTES: usize = 1024;
+pub const MAX_PROPERTY: u32 = 63;
+
+/// A numerator and a denominator.
+pub type Ratio = (u64, u64);
 
 /// An object at one version.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct State {
     pub version: u64,
+    /// With a parent, this is the offset in two's complement.
     pub place: Place,
     pub size_mm: u32,
+    pub parent: u64,
+    pub layer: u32,
+    pub is_avatar: bool,
+    pub control: Option<Control>,
     pub rotation: Rotation,
+    pub properties: Properties,
     pub data: Bytes,
 }
 
 impl State {
     /// This state, with the fields that `change` sets.
     pub fn after(&self, change: &Change, version: u64) -> Self {
+        let is_claimable = self.control.is_some_and(|it| it.is_claimable);
+        let begin = |holder, is_claimable| new_term(holder, is_claimable, version);
+        let control = change.control.map_or(self.control, |it| match it.verb() {
+            control_change::Verb::Set => begin(it.avatar, it.is_claimable),
+            control_change::Verb::Claim => begin(it.avatar, is_claimable),
+            control_change::Verb::Release => begin(None, is_claimable),
+            control_change::Verb::Use => self.control,
+        });
         Self {
             version,
-            place: change.place.unwrap_or(self.place),
+            place: change.place.or(change.offset.map(as_place)).unwrap_or(self.place),
             size_mm: change.size_mm.unwrap_or(self.size_mm),
+            parent: change.parent.unwrap_or(self.parent),
+            layer: change.layer.unwrap_or(self.layer),
+            is_avatar: self.is_avatar || change.verb() == Verb::Login,
+            control,
             rotation: change.rotation.unwrap_or(self.rotation),
+            properties: self.properties.with(&change.properties),
             data: change.data.as_ref().unwrap_or(&self.data).clone(),
         }
+    }
+
+    pub fn offset(&self) -> [i64; 3] {
+        [self.place.x, self.place.y, self.place.z].map(|it| i64::from(it as i32))
+    }
+
+    pub fn holder(&self) -> Option<u64> {
+        self.control?.holder
+    }
+
+    /// Whether the term that `change` names is this one, and allows it.
+    pub fn admits(&self, change: &Change) -> bool {
+        let Some(named) = change.control.filter(|_| change.names_term()) else { return true };
+        self.control.is_some_and(|it| {
+            let is_free = it.is_claimable && it.holder.is_none();
+            let is_claim = named.verb() == control_change::Verb::Claim;
+            it.term == named.term && if is_claim { is_free } else { it.holder == named.avatar }
+        })
+    }
+
+    /// A viewer is told of no holder but itself.
+    pub fn as_told_to(&self, avatar: u64) -> Cow<'_, Self> {
+        if self.holder().is_none_or(|it| it == avatar) {
+            return Cow::Borrowed(self);
+        }
+        let control = self.control.map(|it| Control { holder: Some(0), ..it });
+        Cow::Owned(Self { control, ..self.clone() })
+    }
+}
+
+/// Brief, so that two fit on a line of evidence. The properties and the data are given as a hash.
+impl fmt::Debug for State {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { version, size_mm, parent, layer, is_avatar, control, .. } = self;
+        let (place, Rotation { yaw, pitch, roll }) = (self.offset(), self.rotation);
+        let hash = FixedState::default().hash_one((&self.properties.0, &self.data)) as u16;
+        write!(out, "[version {version} at {place:?} on {parent}, turned {yaw} {pitch} {roll}, ")?;
+        write!(out, "size {size_mm}, layer {layer}, avatar {is_avatar}, {control:?}, #{hash:x}]")
     }
 }
 
@@ -38,12 +107,48 @@ impl From<&wire::Object> for State {
     fn from(object: &wire::Object) -> Self {
         Self {
             version: object.version,
-            place: object.place.unwrap_or_default(),
+            place: object.place.or(object.offset.map(as_place)).unwrap_or_default(),
             size_mm: object.size_mm,
+            parent: object.parent,
+            layer: object.layer,
+            is_avatar: object.is_avatar,
+            control: object.control,
             rotation: object.rotation.unwrap_or_default(),
+            properties: Properties::default().with(&object.properties),
             data: object.data.clone(),
         }
     }
+}
+
+/// An object with no holder that can't be claimed has no control at all.
+pub fn new_term(holder: Option<u64>, is_claimable: bool, term: u64) -> Option<Control> {
+    (holder.is_some() || is_claimable).then_some(Control { holder, is_claimable, term })
+}
+
+fn as_place(Offset { x, y, z }: Offset) -> Place {
+    Place { x: x as u32, y: y as u32, z: z as u32 }
+}
+
+/// Most objects have none, and most versions share them with the one before.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Properties(Option<Arc<BTreeMap<u32, Bytes>>>);
+
+impl Properties {
+    pub fn with(&self, changed: &[Property]) -> Self {
+        if changed.is_empty() {
+            return self.clone();
+        }
+        let mut all = self.0.as_deref().cloned().unwrap_or_default();
+        all.extend(changed.iter().map(|it| (it.number, it.value.clone())));
+        all.retain(|_, value| !value.is_empty());
+        Self((!all.is_empty()).then(|| Arc::new(all)))
+    }
+}
+
+/// Reads an exact decimal. An empty one is `None`.
+pub fn parse_ratio(decimal: &str) -> Option<Ratio> {
+    let (whole, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));
+    Some((format!("{whole}{fraction}").parse().ok()?, 10u64.checked_pow(fraction.len() as u32)?))
 }
 
 /// What a Welcome says of the world.
@@ -52,28 +157,19 @@ pub struct World {
     pub columns: u32,
     pub rows: u32,
     pub side_mm: u32,
-    /// The numerator and the denominator.
-    pub threshold: (u64, u64),
+    pub threshold: Ratio,
     pub grace_us: u64,
 }
 
 impl World {
     pub fn parse(world: &wire::World) -> Result<Self> {
-        let (whole, fraction) = world.threshold.split_once('.').unwrap_or((&world.threshold, ""));
-        let numerator = format!("{whole}{fraction}").parse().context("reading the threshold")?;
         Ok(Self {
             columns: world.columns,
             rows: world.rows,
             side_mm: world.region_side_mm,
-            threshold: (numerator, 10u64.pow(fraction.len() as u32)),
+            threshold: parse_ratio(&world.threshold).context("reading the threshold")?,
             grace_us: u64::from(world.avatar_grace_ms) * 1000,
         })
-    }
-
-    /// The rule.
-    pub fn is_visible(&self, object: &State, eye: Place) -> bool {
-        let (n, d) = (u128::from(self.threshold.0), u128::from(self.threshold.1));
-        (u128::from(object.size_mm) * d).pow(2) > distance_squared(object.place, eye) * n * n
     }
 
     pub fn regions(&self) -> u32 {
@@ -100,6 +196,8 @@ impl World {
             Some(Refusal::BadSize)
         } else if change.data.as_ref().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
             Some(Refusal::DataTooLong)
+        } else if change.properties.iter().any(|it| it.number > MAX_PROPERTY) {
+            Some(Refusal::BadProperty)
         } else {
             None
         }

@@ -37,6 +37,7 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
         objects: 600,
         crowd: 0,
         fans: 0,
+        builders: 2,
         links: Links::Fixed(0),
         real_round_trip: 0,
         relayed: 25,
@@ -56,6 +57,9 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
         "transfers",
         "new views without a Watch",
         "false Watches",
+        "events received",
+        "states on private layers",
+        "states of attached objects",
     ] {
         assert!(report.count_of(what) > 0, "there were no {what}: {report}");
     }

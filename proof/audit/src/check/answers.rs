@@ -8,8 +8,9 @@ use super::history::{Content, History, RETRY_LIMIT_US, Version};
 use super::report::{Promise, Report};
 use super::transcript::{Exchange, Submission, Transcript};
 use super::truth::Truth;
+use crate::eye::CAMERA_LAYER;
 use crate::record::{Ending, MS, SECOND};
-use crate::wire::{Object, Refusal, change::Verb, close::Reason};
+use crate::wire::{Change, Object, Reading, Refusal, change::Verb, close::Reason, control_change};
 use crate::world::State;
 
 /// The promises give no time after which a request is "left unanswered". This is eight times what
@@ -21,6 +22,8 @@ pub(super) struct Answers<'a> {
     pub transcript: &'a Transcript<'a>,
     pub truth: &'a Truth,
     pub report: &'a Report,
+    /// Its refusals on account of groups have been judged already.
+    pub is_builder: bool,
 }
 
 impl Answers<'_> {
@@ -34,18 +37,28 @@ impl Answers<'_> {
             let evidence = || format!("session {session} gave up waiting for answers");
             self.report.broken(Promise::Unrecovered, log.ended_us, evidence);
         }
-        let accepted = changes.iter().filter(|it| it.version().is_some()).count();
+        let accepted = changes.iter().filter(|it| it.outcome().is_some()).count();
         let doubtful = changes.iter().filter(|it| it.is_doubtful()).count();
         self.report.tally("changes accepted", accepted);
         self.report.tally("changes in doubt", doubtful);
         self.report.tally("changes refused", changes.len() - accepted - doubtful);
+        let made = |test: fn(&Change) -> bool| {
+            changes.iter().filter(|it| it.outcome().is_some() && test(&it.question)).count()
+        };
+        self.report.tally("events emitted", made(|it| it.verb() == Verb::Emit));
+        self.report.tally("changes to properties", made(|it| !it.properties.is_empty()));
+        self.report.tally("changes of access", made(|it| it.access.is_some()));
+        self.report.tally("changes of threshold", made(|it| it.threshold.is_some()));
+        self.report.tally("changes under control", made(Change::names_term));
+        self.report.tally("cameras", made(|it| it.layer == Some(CAMERA_LAYER)));
+        self.report.tally("areas subscribed to", made(|it| it.area.is_some()));
         self.report.tally("reads", reads.len());
         self.report.tally("scans", scans.len());
         self.report.tally("sessions", 1);
     }
 
     fn check_changes(&self) {
-        let Transcript { session, changes, .. } = self.transcript;
+        let Transcript { session, log, changes, .. } = self.transcript;
         // A change is decided after the session's earlier ones to that id, and before its later ones.
         let mut own_next = HashMap::default();
         let ceiling = |it: &Submission| {
@@ -59,15 +72,26 @@ impl Answers<'_> {
             let history = &self.truth.histories[&change.id];
             let last = own_last.entry(change.id).or_insert(0);
             let floor = history.acknowledged_before(*scheduled_us).max(*last);
-            let flaw = self.truth.world.flaw_in(change);
+            let is_forbidden =
+                log.token_layers.is_some() && change.id != log.avatar && !change.names_term();
+            let flaw =
+                is_forbidden.then_some(Refusal::Forbidden).or(self.truth.world.flaw_in(change));
             let refusal = submission.answer.and_then(|it| Refusal::try_from(-it as i32).ok());
             self.check_service(submission, refusal);
-            let (promise, is_right) = match (submission.version(), refusal) {
+            let (promise, is_right) = match (submission.outcome(), refusal) {
                 (_, Some(Refusal::Forgotten)) => {
                     (Promise::WrongAnswer, answered_us - scheduled_us >= RETRY_LIMIT_US)
                 }
                 _ if submission.is_doubtful() => continue,
                 _ if flaw.is_some() => (Promise::WrongAnswer, refusal == flaw),
+                (Some(version), _) if change.verb() == Verb::Emit => {
+                    *last = version;
+                    let is_allowed = history.get(version).is_some_and(|it| match &it.content {
+                        Content::Live(state) => state.admits(change),
+                        other => *other == Content::Unknown,
+                    });
+                    (Promise::WrongAnswer, is_allowed && (floor..=ceiling).contains(&version))
+                }
                 (Some(version), _) => {
                     *last = version;
                     (Promise::Replayed, version > floor)
@@ -98,9 +122,18 @@ impl Answers<'_> {
         let met = |test: &dyn Fn(&Version) -> bool| history.span(possible.clone()).iter().any(test);
         match (refusal, change.verb()) {
             (Some(Refusal::Unavailable), _) => true,
-            (Some(Refusal::UnknownId), Verb::Update | Verb::Delete) => {
-                met(&|it| it.state().is_none())
+            (Some(Refusal::UnknownId), Verb::Update | Verb::Delete | Verb::Emit) => {
+                change.access.is_none() && met(&|it| it.state().is_none())
             }
+            // A player may also have lost sight of what it claims, which is not judged.
+            (Some(Refusal::NotInControl), _) if change.names_term() => {
+                change.control.is_some_and(|it| it.verb() == control_change::Verb::Claim)
+                    || met(&|it| it.state().is_none_or(|it| !it.admits(change)))
+            }
+            (Some(refusal), _) if refusal.is_about_groups() && self.is_builder => true,
+            (Some(Refusal::UnknownParent), _) => change.parent.is_some_and(|parent| {
+                self.may_be_absent(parent, submission.scheduled_us, submission.answered_us)
+            }),
             (Some(Refusal::DuplicateId), Verb::Create) => met(&|it| it.content != Content::Absent),
             (Some(Refusal::Superseded), _) => met(&|it| it.author != Some(self.transcript.session)),
             (Some(Refusal::WrongVersion), _) => change
@@ -108,6 +141,13 @@ impl Answers<'_> {
                 .is_some_and(|expected| possible.clone().any(|version| version != expected)),
             _ => false,
         }
+    }
+
+    fn may_be_absent(&self, id: u64, from_us: u64, until_us: u64) -> bool {
+        self.truth.histories.get(&id).is_none_or(|it| {
+            let possible = it.span(it.acknowledged_before(from_us)..=it.true_at(until_us));
+            possible.iter().any(|it| it.state().is_none())
+        })
     }
 
     /// Whether a request was answered soon, and not with a plea of failure.
@@ -132,17 +172,21 @@ impl Answers<'_> {
         for read in self.transcript.reads.values() {
             self.check_service(read, read.answer.as_ref().map(|it| it.refusal()));
             let Some(reading) = &read.answer else { continue };
-            let (id, history) = (read.question, self.truth.histories.get(&read.question));
+            let (id, log) = (read.question, self.transcript.log);
+            if log.token_layers.is_some() && id != log.avatar {
+                self.check_discretion(read, reading);
+                if reading.refusal() == Refusal::Forbidden {
+                    continue;
+                }
+            }
             let is_right = match (reading.refusal(), &reading.object) {
                 (Refusal::None, Some(object)) => {
                     self.check_fresh(object, read);
                     object.id == id
                 }
-                (Refusal::UnknownId, None) => history.is_none_or(|history| {
-                    let oldest = history.acknowledged_before(read.scheduled_us);
-                    let possible = history.span(oldest..=history.true_at(read.answered_us));
-                    possible.iter().any(|it| it.state().is_none())
-                }),
+                (Refusal::UnknownId, None) => {
+                    self.may_be_absent(id, read.scheduled_us, read.answered_us)
+                }
                 (refusal, _) => refusal == Refusal::Unavailable,
             };
             if !is_right {
@@ -152,21 +196,55 @@ impl Answers<'_> {
         }
     }
 
+    /// A player reads nothing on a hidden layer, nobody's settings, and not whether an id is unused.
+    fn check_discretion(&self, read: &Exchange<u64, Reading>, reading: &Reading) {
+        let Transcript { session, log, eyes, .. } = self.transcript;
+        let earlier = &eyes[..eyes.partition_point(|it| it.0 < read.scheduled_us)];
+        let is_discreet = match (&reading.object, self.truth.histories.get(&log.avatar)) {
+            (Some(object), Some(avatar)) => {
+                let since = earlier.last().map_or(0, |it| it.1)..=avatar.true_at(read.answered_us);
+                avatar.span(since).iter().any(|it| it.settings.allows(object.layer))
+                    && object.threshold.is_empty()
+                    && object.layers.is_empty()
+            }
+            (Some(_), None) => false,
+            (None, _) => {
+                reading.refusal() != Refusal::UnknownId
+                    || self.truth.histories.contains_key(&read.question)
+            }
+        };
+        self.report.tally("reads by players", 1);
+        if !is_discreet {
+            let evidence = || format!("session {session} (avatar {}) read {reading:?}", log.avatar);
+            self.report.broken(Promise::Hidden, read.answered_us, evidence);
+        }
+    }
+
     fn check_scans(&self) {
         for scan in self.transcript.scans.values() {
             self.check_service(scan, scan.answer.as_ref().map(|it| it.refusal()));
             let Some(scanned) = &scan.answer else { continue };
             scanned.owned.iter().for_each(|object| self.check_fresh(object, scan));
             for object in &scanned.departed {
-                self.truth.verify(object.id, &object.into(), scan.answered_us, self.report);
+                self.truth.verify(object.id, &object.into(), None, scan.answered_us, self.report);
             }
         }
     }
 
     fn check_fresh<Q, A>(&self, object: &Object, exchange: &Exchange<Q, A>) {
         let Object { id, version, .. } = *object;
-        self.truth.verify(id, &State::from(object), exchange.answered_us, self.report);
+        let log = self.transcript.log;
+        let player = log.token_layers.as_ref().map(|_| log.avatar);
+        self.truth.verify(id, &State::from(object), player, exchange.answered_us, self.report);
         let Some(history) = self.truth.histories.get(&id) else { return };
+        if player.is_none_or(|it| it == id)
+            && let Some(Version { settings, content: Content::Live(_), .. }) = history.get(version)
+            && !(settings.are_spelled(&object.threshold, &object.layers)
+                && settings.area == object.area)
+        {
+            let evidence = || format!("{id} has {settings:?}, but was read as {object:?}");
+            self.report.broken(Promise::WrongState, exchange.answered_us, evidence);
+        }
         let acknowledged = history.acknowledged_before(exchange.scheduled_us);
         if version < acknowledged {
             let evidence =

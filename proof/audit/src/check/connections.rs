@@ -3,7 +3,7 @@
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use crate::record::{Entry, MS, SECOND};
-use crate::wire::{self, MIN_WINDOW, Notice, PROTOCOL};
+use crate::wire::{self, FEATURES, MIN_WINDOW, Notice, PROTOCOL};
 
 /// The promised 250 ms, and some for the network and for this program's own reading.
 const SILENCE_US: u64 = 350 * MS;
@@ -95,7 +95,10 @@ impl<'a> Connections<'a> {
         let has_answers = notice.answered.len() + notice.readings.len() + notice.scans.len() > 0;
         let is_unwelcomed = self.awaits_welcome && welcome.is_none();
         let is_unfit = |it: &wire::Welcome| {
-            it.ticket.is_empty() || it.world.is_none() || it.window < MIN_WINDOW || it.features != 0
+            it.ticket.is_empty()
+                || it.world.is_none()
+                || it.window < MIN_WINDOW
+                || it.features & !FEATURES != 0
         };
         for (is_wrong, what) in [
             (notice.greeting.is_some(), "sent a second Greeting"),
@@ -106,11 +109,15 @@ impl<'a> Connections<'a> {
             (has_frame && notice.floor.is_empty(), "sent a frame without a floor"),
             (has_frame && self.awaits_view && !notice.renumber, "began without `renumber`"),
             (notice.renumber && !has_frame, "sent `renumber` without a frame"),
+            ((1..1500).contains(&notice.max_silence_ms), "asked for less patience than usual"),
             (notice.moved && !self.was_offered_transfer, "sent `moved`, but no transfer"),
         ] {
             if is_wrong {
                 self.broken(Promise::Protocol, at_us, what);
             }
+        }
+        if notice.max_silence_ms > 1500 {
+            self.report.tally("requests to put up with longer silences", 1);
         }
         if notice.renumber && !self.awaits_view {
             self.report.tally("new views without a Watch", 1);
@@ -131,6 +138,7 @@ impl<'a> Connections<'a> {
         } else {
             self.was_offered_transfer = true;
             self.report.tally("offers of a transfer", 1);
+            self.report.tally("transfers from a leaving server", redirect.leaving.into());
         }
     }
 

@@ -1,16 +1,18 @@
 //! `late`, `leaked` and `stale`, by holding a witness's set against every object that it might see.
 
 use std::cell::OnceCell;
+use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 
-use super::history::{Content, History, Version};
+use super::history::{Content, History};
 use super::report::{Promise, Report};
+use super::scene::{Look, Scene};
 use super::transcript::Transcript;
 use super::truth::Truth;
 use super::viewing::Trace;
+use crate::eye::Eye;
 use crate::record::{MS, SECOND};
-use crate::wire::Place;
 use crate::world::{State, distance_squared};
 
 pub(super) const DEADLINE_US: u64 = 250 * MS;
@@ -76,10 +78,8 @@ impl<'a> Deadlines<'a> {
     }
 
     fn check_at(&self, at_us: u64, set: &Set, traces: &HashMap<u64, Trace>, url: &str) {
-        let own_place =
-            |it: &Version| Some(it.state().filter(|_| it.author == Some(self.session))?.place);
-        let eyes: Option<Vec<_>> = self.window(self.avatar, at_us).iter().map(own_place).collect();
-        let Some(eyes) = eyes else { return };
+        let Some(eyes) = self.window(at_us).eyes(self.avatar, self.session) else { return };
+        let then = self.truth.scene(|it: &History| self.due(it, at_us)..=self.due(it, at_us));
         let inner_circle = OnceCell::new();
         let missing = self.truth.sieve.near(&eyes, at_us).filter(|id| !set.contains_key(id));
         for id in missing.chain(set.keys().copied()) {
@@ -92,10 +92,20 @@ impl<'a> Deadlines<'a> {
             };
             let due = self.due(history, at_us);
             let oldest = &history.versions[due as usize];
-            if self.sees(oldest, eyes[0]) == Some(held.is_none()) {
-                let crossed_us = traces.get(&id).map_or(0, |it| it.crossed_us);
-                let is_filling = held.is_none() && at_us < self.filled_us;
-                if !is_filling && self.has_been(held.is_none(), history, &eyes, crossed_us, at_us) {
+            let radius = || *inner_circle.get_or_init(|| self.inner_circle(&eyes, at_us));
+            if then.looks_of(oldest).any(|it| it.is_seen(id, &eyes[0]) == Some(held.is_none())) {
+                let trace = traces.get(&id);
+                let crossed_us = trace.map_or(0, |it| it.crossed_us);
+                let is_filling = held.is_none()
+                    && at_us < self.filled_us
+                    && !self.is_passed_over(history, set, &eyes, radius(), at_us);
+                let is_ancestor = held.is_some()
+                    && trace
+                        .is_some_and(|it| it.children > 0 || at_us < it.unloaded_us + DEADLINE_US);
+                if !is_filling
+                    && !is_ancestor
+                    && self.has_been(held.is_none(), history, &eyes, crossed_us, at_us)
+                {
                     let promise = if held.is_none() { Promise::Late } else { Promise::Leaked };
                     let ago_ms = at_us.saturating_sub(crossed_us.max(self.login_us)) / MS;
                     broken(promise, &|| {
@@ -107,9 +117,8 @@ impl<'a> Deadlines<'a> {
             let next = &history.versions[held.version as usize + 1];
             let age_us = at_us - next.since_us;
             let is_allowed = self.crowd_allowance_us(at_us).is_some_and(|allowed_us| {
-                let radius = *inner_circle.get_or_init(|| self.inner_circle(&eyes, at_us));
                 at_us <= next.owed_us + self.extra_us + allowed_us
-                    && self.distances(history, &eyes, at_us).any(|it| it >= radius)
+                    && self.distances(history, &eyes, at_us).any(|it| it >= radius())
             });
             if !is_allowed && oldest.content != Content::Unknown {
                 broken(Promise::Stale, &|| {
@@ -119,6 +128,31 @@ impl<'a> Deadlines<'a> {
         }
     }
 
+    /// Whether a set that is being filled lacks one of the nearest, but has a farther object.
+    fn is_passed_over(
+        &self,
+        object: &History,
+        set: &Set,
+        eyes: &[Eye],
+        radius: u128,
+        at_us: u64,
+    ) -> bool {
+        let distance = self.distances(object, eyes, at_us).max().unwrap_or(u128::MAX);
+        let is_farther = |id: &u64| {
+            let other = self.truth.histories.get(id).filter(|_| !self.truth.parents.contains(id));
+            other.is_some_and(|it| self.distances(it, eyes, at_us).all(|it| it > distance))
+        };
+        let is_loose = |history| {
+            self.window(at_us)
+                .versions(history)
+                .iter()
+                .all(|it| it.state().is_some_and(|it| it.parent == 0))
+        };
+        distance < radius
+            && is_loose(object)
+            && set.iter().any(|it| it.1.parent == 0 && is_farther(it.0))
+    }
+
     /// The oldest version that this viewer may still be going by.
     fn due(&self, history: &History, at_us: u64) -> u64 {
         history.owed_at(at_us.saturating_sub(DEADLINE_US + self.extra_us))
@@ -126,33 +160,26 @@ impl<'a> Deadlines<'a> {
 
     /// The versions that were true at some time in the last 250 ms, or longer if they came from
     /// far away or have far to go.
-    fn window<'h>(&self, history: &'h History, at_us: u64) -> &'h [Version] {
-        history.span(self.due(history, at_us)..=history.true_at(at_us))
+    fn window(&self, at_us: u64) -> Scene<'a, impl Fn(&History) -> RangeInclusive<u64>> {
+        self.truth.scene(move |it: &History| self.due(it, at_us)..=it.true_at(at_us))
+    }
+
+    /// The truth at one moment.
+    fn moment(&self, at_us: u64) -> Scene<'a, impl Fn(&History) -> RangeInclusive<u64>> {
+        self.truth.scene(move |it: &History| it.true_at(at_us)..=it.true_at(at_us))
     }
 
     /// The squared distance for every pairing in that window.
-    fn distances(
-        &self,
-        object: &History,
-        eyes: &[Place],
-        at_us: u64,
-    ) -> impl Iterator<Item = u128> {
-        self.window(object, at_us).iter().flat_map(|version| {
+    fn distances(&self, object: &History, eyes: &[Eye], at_us: u64) -> impl Iterator<Item = u128> {
+        let bodies: Vec<_> = self.window(at_us).looks(object).map(Look::body).collect();
+        bodies.into_iter().flat_map(move |body| {
             eyes.iter()
-                .map(|&eye| version.state().map_or(u128::MAX, |it| distance_squared(it.place, eye)))
+                .map(move |eye| body.map_or(u128::MAX, |it| distance_squared(it.place, eye.place)))
         })
     }
 
-    fn near(&self, eyes: &[Place], at_us: u64) -> impl Iterator<Item = &History> {
+    fn near(&self, eyes: &[Eye], at_us: u64) -> impl Iterator<Item = &History> {
         self.truth.sieve.near(eyes, at_us).map(|id| &self.truth.histories[&id])
-    }
-
-    fn sees(&self, version: &Version, eye: Place) -> Option<bool> {
-        match &version.content {
-            Content::Absent => Some(false),
-            Content::Live(state) => Some(self.truth.world.is_visible(state, eye)),
-            Content::Unknown => None,
-        }
     }
 
     /// Whether the object has been visible, or invisible, for so long that the set must agree.
@@ -160,35 +187,59 @@ impl<'a> Deadlines<'a> {
         &self,
         visible: bool,
         object: &History,
-        eyes: &[Place],
+        eyes: &[Eye],
         crossed_us: u64,
         at_us: u64,
     ) -> bool {
-        let from_all = |it: &Version| eyes.iter().all(|&eye| self.sees(it, eye) == Some(visible));
-        if self.window(object, at_us).iter().all(from_all) {
+        let from_all = |look: Look, eyes: &[Eye]| {
+            eyes.iter().all(|eye| look.is_seen(object.id, eye) == Some(visible))
+        };
+        if self.window(at_us).looks(object).all(|look| from_all(look, eyes)) {
             return true;
         }
         // The 500 ms run from the deadline, which is later for changes that came from far away.
         let owed_us = at_us.saturating_sub(DEADLINE_US + self.extra_us + GRAZE_US);
-        let pending = [object, self.avatar].map(|it| it.get(it.owed_at(owed_us) + 1));
-        let start_us =
-            pending.into_iter().flatten().map(|it| it.since_us - 1).fold(owed_us, u64::min);
+        let movers = self.with_ancestors(vec![object, self.avatar], owed_us - SECOND, at_us);
+        let pending = movers.iter().filter_map(|it| it.get(it.owed_at(owed_us) + 1));
+        let start_us = pending.map(|it| it.since_us - 1).fold(owed_us, u64::min);
         let changes =
-            [object, self.avatar].map(|it| it.span(it.true_at(start_us)..=it.true_at(at_us)));
-        let mut moments = changes.into_iter().flatten().map(|it| it.since_us.max(start_us));
+            movers.iter().flat_map(|it| it.span(it.true_at(start_us)..=it.true_at(at_us)));
         at_us > crossed_us.max(self.filled_us) + GRAZE_US
-            && moments.all(|moment_us| {
-                let eye = version_at(self.avatar, moment_us).state();
-                eye.and_then(|it| self.sees(version_at(object, moment_us), it.place))
-                    == Some(visible)
+            && changes.map(|it| self.moment(it.since_us.max(start_us))).all(|scene| {
+                let eyes = scene.eyes(self.avatar, self.session);
+                eyes.is_some_and(|eyes| scene.looks(object).all(|look| from_all(look, &eyes)))
             })
+    }
+
+    /// Adds all that some objects have hung from in a period.
+    fn with_ancestors<'h>(
+        &'h self,
+        mut all: Vec<&'h History>,
+        from_us: u64,
+        until_us: u64,
+    ) -> Vec<&'h History> {
+        let mut done = 0;
+        while let Some(&history) = all.get(done) {
+            let versions = history.span(history.true_at(from_us)..=history.true_at(until_us));
+            for state in versions.iter().filter_map(|it| it.state()) {
+                if state.parent != 0 && all.iter().all(|it| it.id != state.parent) {
+                    all.extend(self.truth.histories.get(&state.parent));
+                }
+            }
+            done += 1;
+        }
+        all
     }
 
     /// How many objects in view changed in the second around `at_us`, if they made a crowd.
     fn crowd_at(&self, at_us: u64) -> Option<u64> {
-        let eyes = [version_at(self.avatar, at_us).state()?.place];
-        let near = self.near(&eyes, at_us);
-        let in_view = near.filter(|it| self.sees(version_at(it, at_us), eyes[0]) == Some(true));
+        let scene = self.moment(at_us);
+        // A subscriber has no budget, so no crowd excuses anything.
+        let eyes =
+            scene.eyes(self.avatar, self.session).filter(|it| it[0].settings.area.is_none())?;
+        let in_view = self
+            .near(&eyes, at_us)
+            .filter(|it| scene.looks(it).any(|look| look.is_seen(it.id, &eyes[0]) == Some(true)));
         let changes =
             in_view.map(|it| it.true_at(at_us + SECOND / 2) - it.true_at(at_us - SECOND / 2));
         let (changes, objects) = changes.fold((0, 0), |sum, n| (sum.0 + n, sum.1 + n.min(1)));
@@ -203,17 +254,16 @@ impl<'a> Deadlines<'a> {
     }
 
     /// The least that the squared distance to the 201st nearest can have been of late.
-    fn inner_circle(&self, eyes: &[Place], at_us: u64) -> u128 {
-        let was_seen = |it: &Version| eyes.iter().any(|&eye| self.sees(it, eye) == Some(true));
-        let in_view =
-            self.near(eyes, at_us).filter(|it| self.window(it, at_us).iter().any(was_seen));
+    fn inner_circle(&self, eyes: &[Eye], at_us: u64) -> u128 {
+        let window = self.window(at_us);
+        let in_view = self.near(eyes, at_us).filter(|it| {
+            window
+                .looks(it)
+                .any(|look| eyes.iter().any(|eye| look.is_seen(it.id, eye) == Some(true)))
+        });
         let mut nearest: Vec<_> =
             in_view.filter_map(|it| self.distances(it, eyes, at_us).min()).collect();
         nearest.sort_unstable();
         nearest.get(NEAREST).copied().unwrap_or(u128::MAX)
     }
-}
-
-fn version_at(history: &History, at_us: u64) -> &Version {
-    &history.versions[history.true_at(at_us) as usize]
 }

@@ -1,12 +1,14 @@
 //! The truth about one id: every version of it, worked out from what writers sent and were told.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use super::report::{Promise, Report};
-use super::transcript::Submission;
+use super::transcript::{Submission, Transcript};
+use crate::eye::Settings;
 use crate::record::SECOND;
 use crate::wire::{Change, change::Verb};
-use crate::world::State;
+use crate::world::{State, new_term};
 
 /// For this long, servers must remember how they answered a change, and that an id was deleted.
 pub(super) const RETRY_LIMIT_US: u64 = 600 * SECOND;
@@ -19,9 +21,11 @@ pub(super) enum Content {
     Unknown,
 }
 
+#[derive(Clone)]
 pub(super) struct Version {
     pub content: Content,
-    /// The session that made it.
+    pub settings: Arc<Settings>,
+    /// The session that made it. A change of access counts as made by the one before it.
     pub author: Option<usize>,
     /// When it, or any later one, was first scheduled.
     pub since_us: u64,
@@ -40,8 +44,8 @@ impl Version {
 /// All that the record says of one id.
 #[derive(Default)]
 pub(super) struct Claims<'a> {
-    /// Each with its version, its session, and whether the id is that session's avatar.
-    pub accepted: Vec<(u64, usize, bool, &'a Submission)>,
+    /// Each with its version and its session.
+    pub accepted: Vec<(u64, &'a Transcript<'a>, &'a Submission)>,
     /// Changes that may or may not have taken effect, each with the earliest moment that it could.
     pub doubtful: Vec<(u64, Change)>,
 }
@@ -50,6 +54,8 @@ pub(super) struct History {
     pub id: u64,
     /// Indexed by version, from the absence at 0.
     pub versions: Vec<Version>,
+    /// The versions that ended control unasked, each with the holder that must have gone.
+    pub lapses: Vec<(u64, u64)>,
     /// The changes that an unknown version may come from.
     suspects: Vec<Change>,
     /// How many more versions the doubtful changes can explain.
@@ -69,6 +75,7 @@ impl History {
     ) -> Self {
         let origin = Version {
             content: Content::Absent,
+            settings: Arc::default(),
             author: None,
             since_us: 0,
             owed_us: 0,
@@ -77,13 +84,15 @@ impl History {
         let mut history = Self {
             id,
             versions: vec![origin],
+            lapses: Vec::new(),
             doubts_left: claims.doubtful.len() as u64,
             first_doubt_us: claims.doubtful.iter().map(|it| it.0).min().unwrap_or(0),
             suspects: claims.doubtful.into_iter().map(|it| it.1).collect(),
         };
         claims.accepted.sort_by_key(|claim| claim.0);
         let mut holder = None;
-        for (version, session, is_own_avatar, submission) in claims.accepted {
+        for (version, transcript, submission) in claims.accepted {
+            let (session, is_own_avatar) = (transcript.session, id == transcript.log.avatar);
             let change = &submission.question;
             let at_us = submission.answered_us;
             if version <= history.latest() {
@@ -104,7 +113,7 @@ impl History {
                     || format!("superseded session {session} made version {version} of {id}");
                 report.broken(Promise::WrongAnswer, at_us, evidence);
             }
-            history.accept(session, submission, report);
+            history.accept(transcript, submission, report);
         }
         let last = stored.unwrap_or(history.latest() + history.doubts_left);
         history.fill_to(last, history.versions[history.latest() as usize].since_us, report);
@@ -121,21 +130,17 @@ impl History {
         self.fill_to(version.min(self.latest() + self.doubts_left), creation.answered_us, report);
         let last = &self.versions[self.latest() as usize];
         if last.state().is_none() {
-            let (content, since_us, owed_us) = (last.content.clone(), last.since_us, last.owed_us);
-            let skipped = || Version {
-                content: content.clone(),
-                owed_us,
-                author: None,
-                since_us,
-                acknowledged_us: u64::MAX,
-            };
+            let skipped = Version { author: None, acknowledged_us: u64::MAX, ..last.clone() };
             let count = (version - self.latest()).min(1 << 20) as usize;
-            self.versions.extend(std::iter::repeat_with(skipped).take(count));
+            self.versions.extend(std::iter::repeat_n(skipped, count));
         }
     }
 
     /// Accounts for the versions that nobody was told of. False if they are too many to go on.
     fn fill_to(&mut self, version: u64, at_us: u64, report: &Report) -> bool {
+        if version > self.latest() {
+            self.end_control();
+        }
         let (first, missing) = (self.latest() + 1, version.saturating_sub(self.latest()));
         if missing > self.doubts_left {
             report.broken(Promise::Replayed, at_us, || {
@@ -144,8 +149,10 @@ impl History {
         }
         self.doubts_left = self.doubts_left.saturating_sub(missing);
         let since_us = self.first_doubt_us.max(self.versions[first as usize - 1].since_us);
+        let settings = self.versions[first as usize - 1].settings.clone();
         let unknown = || Version {
             content: Content::Unknown,
+            settings: settings.clone(),
             author: None,
             since_us,
             owed_us: since_us,
@@ -155,15 +162,29 @@ impl History {
         self.latest() >= version
     }
 
-    fn accept(&mut self, session: usize, submission: &Submission, report: &Report) {
+    /// If the latest version has a holder, adds the one that the holder's going would make.
+    fn end_control(&mut self) {
+        let (last, version) = (&self.versions[self.latest() as usize], self.latest() + 1);
+        let Some((state, holder)) = last.state().and_then(|it| Some((it, it.holder()?))) else {
+            return;
+        };
+        let control = state.control.and_then(|it| new_term(None, it.is_claimable, version));
+        let content = Content::Live(State { version, control, ..state.clone() });
+        let (owed_us, acknowledged_us) = (u64::MAX, u64::MAX);
+        self.versions.push(Version { content, owed_us, acknowledged_us, ..last.clone() });
+        self.lapses.push((version, holder));
+    }
+
+    fn accept(&mut self, transcript: &Transcript, submission: &Submission, report: &Report) {
         let (change, before) = (&submission.question, self.latest());
-        let previous = &self.versions[before as usize].content;
+        let Version { content: previous, settings, author, .. } = &self.versions[before as usize];
         let content = match (change.verb(), previous) {
             (Verb::Delete | Verb::DeleteWithChildren, _) => Content::Absent,
             (Verb::Create | Verb::Login, _) => {
                 Content::Live(State::default().after(change, before + 1))
             }
             (Verb::Update, Content::Live(state)) => Content::Live(state.after(change, before + 1)),
+            (Verb::Update, Content::Absent) if change.access.is_some() => Content::Absent,
             _ => {
                 self.suspects.push(change.clone());
                 Content::Unknown
@@ -172,16 +193,22 @@ impl History {
         let is_impossible = matches!(
             (change.verb(), previous),
             (Verb::Create, Content::Live(_)) | (Verb::Update | Verb::Delete, Content::Absent)
-        );
+        ) && change.access.is_none();
+        if matches!(previous, Content::Live(state) if !state.admits(change)) {
+            let evidence = || format!("{change:?} was accepted in another term: {previous:?}");
+            report.broken(Promise::TwoOwners, submission.answered_us, evidence);
+        }
         if is_impossible || change.expected_version.is_some_and(|expected| expected != before) {
             report.broken(Promise::WrongAnswer, submission.answered_us, || {
                 format!("{change:?} was accepted after version {before}, {previous:?}")
             });
         }
         let (since_us, acknowledged_us) = (submission.scheduled_us, submission.answered_us);
+        let changed = settings.after(change, transcript.log.token_layers.as_deref());
         self.versions.push(Version {
             content,
-            author: Some(session),
+            settings: changed.map_or_else(|| settings.clone(), Arc::new),
+            author: if change.access.is_some() { *author } else { Some(transcript.session) },
             since_us,
             owed_us: submission.owed_us,
             acknowledged_us,
@@ -228,8 +255,8 @@ impl History {
         self.versions.partition_point(|it| it.acknowledged_us < at_us).saturating_sub(1) as u64
     }
 
-    /// Checks a state that a client was given at `at_us`.
-    pub fn verify(&self, state: &State, at_us: u64, report: &Report) {
+    /// Checks a state that a client was given at `at_us`. A service's reads have no `viewer`.
+    pub fn verify(&self, state: &State, viewer: Option<u64>, at_us: u64, report: &Report) {
         let id = self.id;
         let Some(version) = self.get(state.version) else {
             let evidence =
@@ -238,7 +265,10 @@ impl History {
         };
         let is_right = match &version.content {
             Content::Absent => false,
-            Content::Live(accepted) => accepted == state,
+            Content::Live(accepted) => match viewer {
+                Some(viewer) => *accepted.as_told_to(viewer) == *state,
+                None => accepted == state,
+            },
             Content::Unknown => {
                 report.tally("states only partly known", 1);
                 let fits = |it: &Change| {

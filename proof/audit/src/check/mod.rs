@@ -6,8 +6,11 @@
 mod answers;
 mod connections;
 mod deadlines;
+mod events;
+mod groups;
 mod history;
 mod report;
+mod scene;
 mod sieve;
 #[cfg(test)]
 mod tests;
@@ -41,15 +44,18 @@ pub fn check(record: &Record, scope: Scope) -> Report {
         report.broken(Promise::Unrecovered, record.settled_us, || casualty.clone());
     }
     let logs = record.sessions.par_iter().enumerate();
-    let transcripts: Vec<_> =
-        logs.map(|(index, log)| Transcript::new(index, log, &report)).collect();
+    let transcripts: Vec<_> = logs
+        .map(|(index, log)| Transcript::new(index, log, &report).with_groups(record.world, &report))
+        .collect();
     let truth = Truth::new(record, &transcripts, &report);
     let honest = record.sessions.iter().filter(|log| log.lied_us().is_none());
     let stride = honest.count().div_ceil(scope.witnesses.max(1));
     transcripts.par_iter().with_max_len(1).for_each(|transcript| {
-        Answers { transcript, truth: &truth, report: &report }.check();
+        Answers { transcript, truth: &truth, report: &report, is_builder: transcript.is_builder() }
+            .check();
         Connections::new(transcript, &report).check();
-        let is_witness = !scope.safety_only && transcript.session % stride == 0;
+        let is_witness =
+            !scope.safety_only && (transcript.session % stride == 0 || transcript.is_rare());
         let deadlines = is_witness.then(|| Deadlines::new(transcript, &truth, &report)).flatten();
         Viewing::new(transcript, &truth, &report).check(deadlines);
     });

@@ -27,6 +27,9 @@ pub(super) enum Promise {
     Unrecovered,
     Protocol,
     FalseWatch,
+    Hidden,
+    Orphan,
+    WrongEvent,
     Late,
     Leaked,
     Stale,
@@ -34,11 +37,12 @@ pub(super) enum Promise {
     Silent,
     Lingered,
     Disconnected,
+    MissedEvent,
 }
 
 use Promise::*;
 
-const ALWAYS: [Promise; 14] = [
+const ALWAYS: [Promise; 17] = [
     Lost,
     TwoOwners,
     Replayed,
@@ -53,8 +57,12 @@ const ALWAYS: [Promise; 14] = [
     Unrecovered,
     Protocol,
     FalseWatch,
+    Hidden,
+    Orphan,
+    WrongEvent,
 ];
-const NORMALLY: [Promise; 7] = [Late, Leaked, Stale, Refused, Silent, Lingered, Disconnected];
+const NORMALLY: [Promise; 8] =
+    [Late, Leaked, Stale, MissedEvent, Refused, Silent, Lingered, Disconnected];
 
 #[derive(Default)]
 struct Violations {
@@ -152,7 +160,9 @@ impl Report {
 
     /// Counts what was checked, so that a run which tested nothing can be told from a clean one.
     pub(super) fn tally(&self, what: &'static str, count: usize) {
-        *self.findings().tallies.entry(what).or_default() += count as u64;
+        if count > 0 {
+            *self.findings().tallies.entry(what).or_default() += count as u64;
+        }
     }
 
     /// How many of something were checked, by its name in the printed report.
@@ -163,6 +173,17 @@ impl Report {
     /// Whether every promise in scope was kept, in a run fit to tell.
     pub fn has_passed(&self) -> bool {
         self.broken_promises().is_empty() && (self.scope.safety_only || self.is_punctual())
+    }
+
+    /// The first violation of each promise in each second, one to a line.
+    pub fn evidence(&self) -> String {
+        let findings = self.findings();
+        let lines = findings.violations.iter().flat_map(|(promise, violations)| {
+            violations.by_second.values().map(move |(at_us, evidence, count)| {
+                format!("{promise:?} {:.3} s, 1 of {count}: {evidence}\n", self.seconds(*at_us))
+            })
+        });
+        lines.collect()
     }
 
     pub(super) fn broken_promises(&self) -> Vec<Promise> {
@@ -221,7 +242,7 @@ impl fmt::Display for Report {
         if !self.scope.safety_only {
             writeln!(out, "In normal operation:")?;
             NORMALLY.into_iter().try_for_each(|promise| self.write_promise(out, promise))?;
-            let verdict = if self.is_punctual() { "" } else { " So those seven say NOTHING." };
+            let verdict = if self.is_punctual() { "" } else { " So those eight say NOTHING." };
             let percent = self.late_ticks_percent;
             writeln!(
                 out,

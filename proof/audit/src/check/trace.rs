@@ -44,8 +44,8 @@ fn trace_changes(transcript: &Transcript, id: u64, tell: &mut impl FnMut(u64, St
             Entry::Sent(request) => {
                 let Some(Kind::Submit(submit)) = decode(request) else { continue };
                 for it in submit.changes.iter().filter(|change| change.id == id) {
-                    let (sequence, verb, place) = (it.sequence, it.verb(), it.place);
-                    tell(at_us, format!("sends #{sequence} {verb:?} {place:?} to {url}"));
+                    let (sequence, verb, fields) = (it.sequence, it.verb(), describe(it));
+                    tell(at_us, format!("sends #{sequence} {verb:?}{fields} to {url}"));
                 }
             }
             Entry::Received(message) => {
@@ -92,16 +92,39 @@ fn trace_view(log: &Log, id: u64, tell: &mut impl FnMut(u64, String)) {
                     tell(at_us, format!("hears that {:?} have stopped", notice.stopped_regions));
                 }
                 let Ok(eye) = eye_version(&frame) else { continue };
-                let _malformed = sight.apply(&frame, |event, other, state| {
+                let news = sight.apply(&frame, |event, other, state| {
                     if other == id {
                         tell(at_us, format!("sees {event:?} at {}, from {eye}", state.version));
                     }
                 });
+                for _ in news.iter().flat_map(|it| &it.events).filter(|it| it.0 == id) {
+                    tell(at_us, format!("gets an event, from {eye}"));
+                }
             }
             Entry::Lost { url, why } => tell(at_us, format!("finds that {url} {why}")),
             Entry::Scheduled(_) | Entry::Sent(_) | Entry::RoundTripUs(_) => {}
         }
     }
+}
+
+/// The fields that decide who sees it.
+fn describe(change: &wire::Change) -> String {
+    fn field(name: &str, value: Option<impl std::fmt::Debug>) -> String {
+        value.map(|it| format!(" {name}{it:?}")).unwrap_or_default()
+    }
+    [
+        field("", change.place),
+        field("", change.offset),
+        field("parent ", change.parent),
+        field("size ", change.size_mm),
+        field("layer ", change.layer),
+        field("threshold ", change.threshold.as_ref()),
+        field("radius ", change.radius_mm),
+        field("", change.access),
+        field("", change.control),
+        field("", change.area),
+    ]
+    .concat()
 }
 
 fn decode(request: &[u8]) -> Option<Kind> {

@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 
+use super::groups::Groups;
 use super::history::RETRY_LIMIT_US;
 use super::report::{Promise, Report};
 use crate::record::{Entry, Log};
+use crate::sight::eye_version;
 use crate::wire::{self, Change, Close, Notice, Reading, Refusal, Request, Scanned};
 use crate::wire::{change::Verb, request::Kind};
+use crate::world::World;
 
 /// Something asked, and the first answer to it.
+#[derive(Clone)]
 pub(super) struct Exchange<Q, A> {
     pub question: Q,
     pub scheduled_us: u64,
@@ -41,8 +45,20 @@ impl<Q, A> Exchange<Q, A> {
 }
 
 impl Submission {
+    /// The version that it made.
     pub fn version(&self) -> Option<u64> {
+        self.outcome().filter(|_| self.question.verb() != Verb::Emit)
+    }
+
+    /// The version in its acknowledgement.
+    pub fn outcome(&self) -> Option<u64> {
         self.answer.filter(|&outcome| outcome > 0).map(i64::unsigned_abs)
+    }
+
+    /// Why it certainly took no effect.
+    pub fn refusal(&self) -> Option<Refusal> {
+        let code = self.answer.filter(|&outcome| outcome <= 0 && !self.is_doubtful())?;
+        Some(Refusal::try_from(-code as i32).unwrap_or_default())
     }
 
     /// Whether the client can't know if it took effect.
@@ -56,6 +72,10 @@ pub(super) struct Transcript<'a> {
     pub session: usize,
     pub log: &'a Log,
     pub changes: Vec<Submission>,
+    /// What its deletions did to other objects.
+    pub effects: Vec<Submission>,
+    /// For a player, when each frame came, and the version of the avatar that it named.
+    pub eyes: Vec<(u64, u64)>,
     /// By request number. The question is an id.
     pub reads: BTreeMap<u64, Exchange<u64, Reading>>,
     /// By request number. The question is a region.
@@ -69,6 +89,8 @@ impl<'a> Transcript<'a> {
             session,
             log,
             changes: Vec::new(),
+            effects: Vec::new(),
+            eyes: Vec::new(),
             reads: BTreeMap::new(),
             scans: BTreeMap::new(),
             close: None,
@@ -79,13 +101,35 @@ impl<'a> Transcript<'a> {
                 Entry::Greeted { message, .. }
                 | Entry::Transferred { message, .. }
                 | Entry::Received(message) => match wire::split(message.clone()) {
-                    Ok((notice, _)) => transcript.hear(at_us, notice, report),
+                    Ok((notice, frame)) => {
+                        if log.token_layers.is_some() && !frame.is_empty() {
+                            transcript.eyes.extend(eye_version(&frame).map(|it| (at_us, it)));
+                        }
+                        transcript.hear(at_us, notice, report);
+                    }
                     Err(error) => report.broken(Promise::Stream, at_us, || error.to_string()),
                 },
                 _ => {}
             }
         }
         transcript
+    }
+
+    pub fn with_groups(mut self, world: World, report: &Report) -> Self {
+        if self.is_builder() {
+            self.effects = Groups::replay(world, &mut self.changes, report);
+        }
+        self
+    }
+
+    /// Whether it is a service that makes groups.
+    pub fn is_builder(&self) -> bool {
+        self.log.avatar == 0 && self.changes.iter().any(|it| it.question.parent.is_some())
+    }
+
+    /// Players and subscribers are so few that all are witnesses.
+    pub fn is_rare(&self) -> bool {
+        self.log.token_layers.is_some() || self.login().is_some_and(|it| it.question.area.is_some())
     }
 
     /// Its login, which each viewer's session starts with.

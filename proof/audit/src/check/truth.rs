@@ -1,20 +1,29 @@
 //! The truth about every id, and the stored world beside it.
 
-use foldhash::HashMap;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
+use super::events::{self, Emissions};
 use super::history::{Claims, Content, History, RETRY_LIMIT_US};
 use super::report::{Promise, Report};
+use super::scene::Scene;
 use super::sieve::Sieve;
 use super::transcript::Transcript;
+use crate::pose::Pose;
 use crate::record::{Ending, Record};
-use crate::wire::{Change, change::Verb};
+use crate::wire::{Change, Scanned, change::Verb};
 use crate::world::{State, World};
 
 pub(super) struct Truth {
     pub world: World,
     pub histories: HashMap<u64, History>,
     pub sieve: Sieve,
+    pub emissions: Emissions,
+    /// The ids that any change has named as a parent.
+    pub parents: HashSet<u64>,
     /// What the regions held once all had settled.
     pub stored: HashMap<u64, State>,
     pub settled_us: u64,
@@ -31,17 +40,63 @@ impl Truth {
         };
         let histories = gather(record.world, transcripts).into_par_iter().map(history).collect();
         let Record { world, settled_us, .. } = *record;
-        let truth =
-            Self { world, sieve: Sieve::new(record, &histories), histories, stored, settled_us };
+        let (sieve, emissions) = (Sieve::new(record, &histories), events::gather(transcripts));
+        let changes = transcripts.iter().flat_map(|it| &it.changes);
+        let parents = changes.filter_map(|it| it.question.parent).collect();
+        let truth = Self { world, histories, sieve, emissions, parents, stored, settled_us };
         truth.check_stored(report);
+        truth.check_revocations(transcripts, report);
+        truth.check_lapses(report);
         truth
     }
 
+    pub fn scene<F: Fn(&History) -> RangeInclusive<u64>>(&self, span: F) -> Scene<'_, F> {
+        Scene { world: self.world, histories: &self.histories, span }
+    }
+
     /// Checks a state that a client was given.
-    pub fn verify(&self, id: u64, state: &State, at_us: u64, report: &Report) {
+    pub fn verify(&self, id: u64, state: &State, viewer: Option<u64>, at_us: u64, report: &Report) {
         match self.histories.get(&id) {
-            Some(history) => history.verify(state, at_us, report),
+            Some(history) => history.verify(state, viewer, at_us, report),
             None => report.broken(Promise::WrongState, at_us, || format!("nobody created {id}")),
+        }
+    }
+
+    fn check_revocations(&self, transcripts: &[Transcript], report: &Report) {
+        let mut saved: HashMap<u64, BTreeSet<u32>> = HashMap::default();
+        for revoked in last_scans(transcripts, self.settled_us).flat_map(|it| &it.1.revoked) {
+            saved.entry(revoked.avatar).or_default().extend(&revoked.layers);
+        }
+        for (id, history) in &self.histories {
+            let due = &history.versions[history.latest() as usize].settings.revoked;
+            let saved = saved.remove(id).unwrap_or_default();
+            report.tally("saved revocations", saved.len());
+            if saved != *due {
+                let evidence = || format!("{id} has {due:?} revoked, but {saved:?} is stored");
+                report.broken(Promise::Lost, self.settled_us, evidence);
+            }
+        }
+    }
+
+    /// Control ends by itself only if its holder has been without an avatar during its term.
+    fn check_lapses(&self, report: &Report) {
+        for (id, history) in &self.histories {
+            for &(version, holder) in &history.lapses {
+                let [before, lapse] =
+                    [version - 1, version].map(|it| &history.versions[it as usize]);
+                let term = before.state().and_then(|it| it.control).map_or(0, |it| it.term);
+                let from_us = history.versions[term as usize].since_us;
+                let has_gone = self.histories.get(&holder).is_none_or(|it| {
+                    let during =
+                        it.acknowledged_before(from_us)..=it.true_at(lapse.acknowledged_us);
+                    it.span(during).iter().any(|it| it.state().is_none())
+                });
+                report.tally("terms of control that ended with a logout", 1);
+                if !has_gone {
+                    let evidence = || format!("{holder} lost control of {id} at {version} unasked");
+                    report.broken(Promise::TwoOwners, lapse.since_us, evidence);
+                }
+            }
         }
     }
 
@@ -59,7 +114,8 @@ impl Truth {
                     format!("version {latest} of {id} is {content:?}, but {stored:?} is stored")
                 });
             }
-            let regions = history.versions.iter().filter_map(|it| it.state());
+            let regions =
+                history.versions.iter().filter_map(|it| it.state()).filter(|it| it.parent == 0);
             let regions: Vec<_> = regions.map(|it| self.world.region_under(it.place)).collect();
             report
                 .tally("border crossings", regions.windows(2).filter(|it| it[0] != it[1]).count());
@@ -68,15 +124,15 @@ impl Truth {
     }
 }
 
-fn gather<'a>(world: World, transcripts: &'a [Transcript]) -> HashMap<u64, Claims<'a>> {
+fn gather<'a>(world: World, transcripts: &'a [Transcript<'a>]) -> HashMap<u64, Claims<'a>> {
     let mut all: HashMap<u64, Claims> = HashMap::default();
-    for Transcript { session, log, changes, .. } in transcripts {
-        for submission in changes {
+    for transcript @ Transcript { log, changes, effects, .. } in transcripts {
+        for submission in changes.iter().chain(effects) {
             let change = &submission.question;
             let claims = all.entry(change.id).or_default();
             if let Some(version) = submission.version() {
-                claims.accepted.push((version, *session, change.id == log.avatar, submission));
-            } else if submission.is_doubtful() {
+                claims.accepted.push((version, transcript, submission));
+            } else if submission.is_doubtful() && change.verb() != Verb::Emit {
                 claims.doubtful.push((submission.scheduled_us, change.clone()));
             }
             if change.verb() == Verb::Login && log.ending == Ending::Vanished {
@@ -88,6 +144,18 @@ fn gather<'a>(world: World, transcripts: &'a [Transcript]) -> HashMap<u64, Claim
     all
 }
 
+/// The scans of the settled world, each with its region.
+fn last_scans<'a>(
+    transcripts: &'a [Transcript],
+    settled_us: u64,
+) -> impl Iterator<Item = (u32, &'a Scanned)> {
+    let scans = transcripts.iter().flat_map(|it| it.scans.values());
+    let last = scans.filter(move |scan| scan.scheduled_us >= settled_us);
+    last.filter_map(|scan| {
+        Some((scan.question, scan.answer.as_ref().filter(|it| it.refusal == 0)?))
+    })
+}
+
 fn read_stored(
     record: &Record,
     transcripts: &[Transcript],
@@ -96,21 +164,20 @@ fn read_stored(
     let Record { world, settled_us, .. } = *record;
     let mut stored = HashMap::default();
     let mut regions_read = 0;
-    let scans = transcripts.iter().flat_map(|it| it.scans.values());
-    for scan in scans.filter(|scan| scan.scheduled_us >= settled_us) {
-        let Some(scanned) = scan.answer.as_ref().filter(|it| it.refusal == 0) else { continue };
+    for (region, scanned) in last_scans(transcripts, settled_us) {
         regions_read += 1;
+        let owned: HashMap<_, _> = scanned.owned.iter().map(|it| (it.id, it.into())).collect();
         for object in &scanned.owned {
             let state = State::from(object);
-            let is_misplaced = world.region_under(state.place) != scan.question;
+            let root = Pose::compose(&state, |id| owned.get(&id)).map(|it| it.1);
+            let is_misplaced = root.is_none_or(|it| world.region_under(it.place) != region);
             if stored.insert(object.id, state).is_some() || is_misplaced {
-                let evidence =
-                    || format!("region {} also, or wrongly, owns {object:?}", scan.question);
+                let evidence = || format!("region {region} also, or wrongly, owns {object:?}");
                 report.broken(Promise::TwoOwners, settled_us, evidence);
             }
         }
         for object in &scanned.departed {
-            let evidence = || format!("region {} is still handing off {object:?}", scan.question);
+            let evidence = || format!("region {region} is still handing off {object:?}");
             report.broken(Promise::Unrecovered, settled_us, evidence);
         }
     }

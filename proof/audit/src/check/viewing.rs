@@ -1,24 +1,37 @@
 //! Replays what one viewer was sent, and checks each state in it.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::deadlines::Deadlines;
-use super::history::Content;
+use super::events::Hearing;
+use super::history::{Content, History};
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use super::truth::Truth;
+use crate::eye::{Body, Eye};
+use crate::pose::MAX_ANCESTORS;
 use crate::record::{Ending, Entry};
 use crate::sight::{Event, Sight, eye_version};
-use crate::wire::{self, Place};
+use crate::wire;
 use crate::world::State;
+
+type Set = HashMap<u64, State>;
 
 /// What a session has been told of one id.
 #[derive(Default)]
 pub(super) struct Trace {
     /// No version below this may follow.
     floor: u64,
+    /// The version that it was last sent, and the parent in that.
+    pub version: u64,
+    parent: u64,
+    pub is_held: bool,
     /// When it last entered or left.
     pub crossed_us: u64,
+    pub entered_us: u64,
+    /// How many objects in the set hang from it, and when one last ceased to.
+    pub children: u32,
+    pub unloaded_us: u64,
 }
 
 pub(super) struct Viewing<'a> {
@@ -26,14 +39,28 @@ pub(super) struct Viewing<'a> {
     truth: &'a Truth,
     report: &'a Report,
     traces: HashMap<u64, Trace>,
+    hearing: Hearing<'a>,
     events: usize,
+    attached_states: usize,
+    private_states: usize,
     url: &'a str,
 }
 
 impl<'a> Viewing<'a> {
     pub fn new(transcript: &'a Transcript<'a>, truth: &'a Truth, report: &'a Report) -> Self {
-        let traces = HashMap::default();
-        Self { transcript, truth, report, traces, events: 0, url: "" }
+        let (traces, events, attached_states, private_states, url) = Default::default();
+        let hearing = Hearing::new(transcript, truth, report);
+        Self {
+            transcript,
+            truth,
+            report,
+            traces,
+            hearing,
+            events,
+            attached_states,
+            private_states,
+            url,
+        }
     }
 
     /// Only a witness has `deadlines`.
@@ -46,6 +73,7 @@ impl<'a> Viewing<'a> {
                 Entry::Greeted { url, .. } => {
                     // Handles and positions don't outlast a Watch, as they do a transfer.
                     sight.forget_names();
+                    self.hearing.note_gap(at_us);
                     self.url = url;
                 }
                 Entry::Transferred { url, .. } => self.url = url,
@@ -76,55 +104,124 @@ impl<'a> Viewing<'a> {
         if let Some(deadlines) = &mut deadlines {
             let until_us = log.lied_us().unwrap_or(log.ended_us);
             deadlines.check_until(until_us, &sight.set, &self.traces, self.url);
+            self.hearing.check_missed(until_us);
         }
         if log.ending == Ending::Stayed && log.avatar != 0 {
             self.check_convergence(&sight.set);
         }
         self.report.tally("enters, updates and leaves", self.events);
+        self.report.tally("states of attached objects", self.attached_states);
+        self.report.tally("states on private layers", self.private_states);
+        self.report.tally("events received", self.hearing.count());
     }
 
     fn check_frame(&mut self, sight: &mut Sight, frame: &[u8], at_us: u64) -> anyhow::Result<()> {
         let (avatar, version) = (self.transcript.log.avatar, eye_version(frame)?);
-        let accepted = self.truth.histories.get(&avatar).and_then(|it| it.get(version));
-        let eye = accepted.and_then(|it| it.state()).map(|it| it.place);
-        sight.apply(frame, |event, id, state| self.check_event(event, id, state, eye, at_us))?;
-        let held = sight.set.get(&avatar).map(|it| it.version);
+        let mut told = Vec::new();
+        let news = sight.apply(frame, |event, id, state| {
+            if !event.is_leave() {
+                self.truth.verify(id, state, Some(avatar), at_us, self.report);
+            }
+            told.push((event, id, state.version, state.parent));
+        })?;
+        let set = &sight.set;
+        let held = set.get(&avatar).map(|it| it.version);
         if held != Some(version) {
             let evidence = format!("got a frame seen from version {version}, but holds {held:?}");
             self.broken(Promise::WrongState, at_us, evidence);
         }
+        // A rider sees from where the set puts it after the frame.
+        let eye = self.eye(version, set);
+        if eye.is_some_and(|it| !it.settings.are_spelled(&sight.threshold, &sight.layers)) {
+            let evidence =
+                format!("was told {:?}, {:?} for {eye:?}", sight.threshold, sight.layers);
+            self.broken(Promise::WrongState, at_us, evidence);
+        }
+        for &(event, id, version, parent) in &told {
+            self.check_order(event, id, version, eye.as_ref(), at_us);
+            self.note_parent(id, if event.is_leave() { 0 } else { parent }, at_us);
+        }
+        for &(event, id, version, _) in &told {
+            if event.is_leave() && !set.contains_key(&id) && self.traces[&id].children > 0 {
+                self.broken(Promise::Orphan, at_us, format!("lost {id}, but holds its child"));
+            } else if !event.is_leave() {
+                self.check_visible(id, version, eye.as_ref(), set, at_us);
+            }
+        }
+        if news.dropped > 0 {
+            self.hearing.note_gap(at_us);
+            self.report.tally("events dropped", news.dropped as usize);
+            if eye.is_some_and(|it| it.settings.area.is_some()) {
+                self.broken(
+                    Promise::WrongEvent,
+                    at_us,
+                    "subscribes, but had events dropped".into(),
+                );
+            }
+        }
+        for event in &news.events {
+            let has_just_left = || told.iter().any(|it| it.1 == event.0);
+            let trace = self.traces.get(&event.0).filter(|it| it.is_held || has_just_left());
+            if let Err((promise, what)) = self.hearing.check(event, trace, eye.as_ref(), at_us) {
+                self.broken(promise, at_us, what);
+            }
+        }
+        self.events += told.len();
         Ok(())
     }
 
-    fn check_event(
-        &mut self,
-        event: Event,
-        id: u64,
-        state: &State,
-        eye: Option<Place>,
-        at_us: u64,
-    ) {
-        self.events += 1;
-        let is_leave = matches!(event, Event::Leave | Event::Drop);
-        let deletion = if is_leave { self.check_leave(event, id, state, eye, at_us) } else { None };
+    fn eye(&self, version: u64, ancestors: &Set) -> Option<Eye<'a>> {
+        let (avatar, Truth { world, histories, .. }) = (self.transcript.log.avatar, self.truth);
+        let version = histories.get(&avatar)?.get(version)?;
+        let body = Body::of(version.state()?, *world, |id| ancestors.get(&id))?;
+        Some(Eye::new(avatar, body.place, &version.settings, *world))
+    }
+
+    fn check_order(&mut self, event: Event, id: u64, version: u64, eye: Option<&Eye>, at_us: u64) {
+        let deletion =
+            if event.is_leave() { self.check_leave(event, id, eye, at_us) } else { None };
         let trace = self.traces.entry(id).or_default();
         let floor = trace.floor;
-        trace.floor = floor.max(deletion.unwrap_or(state.version));
-        if !matches!(event, Event::Update | Event::Repeat) {
-            trace.crossed_us = at_us;
+        trace.floor = floor.max(deletion.unwrap_or(version));
+        (trace.version, trace.is_held) = (version, !event.is_leave());
+        match event {
+            Event::Enter => (trace.crossed_us, trace.entered_us) = (at_us, at_us),
+            Event::Leave | Event::Drop => return trace.crossed_us = at_us,
+            Event::Update | Event::Repeat => {}
         }
-        if is_leave {
-            return;
-        }
-        if state.version < floor || event == Event::Update && state.version == floor {
-            let evidence =
-                format!("got {event:?} of {id} at version {} after {floor}", state.version);
+        if version < floor || event == Event::Update && version == floor {
+            let evidence = format!("got {event:?} of {id} at version {version} after {floor}");
             self.broken(Promise::Order, at_us, evidence);
         }
-        self.truth.verify(id, state, at_us, self.report);
-        if eye.is_some_and(|eye| !self.truth.world.is_visible(state, eye)) {
-            let evidence = format!("can't see {id} from {eye:?}, but got {event:?} {state:?}");
-            self.broken(Promise::WrongState, at_us, evidence);
+    }
+
+    fn note_parent(&mut self, id: u64, parent: u64, at_us: u64) {
+        let old = std::mem::replace(&mut self.traces.entry(id).or_default().parent, parent);
+        if old != parent && parent != 0 {
+            self.traces.entry(parent).or_default().children += 1;
+        }
+        if old != parent && old != 0 {
+            let old = self.traces.entry(old).or_default();
+            (old.children, old.unloaded_us) = (old.children - 1, at_us);
+        }
+    }
+
+    fn check_visible(&mut self, id: u64, version: u64, eye: Option<&Eye>, set: &Set, at_us: u64) {
+        let accepted = || self.truth.histories.get(&id)?.get(version)?.state();
+        let Some(state) = set.get(&id).filter(|it| it.version == version).or_else(accepted) else {
+            return;
+        };
+        let Some(body) = Body::of(state, self.truth.world, |id| set.get(&id)) else {
+            return self.broken(Promise::Orphan, at_us, format!("lacks an ancestor of {id}"));
+        };
+        self.attached_states += usize::from(state.parent != 0);
+        self.private_states += usize::from(body.layer != 0);
+        let Some(eye) = eye.filter(|eye| !eye.sees(id, body)) else { return };
+        let evidence = || format!("got {id} at {version}, as {body:?}, which {eye:?} can't see");
+        if !eye.settings.allows(body.layer) {
+            self.broken(Promise::Hidden, at_us, evidence());
+        } else if self.traces[&id].children == 0 {
+            self.broken(Promise::WrongState, at_us, evidence());
         }
     }
 
@@ -132,32 +229,46 @@ impl<'a> Viewing<'a> {
     ///
     /// A leave has no version. But if the object stayed visible until it was deleted, the leave
     /// tells of that deletion.
-    fn check_leave(
-        &self,
-        event: Event,
-        id: u64,
-        held: &State,
-        eye: Option<Place>,
-        at_us: u64,
-    ) -> Option<u64> {
-        let (history, eye) = (self.truth.histories.get(&id)?, eye?);
-        let since = history.span(held.version..=history.true_at(at_us));
-        let seen = since.iter().map_while(|it| it.state());
-        let seen = seen.take_while(|it| self.truth.world.is_visible(it, eye)).count();
-        let Some(cause) = since.get(seen) else {
+    fn check_leave(&self, event: Event, id: u64, eye: Option<&Eye>, at_us: u64) -> Option<u64> {
+        let (history, eye, held) = (self.truth.histories.get(&id)?, eye?, self.traces.get(&id)?);
+        let held_of = |id| self.traces.get(&id).map_or(0, |it| it.version);
+        let scene = self.truth.scene(|it: &History| held_of(it.id)..=it.true_at(at_us));
+        let mut ancestor = Some(history);
+        for _ in 0..=MAX_ANCESTORS {
+            let Some(history) = ancestor else { break };
+            let parent = history.get(held_of(history.id))?.state().map_or(0, |it| it.parent);
+            let mut states = scene.versions(history).iter().filter_map(|it| it.state());
+            if states.any(|it| it.parent != parent) {
+                return None;
+            }
+            ancestor = self.truth.histories.get(&parent).filter(|_| parent != 0);
+        }
+        let since = scene.versions(history);
+        let is_cause = |it| scene.looks_of(it).any(|look| look.is_seen(id, eye) != Some(true));
+        let Some(seen) = since.iter().position(is_cause) else {
             let evidence = format!("got {event:?} of {id}, held at {}, for no cause", held.version);
             self.broken(Promise::Flicker, at_us, evidence);
             return None;
         };
-        (cause.content == Content::Absent).then_some(held.version + seen as u64)
+        (since[seen].content == Content::Absent).then_some(held.version + seen as u64)
     }
 
-    fn check_convergence(&self, set: &HashMap<u64, State>) {
+    fn check_convergence(&self, set: &Set) {
         let Truth { world, stored, settled_us, .. } = self.truth;
-        let eye = stored.get(&self.transcript.log.avatar).map(|it| it.place);
-        for &id in stored.keys().chain(set.keys().filter(|id| !stored.contains_key(id))) {
-            let due = stored.get(&id).filter(|it| eye.is_some_and(|eye| world.is_visible(it, eye)));
-            if set.get(&id) != due {
+        let avatar = self.transcript.log.avatar;
+        let eye = stored.get(&avatar).and_then(|it| self.eye(it.version, stored));
+        let mut due_ids = HashSet::default();
+        for (mut id, state) in stored.iter().map(|(&id, state)| (id, state)) {
+            let body = Body::of(state, *world, |id| stored.get(&id));
+            if eye.zip(body).is_some_and(|(eye, body)| eye.sees(id, body)) {
+                while id != 0 && due_ids.insert(id) {
+                    id = stored[&id].parent;
+                }
+            }
+        }
+        for &id in due_ids.iter().chain(set.keys().filter(|id| !due_ids.contains(id))) {
+            let due = due_ids.contains(&id).then(|| stored[&id].as_told_to(avatar));
+            if set.get(&id) != due.as_deref() {
                 let evidence = format!("ended with {id} as {:?}, and not {due:?}", set.get(&id));
                 self.broken(Promise::Diverged, *settled_us, evidence);
             }

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use futures_util::stream::SplitStream;
 use futures_util::{SinkExt, StreamExt};
+use ring::hmac;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -19,6 +21,7 @@ use tokio_tungstenite::tungstenite::{Message, http::Uri, protocol::WebSocketConf
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use super::distance::Distance;
+use crate::record::{SECOND, now_us};
 
 /// How long a client waits for a Greeting, and from a Redirect to its `moved`.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
@@ -30,6 +33,9 @@ const OUTBOX: usize = 65_536;
 pub struct Access {
     pub(crate) urls: Vec<String>,
     pub(crate) token: String,
+    /// The layers in the token, if it is a player's.
+    pub(crate) token_layers: Option<Vec<u32>>,
+    token_key: Option<hmac::Key>,
     pub(crate) distance: Distance,
     tls: TlsConnector,
 }
@@ -51,7 +57,33 @@ impl Access {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
         let tls = Arc::new(config.with_no_client_auth()).into();
-        Ok(Self { urls, token, distance: Distance::default(), tls })
+        Ok(Self {
+            urls,
+            token,
+            token_layers: None,
+            token_key: None,
+            distance: Distance::default(),
+            tls,
+        })
+    }
+
+    /// Lets the players have tokens of their own, signed with the shared secret in this file.
+    pub fn with_token_key(self, path: &Path) -> Result<Self> {
+        let secret = std::fs::read(path).context("reading the token key")?;
+        Ok(Self { token_key: Some(hmac::Key::new(hmac::HMAC_SHA256, secret.trim_ascii())), ..self })
+    }
+
+    /// Takes a player's token, as `docs/security.md` describes it. Without a key it stays a service.
+    pub(crate) fn become_player(&mut self, world: &str, avatar: u64, layers: &[u32]) {
+        let Some(key) = &self.token_key else { return };
+        let expiry_s = now_us() / SECOND + 86_400;
+        let claims = format!(
+            r#"{{"sub":"p{avatar}","aud":{world:?},"exp":{expiry_s},"role":"player","avatar":{avatar},"layers":{layers:?}}}"#
+        );
+        let parts = [r#"{"alg":"HS256","typ":"JWT"}"#, &claims];
+        let signed = parts.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it)).join(".");
+        let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(key, signed.as_bytes()));
+        (self.token, self.token_layers) = (format!("{signed}.{signature}"), Some(layers.to_vec()));
     }
 }
 

@@ -23,7 +23,8 @@ pub use self::{distance::Links, link::Access};
 use crate::record::{Ending, Entry, Log, MS, now_us};
 use crate::sight::Sight;
 use crate::wire::{self, Change, Close, Hello, Notice, Pong, Redirect, Submit, Watch};
-use crate::wire::{MIN_WINDOW, PROTOCOL, request::Kind};
+use crate::wire::{FEATURES, MIN_WINDOW, PROTOCOL, request::Kind};
+use crate::world::State;
 
 const SILENCE_US: u64 = 1500 * MS;
 /// Half of what the protocol allows.
@@ -34,6 +35,7 @@ struct Connection {
     link: Link,
     /// When it counts as silent, unless it speaks first.
     silent_us: u64,
+    max_silence_us: u64,
     is_silent: bool,
     has_spoken: bool,
     window: u64,
@@ -50,6 +52,8 @@ struct Connection {
 pub(crate) struct Session {
     /// The last outcome for each id, or version read.
     pub outcomes: HashMap<u64, i64>,
+    /// The highest sequence number that has been answered, and its outcome.
+    pub last_answer: (u64, i64),
     pub world: Option<wire::World>,
     pub close: Option<Close>,
     /// Signs of life since the last frame, or the last change of connection.
@@ -73,19 +77,26 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(access: Access, avatar: u64, rng: StdRng) -> Self {
-        let token = access.token.clone();
+        let (token, token_layers) = (access.token.clone(), access.token_layers.clone());
         Self {
             outcomes: HashMap::default(),
+            last_answer: (0, 0),
             world: None,
             close: None,
             quiet_messages: 0,
             follows_transfers: true,
-            log: Log { avatar, ..Log::default() },
+            log: Log { avatar, token_layers, ..Log::default() },
             search: Search::new(access, rng),
             connection: None,
             redirection: None,
             first_silence_us: SILENCE_US,
-            hello: Hello { protocol: PROTOCOL, token, avatar, ..Hello::default() },
+            hello: Hello {
+                protocol: PROTOCOL,
+                token,
+                avatar,
+                features: FEATURES,
+                ..Hello::default()
+            },
             floor: Bytes::new(),
             sight: Sight::default(),
             lie: None,
@@ -128,6 +139,14 @@ impl Session {
 
     pub fn is_answered(&self) -> bool {
         self.changes.count() == 0 && self.questions.is_empty()
+    }
+
+    pub fn count_unanswered(&self) -> usize {
+        self.changes.count() + self.questions.len()
+    }
+
+    pub fn held(&self, id: u64) -> Option<&State> {
+        self.sight.set.get(&id)
     }
 
     pub fn is_viewer(&self) -> bool {
@@ -217,14 +236,14 @@ impl Session {
         if self.is_viewer() {
             let held_ids = self.sight.ids();
             let held_versions = held_ids.iter().map(|id| self.sight.set[id].version).collect();
-            let mut watch = Watch {
-                floor: self.floor.clone(),
-                held_ids,
-                held_versions,
-                held_parents: Vec::new(),
-            };
+            let floor = self.floor.clone();
+            let mut watch = Watch { floor, held_ids, held_versions, held_parents: Vec::new() };
             if let Some(lie) = self.lie {
                 lie.tell(&mut watch);
+            }
+            if self.sight.set.values().any(|it| it.parent != 0) {
+                let parent = |&id| self.held(id).map_or(0, |it| it.parent);
+                watch.held_parents = watch.held_ids.iter().map(parent).collect();
             }
             self.send(wire::encode(Kind::Watch(watch)));
         }
@@ -259,6 +278,7 @@ impl Session {
             url,
             link,
             silent_us: now_us() + self.first_silence_us,
+            max_silence_us: SILENCE_US,
             is_silent: false,
             has_spoken: false,
             window: MIN_WINDOW.into(),
@@ -281,13 +301,17 @@ impl Session {
         let (Some(message), Some(connection)) = (message, &mut self.connection) else {
             return self.hang_up("broke".into(), 0);
         };
-        (connection.silent_us, connection.has_spoken) = (now_us() + SILENCE_US, true);
+        // Whatever is malformed goes into the record, for the check to report.
+        let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
+        if notice.max_silence_ms != 0 {
+            connection.max_silence_us = u64::from(notice.max_silence_ms) * MS;
+        }
+        (connection.silent_us, connection.has_spoken) =
+            (now_us() + connection.max_silence_us, true);
         if std::mem::take(&mut connection.is_silent) {
             self.search.finish();
         }
-        self.note(Entry::Received(message.clone()));
-        // Whatever is malformed is in the record by now, for the check to report.
-        let (notice, frame) = wire::split(message).unwrap_or_default();
+        self.note(Entry::Received(message));
         self.quiet_messages += 1;
         if notice.renumber {
             self.sight.renumber();
@@ -348,6 +372,7 @@ impl Session {
                 && let Some(change) = self.changes.remove(sequence)
             {
                 self.outcomes.insert(change.id, outcome);
+                self.last_answer = self.last_answer.max((sequence, outcome));
             }
         }
         for reading in &notice.readings {

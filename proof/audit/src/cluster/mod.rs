@@ -121,7 +121,8 @@ impl Cluster {
             return Access::new(urls, String::new(), None);
         }
         let authority = self.folder.path().join("authority.pem");
-        Access::new(urls, self.token("service").await?, Some(&authority))
+        Access::new(urls, self.token("service").await?, Some(&authority))?
+            .with_token_key(&self.folder.path().join("token.key"))
     }
 
     fn url(&self, server: usize) -> String {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::{RngExt, rngs::StdRng};
 
 use super::route::{Route, spread};
-use super::{FIRST_OBJECT, HERD, Load, Stage, data, step, whole};
+use super::{FIRST_OBJECT, HERD, Load, Stage, data, emit, layer, properties, step, whole};
 use crate::record::{Log, MS};
 use crate::wire::{Change, change::Verb};
 use crate::world::{MAX_SIZE_MM, World};
@@ -74,10 +74,23 @@ impl Beast {
         if rng.random_bool(moves_per_tick) {
             changes.push(step(id, route.place_now(), rng));
         }
+        let update = Change::new(Verb::Update, id);
+        if rng.random_bool(f64::max(surprises_per_tick, 0.001)) {
+            // A run of moves may be merged, but never across one of these.
+            let between = match rng.random_range(0..4) {
+                0 => Change {
+                    layer: (self.breed != Breed::Crowd).then(|| layer(rng)),
+                    ..update.clone()
+                },
+                1 => Change { properties: properties(rng), ..step(id, route.place_now(), rng) },
+                _ => emit(id, rng),
+            };
+            changes.extend([emit(id, rng), step(id, route.place_now(), rng), between]);
+            changes.extend([(); 3].map(|()| step(id, route.place_now(), rng)));
+        }
         if !rng.random_bool(surprises_per_tick) {
             return;
         }
-        let update = Change::new(Verb::Update, id);
         match rng.random_range(0..7) {
             0 => changes.push(Change { data: Some(data(rng)), ..update }),
             1 | 2 => changes.push(Change { size_mm: Some(self.size_mm(rng)), ..update }),
@@ -85,7 +98,12 @@ impl Beast {
             // Each of these sets off before the one before it has arrived.
             4 => changes
                 .extend([(); 4].map(|()| step(id, self.reroute(world, rng).place_now(), rng))),
-            5 => changes.extend([Change::new(Verb::Delete, id), self.create(world, rng)]),
+            5 => changes.extend([
+                emit(id, rng),
+                Change::new(Verb::Delete, id),
+                self.create(world, rng),
+                emit(id, rng),
+            ]),
             _ => {
                 self.route = None;
                 changes.push(Change::new(Verb::Delete, id));

@@ -1,8 +1,11 @@
 //! The load: who connects, what they do, and how a run winds down.
 
+mod builder;
 mod herder;
+mod plaza;
 mod rival;
 mod route;
+mod subscriber;
 mod walker;
 
 use std::sync::Arc;
@@ -17,8 +20,8 @@ use tokio::task::JoinSet;
 use self::herder::Herd;
 use crate::client::{Access, Links, Session};
 use crate::record::{Ending, Log, MS, Record, SECOND, now_us};
-use crate::wire::{Change, Place, Rotation, Scan, change::Verb, request::Kind};
-use crate::world::{MAX_DATA_BYTES, World};
+use crate::wire::{Change, Place, Property, Rotation, Scan, change::Verb, request::Kind};
+use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, World};
 
 /// How long to wait for what must happen in the end. It is no timing goal.
 const PATIENCE_US: u64 = 90 * SECOND;
@@ -28,7 +31,14 @@ const HERD: usize = 250;
 const RIVALS: u64 = 12;
 const VANISHERS: u64 = 3;
 const LIARS: u64 = 1;
+const PLAYERS: u64 = 12;
+const SUBSCRIBERS: u64 = 3;
+/// The private layers are 1 to this.
+const LAYERS: u32 = 3;
 const FIRST_OBJECT: u64 = 1000;
+const FIRST_PART: u64 = 1 << 32;
+const FIRST_PLAYER: u64 = 1 << 36;
+const FIRST_SUBSCRIBER: u64 = 1 << 38;
 const FIRST_AVATAR: u64 = 1 << 40;
 
 /// How much load to make.
@@ -46,6 +56,9 @@ pub struct Load {
     /// How many more viewers never leave that crowd. Each adds up to 200 kB a second to the record
     #[arg(long, default_value_t = 0)]
     pub fans: u64,
+    /// How many services each drive a bus, and keep attaching and detaching two dozen parts
+    #[arg(long, default_value_t = 4)]
+    pub builders: u64,
     /// Delay every viewer's connection: `local`, a round trip in milliseconds, or `internet`
     #[arg(long, value_name = "PROFILE", default_value = "local")]
     pub links: Links,
@@ -67,6 +80,7 @@ pub struct Load {
 struct Stage {
     access: Access,
     world: World,
+    world_name: String,
     load: Load,
     is_stopping: AtomicBool,
     /// All meet here three times: when answered, when quiet, and when the world has been read.
@@ -90,24 +104,13 @@ pub async fn play(
 
     let herds = Herd::all(load);
     let walkers = load.viewers + load.fans;
-    let barrier = Barrier::new(herds.len() + (walkers + RIVALS + VANISHERS + LIARS) as usize + 1);
-    let stage = Arc::new(Stage { access, world, load, is_stopping: false.into(), barrier });
-    let mut players = JoinSet::new();
-    for herd in herds {
-        players.spawn(herder::play(stage.clone(), herd, fork(&mut rng)));
-    }
-    for _ in 0..RIVALS {
-        players.spawn(rival::play(stage.clone(), fork(&mut rng)));
-    }
-    for avatar in FIRST_AVATAR..FIRST_AVATAR + walkers {
-        players.spawn(walker::play(stage.clone(), avatar, fork(&mut rng)));
-    }
-    for avatar in FIRST_AVATAR - VANISHERS..FIRST_AVATAR {
-        players.spawn(walker::vanish(stage.clone(), avatar, fork(&mut rng)));
-    }
-    for avatar in FIRST_AVATAR - VANISHERS - LIARS..FIRST_AVATAR - VANISHERS {
-        players.spawn(walker::lie(stage.clone(), avatar, fork(&mut rng)));
-    }
+    // The last two are the clerk and the warden.
+    let others = RIVALS + VANISHERS + LIARS + PLAYERS + SUBSCRIBERS + load.builders + 2;
+    let barrier = Barrier::new(herds.len() + (walkers + others) as usize);
+    let world_name = clerk.world.clone().unwrap_or_default().name;
+    let stage =
+        Arc::new(Stage { access, world, world_name, load, is_stopping: false.into(), barrier });
+    let players = start_all(&stage, herds, &mut rng);
 
     attend(&mut clerk, disturbance).await;
     stage.is_stopping.store(true, Ordering::Relaxed);
@@ -133,9 +136,42 @@ pub async fn play(
     })
 }
 
+fn start_all(stage: &Arc<Stage>, herds: Vec<Herd>, rng: &mut StdRng) -> JoinSet<Vec<Log>> {
+    let mut players = JoinSet::new();
+    for herd in herds {
+        players.spawn(herder::play(stage.clone(), herd, fork(rng)));
+    }
+    for _ in 0..RIVALS {
+        players.spawn(rival::play(stage.clone(), fork(rng)));
+    }
+    for avatar in FIRST_AVATAR..FIRST_AVATAR + stage.load.viewers + stage.load.fans {
+        players.spawn(walker::play(stage.clone(), avatar, fork(rng)));
+    }
+    for avatar in FIRST_AVATAR - VANISHERS..FIRST_AVATAR {
+        players.spawn(walker::vanish(stage.clone(), avatar, fork(rng)));
+    }
+    for avatar in FIRST_AVATAR - VANISHERS - LIARS..FIRST_AVATAR - VANISHERS {
+        players.spawn(walker::lie(stage.clone(), avatar, fork(rng)));
+    }
+    for avatar in FIRST_PLAYER..FIRST_PLAYER + PLAYERS {
+        players.spawn(plaza::play(stage.clone(), avatar, fork(rng)));
+    }
+    players.spawn(plaza::keep_order(stage.clone(), fork(rng)));
+    for camera in FIRST_SUBSCRIBER..FIRST_SUBSCRIBER + SUBSCRIBERS {
+        players.spawn(subscriber::play(stage.clone(), camera, fork(rng)));
+    }
+    for index in 0..stage.load.builders {
+        players.spawn(builder::play(stage.clone(), index, fork(rng)));
+    }
+    players
+}
+
 impl Stage {
     fn session(&self, avatar: u64, rng: &mut StdRng) -> Session {
         let mut access = self.access.clone();
+        if (FIRST_PLAYER..FIRST_PLAYER + PLAYERS).contains(&avatar) {
+            access.become_player(&self.world_name, avatar, &plaza::TOKEN_LAYERS);
+        }
         if avatar == 0 {
             return Session::new(access, avatar, fork(rng));
         }
@@ -198,6 +234,19 @@ async fn wait_until(
     is_done(session)
 }
 
+/// Submits a change, waits for all answers, and says whether it was accepted.
+async fn accomplish(session: &mut Session, change: Change) -> bool {
+    session.submit(vec![change]);
+    wait_until(session, PATIENCE_US, Session::is_answered).await && session.last_answer.1 > 0
+}
+
+/// Waits for the Close that a logout or a second login should bring.
+async fn be_closed(mut session: Session) -> Log {
+    let is_answered = wait_until(&mut session, PATIENCE_US, Session::is_answered).await;
+    wait_until(&mut session, 8 * SECOND, |_| false).await;
+    session.end(if is_answered { Ending::Left } else { Ending::Stuck })
+}
+
 fn fork(rng: &mut StdRng) -> StdRng {
     StdRng::seed_from_u64(rng.random())
 }
@@ -206,13 +255,42 @@ fn fork(rng: &mut StdRng) -> StdRng {
 fn whole(verb: Verb, id: u64, place: Place, size_mm: u32, rng: &mut StdRng) -> Change {
     let (place, size_mm) = (Some(place), Some(size_mm));
     let (rotation, data) = (Some(rotation(rng)), Some(data(rng)));
-    Change { place, size_mm, rotation, data, ..Change::new(verb, id) }
+    let properties = if rng.random_bool(0.2) { properties(rng) } else { Vec::new() };
+    Change { place, size_mm, rotation, data, properties, ..Change::new(verb, id) }
 }
 
 /// A move, which half of the time also turns.
 fn step(id: u64, place: Place, rng: &mut StdRng) -> Change {
     let rotation = rng.random_bool(0.5).then(|| rotation(rng));
     Change { place: Some(place), rotation, ..Change::new(Verb::Update, id) }
+}
+
+/// An event. Its payload is random, and so names it.
+fn emit(id: u64, rng: &mut StdRng) -> Change {
+    let length = if rng.random_bool(0.02) { MAX_DATA_BYTES } else { rng.random_range(12..40) };
+    let data = Some((0..length).map(|_| rng.random::<u8>()).collect());
+    let radius_mm = rng.random_bool(0.5).then(|| rng.random_range(0..100_000));
+    Change { data, radius_mm, ..Change::new(Verb::Emit, id) }
+}
+
+/// Sets or clears a few of eight properties, which never come to a player's limit.
+fn properties(rng: &mut StdRng) -> Vec<Property> {
+    let count = rng.random_range(1..4);
+    let property = |_| {
+        let length = [0, 1, 8, 100][rng.random_range(0..4)];
+        let value = (0..length).map(|_| rng.random::<u8>()).collect();
+        Property { number: rng.random_range(0..8) * (MAX_PROPERTY / 7), value }
+    };
+    (0..count).map(property).collect()
+}
+
+/// The public layer half of the time.
+fn layer(rng: &mut StdRng) -> u32 {
+    if rng.random_bool(0.5) { 0 } else { rng.random_range(1..=LAYERS) }
+}
+
+fn threshold(rng: &mut StdRng) -> String {
+    ["", "", "0.025", "0.05", "0.125"][rng.random_range(0..5)].into()
 }
 
 fn rotation(rng: &mut StdRng) -> Rotation {

@@ -7,8 +7,8 @@ use rand::{RngExt, rngs::StdRng};
 use super::route::Route;
 use super::{FIRST_OBJECT, Stage, step, whole};
 use crate::record::{Log, MS};
-use crate::wire::{Change, Place, Read, Scan, change::Verb, request::Kind};
-use crate::world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_ID, MAX_SIZE_MM, World};
+use crate::wire::{Change, Place, Property, Read, Scan, change::Verb, request::Kind};
+use crate::world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_ID, MAX_PROPERTY, MAX_SIZE_MM, World};
 
 const PRIZES: [u64; 6] = [1, 2, 3, 4, MAX_ID - 1, MAX_ID];
 
@@ -47,7 +47,7 @@ fn contend(world: World, id: u64, known_version: Option<u64>, rng: &mut StdRng) 
 /// A change that is just over one limit.
 fn illegal(world: World, id: u64, place: Place, rng: &mut StdRng) -> Change {
     let update = Change::new(Verb::Update, id);
-    match rng.random_range(0..8) {
+    match rng.random_range(0..9) {
         0 => Change { id: 0, ..update },
         1 => Change { id: MAX_ID + 1, ..update },
         2 => step(id, Place { x: world.extent_mm().0, ..place }, rng),
@@ -55,6 +55,10 @@ fn illegal(world: World, id: u64, place: Place, rng: &mut StdRng) -> Change {
         4 => step(id, Place { z: MAX_HEIGHT_MM + 1, ..place }, rng),
         5 => Change { size_mm: Some(0), ..update },
         6 => Change { size_mm: Some(MAX_SIZE_MM + 1), ..update },
+        7 => Change {
+            properties: vec![Property { number: MAX_PROPERTY + 1, value: "x".into() }],
+            ..update
+        },
         _ => Change { data: Some(vec![0; MAX_DATA_BYTES + 1].into()), ..update },
     }
 }

@@ -53,6 +53,17 @@ impl Route {
         }
     }
 
+    /// A run round the first corner, slow and close enough for a player's caps.
+    pub fn in_plaza(world: World, rng: &mut StdRng) -> Self {
+        Self {
+            centre_mm: (world.side_mm.into(), world.side_mm.into()),
+            radius_mm: rng.random_range(1000.0..30_000.0),
+            height_mm: 0.0,
+            speed_mm_per_s: 8000.0,
+            ..Self::random(world, rng)
+        }
+    }
+
     pub fn place_now(&self) -> Place {
         let angle = self.phase + now_us() as f64 / 1e6 * self.speed_mm_per_s / self.radius_mm;
         let (width, depth) = self.world.extent_mm();

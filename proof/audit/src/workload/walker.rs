@@ -1,4 +1,4 @@
-//! Viewers. They walk, teleport, log out and in, log in twice, vanish, and lie about their sets.
+//! Viewers. They walk, ride, talk, hide, teleport, log out and in, log in twice, vanish, and lie about their sets.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,14 +7,19 @@ use rand::{RngExt, rngs::StdRng};
 use tokio::task::JoinSet;
 
 use super::route::Route;
-use super::{FIRST_AVATAR, PATIENCE_US, Stage, fork, step, wait_until, whole};
+use super::{
+    FIRST_AVATAR, LAYERS, PATIENCE_US, Stage, accomplish, be_closed, builder, emit, fork, layer,
+    properties, rotation, step, threshold, wait_until, whole,
+};
 use crate::client::{Lie, Session};
-use crate::record::{Ending, Log, MS, SECOND};
+use crate::eye::CAMERA_LAYER;
+use crate::record::{Ending, Log, MS};
 use crate::wire::{Change, Read, change::Verb, request::Kind};
 
 const TICK_US: u64 = 100 * MS;
 const TICKS_PER_TELEPORT: u32 = 150;
 const TICKS_PER_LIFE: u32 = 500;
+const TICKS_PER_WHIM: u32 = 30;
 const TICKS_PER_LIE: u32 = 20;
 
 /// One session of one avatar.
@@ -23,25 +28,28 @@ struct Life {
     session: Session,
     avatar: u64,
     route: Route,
+    is_camera: bool,
+    is_riding: bool,
     rng: StdRng,
 }
 
 impl Life {
     fn new(stage: &Arc<Stage>, avatar: u64, mut rng: StdRng) -> Self {
         let (session, route) = (stage.session(avatar, &mut rng), route(stage, avatar, &mut rng));
-        Self { stage: stage.clone(), session, avatar, route, rng }
-    }
-
-    /// Says whether it was accepted.
-    async fn accomplish(&mut self, change: Change) -> bool {
-        self.session.submit(vec![change]);
-        wait_until(&mut self.session, PATIENCE_US, Session::is_answered).await
-            && self.session.outcomes.get(&self.avatar).is_some_and(|&outcome| outcome > 0)
+        let is_camera = rng.random_bool(0.05);
+        Self { stage: stage.clone(), session, avatar, route, is_camera, is_riding: false, rng }
     }
 
     async fn log_in(&mut self) -> bool {
-        let login = whole(Verb::Login, self.avatar, self.route.place_now(), 1800, &mut self.rng);
-        self.accomplish(login).await
+        let Self { avatar, is_camera, ref mut rng, .. } = *self;
+        let size_mm = if is_camera { 1 } else { 1800 };
+        let login = Change {
+            layer: is_camera.then_some(CAMERA_LAYER),
+            layers: (1..=LAYERS).filter(|_| rng.random_bool(0.5)).collect(),
+            threshold: rng.random_bool(0.1).then(|| threshold(rng)),
+            ..whole(Verb::Login, avatar, self.route.place_now(), size_mm, rng)
+        };
+        accomplish(&mut self.session, login).await
     }
 
     /// False once it should walk no more.
@@ -51,16 +59,45 @@ impl Life {
             self.route = route(&self.stage, self.avatar, &mut self.rng);
         }
         if goes_on {
-            self.session.submit(vec![step(self.avatar, self.route.place_now(), &mut self.rng)]);
+            let mut change = step(self.avatar, self.route.place_now(), &mut self.rng);
+            if self.is_riding {
+                (change.place, change.offset) = (None, Some(builder::offset(300, &mut self.rng)));
+            }
+            self.session.submit(vec![change]);
+            if self.rng.random_ratio(1, TICKS_PER_WHIM) {
+                self.follow_whim().await;
+            }
         }
         goes_on
     }
 
-    /// Waits for the Close that a logout or a second login should bring.
-    async fn be_closed(mut self) -> Log {
-        let is_answered = wait_until(&mut self.session, PATIENCE_US, Session::is_answered).await;
-        wait_until(&mut self.session, 8 * SECOND, |_| false).await;
-        self.session.end(if is_answered { Ending::Left } else { Ending::Stuck })
+    async fn follow_whim(&mut self) {
+        let Self { avatar, is_camera, ref mut rng, .. } = *self;
+        let update = Change::new(Verb::Update, avatar);
+        let is_fan = avatar >= FIRST_AVATAR + self.stage.load.viewers;
+        let may_ride = !is_camera && !is_fan && self.stage.load.builders > 0;
+        let change = match rng.random_range(0..30) {
+            0 if !is_fan => Change { threshold: Some(threshold(rng)), ..update },
+            1 if !is_camera => Change { layer: Some(layer(rng)), ..update },
+            2..8 => Change { properties: properties(rng), ..update },
+            8 if may_ride => return self.board_or_alight().await,
+            9..20 if self.is_riding => return self.board_or_alight().await,
+            _ => emit(avatar, rng),
+        };
+        self.session.submit(vec![change]);
+    }
+
+    /// It names its offset or place, since the check can't know where the bus is at the commit.
+    async fn board_or_alight(&mut self) {
+        let rotation = Some(rotation(&mut self.rng));
+        let mut change = Change { rotation, ..Change::new(Verb::Update, self.avatar) };
+        if self.is_riding {
+            (change.parent, change.place) = (Some(0), Some(self.route.place_now()));
+        } else {
+            change.parent = Some(builder::seat(self.stage.load, &mut self.rng));
+            change.offset = Some(builder::offset(300, &mut self.rng));
+        }
+        self.is_riding ^= accomplish(&mut self.session, change).await;
     }
 }
 
@@ -90,12 +127,12 @@ pub(super) async fn play(stage: Arc<Stage>, avatar: u64, mut rng: StdRng) -> Vec
         }
         let logs_out = rng.random_bool(0.5);
         if logs_out {
-            life.accomplish(Change::new(Verb::Delete, avatar)).await;
+            accomplish(&mut life.session, Change::new(Verb::Delete, avatar)).await;
         }
         // One that doesn't log out walks on, until the next login takes its avatar away.
         earlier_lives.spawn(async move {
             while !logs_out && life.step().await {}
-            life.be_closed().await
+            be_closed(life.session).await
         });
     };
     let mut logs = Vec::new();

@@ -118,3 +118,26 @@ fn a_false_watch_must_be_refused_and_a_true_one_must_not() {
         it.close = Some(Reason::BadTicket);
     });
 }
+
+#[test]
+fn only_a_server_that_is_drained_says_that_it_is_leaving() {
+    for (what, broken) in [("drain ws://a", &[][..]), ("drain ws://b", &[Disconnected])] {
+        expect(broken, |it| {
+            let redirect =
+                Some(Redirect { urls: vec![], transfer: "transfer".into(), leaving: true });
+            it.extras = vec![(4810, greeted("ws://a")), (4811, welcome(MIN_WINDOW))];
+            it.extras.push((5010, received(Notice { redirect, ..Notice::default() }, &[])));
+            it.faults.push(described_fault_at(4900, what));
+        });
+    }
+}
+
+#[test]
+fn a_server_may_ask_for_more_patience_but_that_excuses_no_silence() {
+    let ask = |max_silence_ms| {
+        vec![(5010, received(Notice { max_silence_ms, ..Notice::default() }, &[]))]
+    };
+    expect(&[], |it| it.extras = ask(3000));
+    expect(&[Protocol], |it| it.extras = ask(1499));
+    expect(&[Silent], |it| (it.extras, it.silence_ms) = (ask(3000), 5100..5500));
+}

@@ -1,6 +1,10 @@
 //! One short, honest record, and the ways to corrupt it that the check must notice.
 
 mod connections;
+mod events;
+mod groups;
+mod layers;
+mod tale;
 
 use std::ops::Range;
 
@@ -131,7 +135,14 @@ fn log(
 }
 
 fn object(id: u64, (version, x): At) -> Object {
-    Object { id, version, place: Some(Place { x, y: 0, z: 0 }), size_mm: 1000, ..Object::default() }
+    Object {
+        id,
+        version,
+        place: Some(Place { x, y: 0, z: 0 }),
+        size_mm: 1000,
+        is_avatar: id == AVATAR,
+        ..Object::default()
+    }
 }
 
 fn submit(id: u64, verb: Verb, x: u32) -> Entry {
@@ -161,7 +172,8 @@ fn frame(id: u64, told: Told) -> Entry {
         Told::Leave => vec![1, 0, 1, id, 0, 0, 0],
         Told::Update((version, x)) => vec![1, 0, 0, 0, 0, 1, 3, id, version, x.into(), 0],
         Told::Enter((version, x)) => {
-            [&[1, 0, 0, 0, 1, id, id, version, x.into(), 0, 0, 1000][..], &[0; 8]].concat()
+            let rest = [2048 * u64::from(id == AVATAR), 0];
+            [&[1, 0, 0, 0, 1, id, id, version, x.into(), 0, 0, 1000][..], &[0; 6], &rest].concat()
         }
     };
     let renumber = matches!(told, Told::Move);
@@ -178,15 +190,24 @@ fn received(notice: Notice, frame: &[u64]) -> Entry {
 fn expect(broken: &[Promise], corrupt: impl FnOnce(&mut Story)) {
     let mut story = Story::honest();
     corrupt(&mut story);
-    let record = Record {
+    let record = record(vec![story.viewer(), story.writer()]);
+    judge(broken, Record { is_new_world: story.is_new_world, faults: story.faults, ..record });
+}
+
+fn record(sessions: Vec<Log>) -> Record {
+    Record {
         world: World { columns: 1, rows: 1, side_mm: 256_000, threshold: (2, 100), grace_us: 0 },
-        is_new_world: story.is_new_world,
+        is_new_world: false,
         started_us: at_us(0),
         settled_us: at_us(9000),
-        sessions: vec![story.viewer(), story.writer()],
-        faults: story.faults,
+        sessions,
+        faults: vec![],
         casualties: vec![],
-    };
+    }
+}
+
+#[track_caller]
+fn judge(broken: &[Promise], record: Record) {
     let report = check(&record, Scope { safety_only: false, witnesses: 10 });
     assert_eq!(report.broken_promises(), broken, "{report}");
 }

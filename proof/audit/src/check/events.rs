@@ -1,0 +1,153 @@
+//! The events that were emitted, and those that one viewer was sent.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+
+use super::deadlines::DEADLINE_US;
+use super::history::History;
+use super::report::{Promise, Report};
+use super::scene::Look;
+use super::transcript::{Submission, Transcript};
+use super::truth::Truth;
+use super::viewing::Trace;
+use crate::eye::Eye;
+use crate::record::{MS, SECOND};
+use crate::wire::change::Verb;
+
+/// Every event that was emitted, or may have been, with its session. No two have one payload.
+pub(super) type Emissions = HashMap<Bytes, (usize, Submission)>;
+
+pub(super) fn gather(transcripts: &[Transcript]) -> Emissions {
+    let all =
+        transcripts.iter().flat_map(|it| it.changes.iter().map(|change| (it.session, change)));
+    all.filter(|(_, it)| it.question.verb() == Verb::Emit && it.refusal().is_none())
+        .map(|(session, it)| (it.question.data.clone().unwrap_or_default(), (session, it.clone())))
+        .collect()
+}
+
+pub(super) struct Hearing<'a> {
+    transcript: &'a Transcript<'a>,
+    truth: &'a Truth,
+    report: &'a Report,
+    heard_us: HashMap<&'a Bytes, u64>,
+    /// For each id, the version, the session and the sequence number of its last event.
+    last: HashMap<u64, (Option<u64>, usize, u64)>,
+    /// When a frame counted events as dropped, or the client had found a server.
+    gaps_us: Vec<u64>,
+}
+
+impl<'a> Hearing<'a> {
+    pub fn new(transcript: &'a Transcript<'a>, truth: &'a Truth, report: &'a Report) -> Self {
+        let (heard_us, last, gaps_us) = Default::default();
+        Self { transcript, truth, report, heard_us, last, gaps_us }
+    }
+
+    pub fn note_gap(&mut self, at_us: u64) {
+        self.gaps_us.push(at_us);
+    }
+
+    /// Checks an event in a frame. `trace` is its object's, if that was held before or after it.
+    pub fn check(
+        &mut self,
+        (id, payload): &(u64, Bytes),
+        trace: Option<&Trace>,
+        eye: Option<&Eye>,
+        at_us: u64,
+    ) -> Result<(), (Promise, String)> {
+        let wrong = |what: &str| Err((Promise::WrongEvent, format!("got an event of {id} {what}")));
+        let found = self.truth.emissions.get_key_value(payload);
+        let Some((payload, (session, emission))) =
+            found.filter(|(_, (_, it))| it.question.id == *id && it.scheduled_us <= at_us)
+        else {
+            return wrong("that nobody had emitted, or that was refused");
+        };
+        let (version, sequence) = (emission.outcome(), emission.question.sequence);
+        if self.heard_us.insert(payload, at_us).is_some() {
+            return wrong(&format!("(#{sequence}) twice"));
+        }
+        if let Some(last) = self.last.insert(*id, (version, *session, sequence))
+            && (version.is_some() && version < last.0 || last.1 == *session && sequence < last.2)
+        {
+            return wrong(&format!("(#{sequence}) after #{}", last.2));
+        }
+        let Some(trace) = trace else { return wrong("which is not in its set") };
+        if let Some((version, eye)) = version.zip(eye) {
+            if !self.is_for(eye, emission, version) {
+                return wrong(&format!("(#{sequence}) at {version}, which is not for {eye:?}"));
+            }
+            if eye.settings.area.is_some() && trace.is_held && trace.version < version {
+                return wrong(&format!("(#{sequence}) before its state {version}"));
+            }
+        }
+        let after_us = trace.entered_us.saturating_sub(emission.answered_us);
+        if version.is_some() && after_us > DEADLINE_US + self.transcript.log.excess_us() / 2 {
+            let what = format!("got an event of {id}, which entered {} ms after it", after_us / MS);
+            return Err((Promise::Leaked, what));
+        }
+        Ok(())
+    }
+
+    fn is_for(&self, eye: &Eye, emission: &Submission, version: u64) -> bool {
+        let Submission { question: change, scheduled_us, answered_us, .. } = emission;
+        let Some(version) = self.truth.histories[&change.id].get(version) else { return false };
+        let scene = self
+            .truth
+            .scene(|it: &History| it.acknowledged_before(*scheduled_us)..=it.true_at(*answered_us));
+        let may_have_children = self.truth.parents.contains(&change.id);
+        scene.looks_of(version).any(|look| match look {
+            Look::At(body) => {
+                (eye.sees(change.id, body) || may_have_children && eye.settings.allows(body.layer))
+                    && eye.is_within(change.radius_mm, body.place)
+            }
+            other => matches!(other, Look::Unknown),
+        })
+    }
+
+    /// Checks that a witness got every event that was owed to it by `until_us`, in time.
+    pub fn check_missed(&self, until_us: u64) {
+        let Transcript { session, log, .. } = self.transcript;
+        let Some(login) = self.transcript.login() else { return };
+        let (extra_us, mut owed) = (log.excess_us() / 2, 0);
+        let filled_us = login.scheduled_us + SECOND + 5 * log.excess_us();
+        for (payload, (_, emission)) in &self.truth.emissions {
+            let Submission { question: change, scheduled_us, owed_us, .. } = emission;
+            let from_us = scheduled_us - DEADLINE_US - extra_us;
+            let due_us = owed_us + DEADLINE_US + extra_us;
+            let gap = self.gaps_us.get(self.gaps_us.partition_point(|&it| it < from_us));
+            let is_owed = emission.outcome().is_some()
+                && filled_us <= *scheduled_us
+                && due_us <= until_us
+                && gap.is_none_or(|&it| it > due_us);
+            if !is_owed {
+                continue;
+            }
+            let scene = self.truth.scene(|it: &History| it.owed_at(from_us)..=it.true_at(due_us));
+            let Some(eyes) = scene.eyes(&self.truth.histories[&log.avatar], *session) else {
+                continue;
+            };
+            let is_for = |look: Look, eye: &Eye| {
+                look.body().is_some_and(|it| {
+                    eye.sees(change.id, it) && eye.is_within(change.radius_mm, it.place)
+                })
+            };
+            let mut looks = scene.looks(&self.truth.histories[&change.id]);
+            if !looks.all(|look| eyes.iter().all(|eye| is_for(look, eye))) {
+                continue;
+            }
+            owed += 1;
+            let heard_us = self.heard_us.get(payload);
+            if heard_us.is_none_or(|&it| it > due_us) {
+                self.report.broken(Promise::MissedEvent, due_us, || {
+                    let (after_ms, id) = (heard_us.map(|it| (it - scheduled_us) / MS), change.id);
+                    let who = format!("session {session} (avatar {})", log.avatar);
+                    format!("{who} got event #{} of {id} after {after_ms:?} ms", change.sequence)
+                });
+            }
+        }
+        self.report.tally("events owed to witnesses", owed);
+    }
+
+    pub fn count(&self) -> usize {
+        self.heard_us.len()
+    }
+}
