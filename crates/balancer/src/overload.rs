@@ -121,7 +121,7 @@ mod tests {
 
     #[test]
     fn very_slow_steps_count_in_full() {
-        assert!(levels(&[(10, 20), (4, 700)], false).last() >= Some(&RefusingLogins));
+        assert_eq!(levels(&[(10, 20), (4, 700)], false), [None, PushingBack]);
     }
 
     #[test]

@@ -154,10 +154,14 @@ fn check_changes(
         {
             last.verb != Verb::Delete && last.place.is_none_or(|place| place == object.pose.place)
         }
-        // The end of a holder's control takes a version too.
         Some(object) => {
-            let is_free = changes.iter().any(|it| it.is_open() || it.has_control());
-            object.version.0 > version && (is_free || is_attached)
+            // The end of a holder's control takes one version too, and moves nothing.
+            let is_release = changes.iter().any(Submission::has_control)
+                && object.version.0 as u32 == (version + 1) as u32
+                && last.verb != Verb::Delete
+                && last.place.is_none_or(|place| place == object.pose.place);
+            let is_free = changes.iter().any(Submission::is_open);
+            object.version.0 > version && (is_release || is_free || is_attached)
         }
     };
     if !is_kept {

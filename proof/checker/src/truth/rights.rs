@@ -111,6 +111,10 @@ impl Asked {
         self.layer.is_some()
     }
 
+    pub fn sets_threshold(&self) -> bool {
+        self.threshold.is_some()
+    }
+
     pub fn is_camera(&self) -> bool {
         self.layer == Some(CAMERA)
     }

@@ -1,7 +1,7 @@
 //! A run in which a recovery was forced at 4 s has a checker of its own, which must fail too.
 
 use meridian_checker::Promise::{self, *};
-use meridian_world::{Edit, ObjectId, Refusal, Version};
+use meridian_world::{ControlChange, Edit, ExtrasPatch, Layer, ObjectId, Refusal, Version};
 
 use crate::story::*;
 
@@ -100,5 +100,45 @@ fn between_two_recoveries_only_what_the_second_restores_may_leave_for_no_cause()
         story.frame(3000).events = vec![Event::Leave(lamp.id)];
         story.frame(4500).events = vec![Event::Enter(lamp)];
         check_forced(&story, 2000, broken);
+    }
+}
+
+#[test]
+fn a_layer_or_a_threshold_is_no_cause_for_a_leave_once_it_has_been_set_back() {
+    let layer = |layer| ExtrasPatch { layer: Some(Layer(layer)), ..ExtrasPatch::default() };
+    let threshold = |it| ExtrasPatch { threshold: Some(it), ..ExtrasPatch::default() };
+    for (id, patches) in
+        [(CART, [layer(7), layer(0)]), (AVATAR, [threshold("0.5".parse().ok()), threshold(None)])]
+    {
+        let mut story = street();
+        for (at_ms, patch) in (7000..).zip(patches) {
+            story.write(at_ms, id, Edit::Update(patch.into()));
+        }
+        story.write(7500, CART, move_to(122_000));
+        let mut story = story.serve();
+        check(&story, &[]);
+        let cart = story.version(CART, story.versions[&CART].len());
+        story.frame(8000).events = vec![Event::Leave(cart.id), Event::Enter(cart)];
+        check(&story, &[Flicker]);
+    }
+}
+
+#[test]
+fn the_end_of_control_takes_one_version_and_moves_nothing() {
+    for (version, x_mm, broken) in
+        [(4, 260_000, &[][..]), (4, 250_000, &[Lost]), (5, 260_000, &[Lost])]
+    {
+        let mut story = street();
+        let control = Some(ControlChange::Set { holder: Some(ObjectId(9)), is_claimable: false });
+        story.write(
+            5000,
+            FAR_CRATE,
+            Edit::Update(ExtrasPatch { control, ..ExtrasPatch::default() }.into()),
+        );
+        story.write(6000, FAR_CRATE, move_to(260_000));
+        let mut story = story.serve();
+        let (_, far) = story.stored.last_mut().unwrap();
+        (far.version, far.pose) = (Version(version), at_x(x_mm));
+        check(&story, broken);
     }
 }

@@ -14,7 +14,10 @@ use crate::{
     line::{Line, Problem},
     rule::{Rule, distance_squared},
     spans::Time,
-    truth::ledger::{Submission, Verb},
+    truth::{
+        ledger::{Submission, Verb},
+        rights::Asked,
+    },
     witness::groups::{Held, HeldGroups},
 };
 
@@ -63,9 +66,29 @@ impl Writes<'_> {
         })
     }
 
-    /// The coarsest rule that `avatar` may ever have had.
-    fn coarsest_rule(&self, avatar: ObjectId) -> Rule {
-        let rules = self.of(avatar).filter_map(|it| it.rights.as_ref()?.rule());
+    /// Whether what `change` set had surely been set anew by `version`, after the last recovery.
+    fn is_replaced(
+        &self,
+        id: ObjectId,
+        change: &Submission,
+        version: u64,
+        sets: fn(&Asked) -> bool,
+    ) -> bool {
+        let Some(own) = change.version() else { return false };
+        self.of(id).any(|next| {
+            next.scheduled >= self.forced_at
+                && next.version().is_some_and(|it| own < it && it <= version)
+                && next.rights.as_deref().is_some_and(sets)
+        })
+    }
+
+    /// The coarsest rule that `avatar` may have had at `version`, in a frame that was read at `at`.
+    fn coarsest_rule(&self, avatar: ObjectId, version: u64, at: Time) -> Rule {
+        let asked = self.of(avatar).filter(|it| it.scheduled <= at);
+        let rules = asked.filter_map(|it| {
+            let rule = it.rights.as_ref()?.rule()?;
+            (!self.is_replaced(avatar, it, version, Asked::sets_threshold)).then_some(rule)
+        });
         rules.fold(self.rule, |most, next| if most.is_finer_than(&next) { next } else { most })
     }
 
@@ -90,7 +113,8 @@ impl Writes<'_> {
         let is_cause = |it: &Submission| {
             let counts = !is_safe || is_later(it) || it.version() == Some(held);
             let may_expire = it.verb == Verb::Login;
-            let may_be_private = it.rights.as_ref().is_some_and(|it| it.is_private());
+            let may_be_private = it.rights.as_ref().is_some_and(|it| it.is_private())
+                && !self.is_replaced(id, it, held, Asked::sets_layer);
             may_expire
                 || may_be_private
                 || counts && (it.verb == Verb::Delete || it.place.is_some_and(is_hidden))
@@ -173,7 +197,7 @@ impl<'a> Witness<'a> {
             self.broke(Promise::Order, at, what);
         }
         let eyes = self.writes.places(self.avatar, avatar_version);
-        let rule = self.writes.coarsest_rule(self.avatar);
+        let rule = self.writes.coarsest_rule(self.avatar, avatar_version, at);
         // What a subscriber sees doesn't go by the rule. Its last set is still checked.
         let has_area = |it: &Submission| it.rights.as_ref().is_some_and(|it| it.has_area());
         let is_by_rule = !self.writes.of(self.avatar).any(has_area);
