@@ -18,6 +18,10 @@ use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::team::Team;
 
+/// Each helper must mirror the whole crowd, which costs about as much as its share of the viewers in a
+/// team of this size. So a larger team grows only while its members have twice their comfort.
+const LARGE_TEAM: usize = 16;
+
 /// Shares of a load, in percent. The gaps between them are what prevents oscillation.
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
 const RETIRE_BELOW: Mark = Mark { comfort: [60, 170], mean: [105, 95] };
@@ -189,7 +193,8 @@ impl Crowds {
             let coming = servers.iter().filter(|(_, said)| said.preparing.contains(&region));
             team.0.extend(coming.map(|(server, said)| (*server, said.work)));
             for &(outsider, load) in &lightest_first {
-                if !team.has(outsider) && team.mean() > bearable {
+                let least = if team.0.len() < LARGE_TEAM { 0 } else { 2 * self.comfort };
+                if !team.has(outsider) && team.mean() > bearable.max(least) {
                     team.0.push((outsider, load));
                     self.invitations.push((region, outsider));
                 }

@@ -1,6 +1,6 @@
 //! Clusters of these rules alone, with no mirrors or sockets.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::*;
 
@@ -180,13 +180,16 @@ fn a_member_that_has_lost_most_of_its_share_is_filled_again() {
 }
 
 #[test]
-fn a_team_grows_for_as_long_as_its_crowd_needs_and_then_stays_put() {
-    let mut cluster = Cluster::of(64);
-    cluster.arrive(0, 16_000);
-    cluster.run(600);
-    cluster.moves = 0;
-    cluster.run(600);
-    let team = std::collections::BTreeSet::from_iter(cluster.viewers.iter().map(|(_, it)| *it));
-    assert!(team.len() > 16, "it has {}", team.len());
-    assert_eq!(cluster.moves, 0);
+fn a_team_grows_past_sixteen_only_for_a_crowd_that_needs_it_and_then_stays_put() {
+    for (fans, sizes) in [(16_000, 16..=20), (48_000, 21..=48)] {
+        let mut cluster = Cluster::of(64);
+        cluster.arrive(0, fans);
+        cluster.run(600);
+        cluster.moves = 0;
+        cluster.run(300);
+        let crowd = cluster.viewers.iter().filter(|(region, _)| *region == RegionId(0));
+        let team = BTreeSet::from_iter(crowd.map(|(_, server)| *server));
+        assert!(sizes.contains(&team.len()), "{fans} have {}", team.len());
+        assert_eq!(cluster.moves, 0);
+    }
 }
