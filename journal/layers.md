@@ -47,10 +47,17 @@ With it, any player could have made its view ten times as dear by asking for les
 **A threshold saves less in a crowd.** In `city` those viewers were sent 0.7 million updates a second in place of 8.5 to 9.0. At the concert the bytes fell by only a fifth, from 58 to 66 kB/s to 44 to 54.
 A fan still sees others from 22 m, which is more than its budget can carry fresh, so the rationing sets the bytes either way.
 
+On a running cluster, with every viewer a witness, both of these broke no promise. The second sent 32,500 updates a second in place of 357,400, and 0.56 MB/s in place of 3.0.
+So in a thin city the bytes fall by less than the updates do, since each frame has a fixed cost. These are one run each, of a development build, at a load of 90.
+
+    meridian bench city --side 4 --scale 0.2 --seconds 15 --servers 3 --seed 5301 --witnesses all
+    meridian bench city --side 4 --scale 0.2 --seconds 15 --servers 3 --seed 5301 --witnesses all --own-threshold 0.08
+
 ## Still failing
 
-`simulate 1000000020000 --count 3000 --links internet` misses a deadline in about one seed of 300, such as 1000000020155, 1000000020515, 1000000020635 and 1000000020836. In those four a distant player claims
-an object, or puts one on a layer, in the first second after its login, and the change shows 2 to 50 ms late. It seems to be waiting for the first view. The checker's rule is unchanged.
+`simulate 1000000020000 --count 3000 --links internet` missed a deadline in about one seed of 200. These still do: 1000000020155, 1000000020515, 1000000020635 and 1000000020836. In those four a distant player claims
+an object, or puts one on a layer, in the first second after its login, and the change shows 2 to 50 ms late. It seems to be waiting for the first view. So is 1000000030095, the only one of
+400 fresh seeds to fail. The checker's rule is unchanged.
 
 ## Wrong guesses
 
