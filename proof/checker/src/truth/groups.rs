@@ -8,7 +8,7 @@
 
 mod in_world;
 
-use meridian_world::{ObjectId, Place, Refusal};
+use meridian_world::{HashMap, ObjectId, Place, Refusal};
 
 use super::{
     End, State, Track, Truth,
@@ -26,6 +26,21 @@ const MAX_OBJECTS: usize = 256;
 const MAX_RADIUS_MM: u64 = 500_000;
 /// With more ways in which an object may stand, they are given up as unknown.
 pub(crate) const MAX_STANCES: usize = 400;
+
+/// What one walk over possible ancestors has found of each, with so many levels left. Without it, objects
+/// that have all hung from each other would be walked by every path.
+#[derive(Default)]
+struct Memo<T>(HashMap<(ObjectId, usize), T>);
+
+impl<T> Memo<T> {
+    fn get(&mut self, key: (ObjectId, usize), find: impl FnOnce(&mut Self) -> T) -> &T {
+        if !self.0.contains_key(&key) {
+            let found = find(self);
+            self.0.insert(key, found);
+        }
+        &self.0[&key]
+    }
+}
 
 /// What one change says of a parent. Most changes say nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -146,18 +161,7 @@ impl Truth {
 
     /// Every way in which `id` may have stood at some time in `span`. It is empty if it didn't exist.
     pub(crate) fn stances(&self, id: ObjectId, span: &Span) -> Vec<Stance> {
-        self.stances_within(id, &self.widened(span), MAX_DEPTH)
-    }
-
-    fn stances_within(&self, id: ObjectId, span: &Span, levels: usize) -> Vec<Stance> {
-        let Some(track) = self.track(id) else {
-            return Vec::from_iter(self.untraced.contains(&id).then(Stance::default));
-        };
-        let (versions, has_others) = track.versions_in(span);
-        let states = versions.flat_map(|version| track.possible(version));
-        let mut stances = self.stances_of(states, span, levels);
-        stances.extend(has_others.then(Stance::default));
-        stances
+        self.stances_within(id, (&self.widened(span), MAX_DEPTH), &mut Memo::default())
     }
 
     /// The same for an object that is in one of these `states`.
@@ -165,18 +169,41 @@ impl Truth {
         &self,
         states: impl Iterator<Item = &'a State>,
         span: &Span,
-        levels: usize,
     ) -> Vec<Stance> {
-        let (mut all, mut above) = (Vec::new(), (0, Vec::new()));
+        self.stances_in(states, (span, MAX_DEPTH), &mut Memo::default())
+    }
+
+    fn stances_within(
+        &self,
+        id: ObjectId,
+        (span, levels): (&Span, usize),
+        memo: &mut Memo<Vec<Stance>>,
+    ) -> Vec<Stance> {
+        let Some(track) = self.track(id) else {
+            return Vec::from_iter(self.untraced.contains(&id).then(Stance::default));
+        };
+        let (versions, has_others) = track.versions_in(span);
+        let states = versions.flat_map(|version| track.possible(version));
+        let mut stances = self.stances_in(states, (span, levels), memo);
+        stances.extend(has_others.then(Stance::default));
+        stances
+    }
+
+    fn stances_in<'a>(
+        &self,
+        states: impl Iterator<Item = &'a State>,
+        (span, levels): (&Span, usize),
+        memo: &mut Memo<Vec<Stance>>,
+    ) -> Vec<Stance> {
+        let mut all = Vec::new();
         for state in states {
+            let parent = ObjectId(state.parent);
             if state.parent == 0 {
                 all.push(Stance::of(state, None));
-            } else if let Some(levels) = levels.checked_sub(1) {
-                if above.0 != state.parent {
-                    above =
-                        (state.parent, self.stances_within(ObjectId(state.parent), span, levels));
-                }
-                all.extend(above.1.iter().map(|above| Stance::of(state, Some(above))));
+            } else if let Some(left) = levels.checked_sub(1) {
+                let above = memo
+                    .get((parent, left), |memo| self.stances_within(parent, (span, left), memo));
+                all.extend(above.iter().map(|above| Stance::of(state, Some(above))));
             }
         }
         Stance::distinct(all)
@@ -191,7 +218,7 @@ impl Truth {
         let with_stances = |loss: &Loss| {
             let span = self.widened(&(loss.scheduled..track.replaced[loss.version as usize - 1]));
             let before = track.possible(loss.version - 1).iter();
-            (span.end >= since).then(|| (*loss, self.stances_of(before, &span, MAX_DEPTH)))
+            (span.end >= since).then(|| (*loss, self.stances_of(before, &span)))
         };
         Some(track.losses.iter().filter_map(with_stances).collect())
     }
@@ -204,16 +231,19 @@ impl Truth {
                 let (mut versions, has_others) = track.versions_in(&span);
                 has_others || versions.any(|version| track.may_be_absent(version))
             }),
-            (Refusal::Cycle, Some(parent)) => self.may_hang_from((parent, id), &span, MAX_DEPTH),
+            (Refusal::Cycle, Some(parent)) => self.may_hang_from(parent, id, &span),
             (Refusal::GroupTooLarge, parent) => {
                 let Some(offset) = hanging.offset else { return parent.is_some() };
                 let own =
                     self.track(id).into_iter().flat_map(|it| it.parents.iter().map(|it| it.0));
-                let sizes =
-                    parent.into_iter().chain(own).map(|it| self.extent(it, true, MAX_DEPTH));
+                let [mut up, mut down] = [(); 2].map(|()| Memo::default());
+                let sizes = parent
+                    .into_iter()
+                    .chain(own)
+                    .map(|it| self.extent(it, true, MAX_DEPTH, &mut up));
                 let (above_mm, depth) =
                     sizes.fold((0, 0), |most, it| (most.0.max(it.0), most.1.max(it.1)));
-                let (below_mm, height) = self.extent(id, false, MAX_DEPTH);
+                let (below_mm, height) = self.extent(id, false, MAX_DEPTH, &mut down);
                 above_mm + length_mm(offset) + below_mm > MAX_RADIUS_MM
                     || parent.is_some()
                         && (depth + 1 + height > MAX_DEPTH || self.attached > MAX_OBJECTS - 2)
@@ -222,19 +252,32 @@ impl Truth {
         }
     }
 
-    fn may_hang_from(&self, (id, top): (ObjectId, ObjectId), span: &Span, levels: usize) -> bool {
-        let Some(track) = self.track(id).filter(|_| id != top) else { return id == top };
-        let (versions, has_others) = track.versions_in(span);
-        let mut parents =
-            Vec::from_iter(versions.flat_map(|it| track.possible(it)).map(|it| it.parent));
-        parents.dedup();
-        let leads_there =
-            |&parent: &u64| self.may_hang_from((ObjectId(parent), top), span, levels - 1);
-        has_others || levels > 0 && parents.iter().filter(|&&it| it != 0).any(leads_there)
+    /// Whether `id` may have been `top`, or have hung from it, at some time in `span`.
+    fn may_hang_from(&self, id: ObjectId, top: ObjectId, span: &Span) -> bool {
+        let (mut found, mut next) = (vec![id], 0);
+        while let Some(&id) = found.get(next) {
+            next += 1;
+            let Some(track) = self.track(id) else { continue };
+            let (versions, has_others) = track.versions_in(span);
+            if has_others {
+                return true;
+            }
+            for state in versions.flat_map(|it| track.possible(it)) {
+                let parent = ObjectId(state.parent);
+                found.extend(Some(parent).filter(|it| it.0 != 0 && !found.contains(it)));
+            }
+        }
+        found.contains(&top)
     }
 
     /// The most offsets, and the most levels, that were ever above an object or else below it.
-    fn extent(&self, id: ObjectId, is_upward: bool, levels: usize) -> (u64, usize) {
+    fn extent(
+        &self,
+        id: ObjectId,
+        is_upward: bool,
+        levels: usize,
+        memo: &mut Memo<(u64, usize)>,
+    ) -> (u64, usize) {
         let Some(track) = self.track(id).filter(|_| levels > 0) else { return (0, 0) };
         let longest = |track: &Track| {
             let states = (0..track.states.len() as u64).flat_map(|it| track.possible(it));
@@ -251,7 +294,8 @@ impl Truth {
         next.into_iter().fold((0, 0), |most, next| {
             let step_mm =
                 if is_upward { longest(track) } else { self.track(next).map_or(0, longest) };
-            let (beyond_mm, beyond) = self.extent(next, is_upward, levels - 1);
+            let (beyond_mm, beyond) =
+                *memo.get((next, levels), |memo| self.extent(next, is_upward, levels - 1, memo));
             (most.0.max(step_mm + beyond_mm), most.1.max(beyond + 1))
         })
     }

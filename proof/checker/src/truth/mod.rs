@@ -130,7 +130,7 @@ impl Truth {
                          (id, mut changes): (_, Vec<_>)| {
             let mut track =
                 chain::trace(id, &mut changes, (quits, self), stored, terms, &mut found);
-            track.inherited_excuses = self.excuses_above(&track, terms, MAX_DEPTH);
+            track.inherited_excuses = self.excuses_above(&track, terms);
             answers::check(&track, &changes, (quits, self), terms, &mut found);
             tracks.push(track);
             (tracks, found)

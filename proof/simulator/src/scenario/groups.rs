@@ -17,6 +17,9 @@ const MAX_OFFSET_MM: u32 = 200_000;
 
 pub(super) fn add(dice: &mut Dice, world: &World, span: Range<Moment>, roles: &mut Vec<Role>) {
     let mut ids: Vec<_> = roles.iter().flat_map(Role::ids).collect();
+    if ids.is_empty() {
+        return;
+    }
     let reach_mm = MAX_OFFSET_MM.min(world.land.region_side_mm * dice.pick(&[1, 1, 8]) / 8);
     let vehicles = (0..dice.roll(1..=3)).map(|_| dice.pick(&ids)).collect();
     let [exact_percent, attach_percent] = [dice.pick(&[50, 90, 100]), dice.pick(&[1, 4, 15])];

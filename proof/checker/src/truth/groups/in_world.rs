@@ -6,16 +6,19 @@
 use meridian_world::ObjectId;
 use rayon::prelude::*;
 
-use super::{MAX_DEPTH, Stance};
+use super::{MAX_DEPTH, Memo, Stance};
 use crate::{
     Promise, Terms,
     findings::Findings,
-    spans::{DEADLINE, NEVER, SECOND, Span, Spans, Time},
+    spans::{DEADLINE, NEVER, SECOND, Span, Spans, Time, time},
     truth::{End, Presence, Start, State, Track, Truth, stored::Stored},
 };
 
 /// Changes to two objects that are scheduled within this of each other may be shown in either order.
 const UNORDERED: Time = 2 * DEADLINE;
+/// Where objects keep changing parents at many levels at once, the ways in which one may have stood
+/// multiply. A version is in doubt if it has more than this for each second that it lasts, and two more.
+const MOST_MOMENTS_A_SECOND: i64 = 5000;
 
 /// How an object stood from some time on.
 #[derive(Clone, Copy)]
@@ -59,7 +62,7 @@ impl Truth {
         let states_of = |(version, span): (Option<u64>, Span)| {
             let own = version.map_or(&[][..], |it| track.possible(it));
             let in_world = own.iter().flat_map(|state| {
-                let stances = self.stances_of([state].into_iter(), &self.widened(&span), MAX_DEPTH);
+                let stances = self.stances_of([state].into_iter(), &self.widened(&span));
                 stances.into_iter().map(|it| state.standing(&it, &terms.run.world.land))
             });
             in_world.collect::<Option<_>>().unwrap_or_default()
@@ -112,7 +115,14 @@ impl Truth {
     }
 
     fn track_in_world(&self, track: &Track, end: End, terms: &Terms) -> Track {
-        let mut moments = self.moments(track, &(-NEVER..NEVER), MAX_DEPTH);
+        let mut moments = Vec::new();
+        for (version, state) in track.states.iter().enumerate() {
+            let until = track.states.get(version + 1).map_or(time(terms.run.end), |it| it.from);
+            let seconds = 2 + if state.parent == 0 { 0 } else { (until - state.from) / SECOND };
+            let mut fuel = MOST_MOMENTS_A_SECOND * seconds.max(2);
+            let all = &(-NEVER..NEVER);
+            self.add_moments((track, version), (all, MAX_DEPTH), &mut fuel, &mut moments);
+        }
         moments.sort_by_key(|it| (it.state.from, !it.is_unordered));
         let (mut states, mut starts) = (Vec::with_capacity(moments.len()), Vec::new());
         let mut truth = State::bare(-NEVER, Presence::Absent);
@@ -136,77 +146,94 @@ impl Truth {
         }
         let mut in_world = Track::in_world_of(track, states, starts);
         in_world.end = end;
-        in_world.inherited_excuses = self.excuses_above(track, terms, MAX_DEPTH);
+        in_world.inherited_excuses = self.excuses_above(track, terms);
         in_world
     }
 
-    /// How an object stood from the start of `span` to its end, not quite in order of time.
-    fn moments(&self, track: &Track, span: &Span, levels: usize) -> Vec<Moment> {
+    /// How an object stood from the start of `span` to its end, unless that takes more than `fuel`.
+    fn moments(
+        &self,
+        track: &Track,
+        (span, levels): (&Span, usize),
+        fuel: &mut i64,
+    ) -> Vec<Moment> {
         let mut moments = Vec::new();
         for version in track.version_at(span.start)..=track.version_at(span.end) {
-            let (mut state, start) = (track.states[version], track.start(version));
-            let alternatives = track.possible(version as u64);
-            state.vague.rotation |= alternatives.iter().any(|it| it.rotation != state.rotation);
-            if !state.is_present() || state.parent == 0 {
-                let stance =
-                    if state.is_present() { Stance::of(&state, None) } else { Stance::default() };
-                moments.push(Moment { state, stance, start, is_unordered: false });
-                continue;
-            }
-            let until = track.states.get(version + 1).map_or(NEVER, |next| next.from);
-            let around = state.from.max(span.start) - UNORDERED..until.min(span.end) + UNORDERED;
-            let parent = self.track(ObjectId(state.parent)).zip(levels.checked_sub(1));
-            let mut above =
-                parent.map_or(Vec::new(), |(it, levels)| self.moments(it, &around, levels));
-            above.sort_by_key(|it| (it.state.from, !it.is_unordered));
-            let first =
-                above.iter().rposition(|it| it.state.from <= state.from && !it.is_unordered);
-            if first.is_none() {
-                moments.push(Moment {
-                    state,
-                    stance: Stance::default(),
-                    start,
-                    is_unordered: false,
-                });
-            }
-            for (at, above) in above.iter().enumerate() {
-                let (from, is_first) = (above.state.from.max(state.from), Some(at) == first);
-                let is_true = is_first || Some(at) > first && from < until && !above.is_unordered;
-                // An object can't have hung from a parent that didn't exist.
-                if !is_true && (above.state.presence == Presence::Absent || from > around.end) {
-                    continue;
-                }
-                let start = Start {
-                    counted: start.counted.max(above.start.counted),
-                    owed: start.owed.max(above.start.owed),
-                };
-                let stance = Stance::of(&state, Some(&above.stance));
-                let state = State { from, is_carried: !is_first, ..state };
-                moments.push(Moment { state, stance, start, is_unordered: !is_true });
+            let count = moments.len();
+            self.add_moments((track, version), (span, levels), fuel, &mut moments);
+            *fuel -= (moments.len() - count) as i64;
+            if *fuel < 0 {
+                return Vec::new();
             }
         }
+        moments.sort_by_key(|it| (it.state.from, !it.is_unordered));
         moments
     }
 
+    /// Adds how it stood at one version, with so many `levels` of ancestors at most.
+    fn add_moments(
+        &self,
+        (track, version): (&Track, usize),
+        (span, levels): (&Span, usize),
+        fuel: &mut i64,
+        moments: &mut Vec<Moment>,
+    ) {
+        let (mut state, start) = (track.states[version], track.start(version));
+        let alternatives = track.possible(version as u64);
+        state.vague.rotation |= alternatives.iter().any(|it| it.rotation != state.rotation);
+        if !state.is_present() || state.parent == 0 {
+            let stance =
+                if state.is_present() { Stance::of(&state, None) } else { Stance::default() };
+            return moments.push(Moment { state, stance, start, is_unordered: false });
+        }
+        let until = track.states.get(version + 1).map_or(NEVER, |next| next.from);
+        let around = state.from.max(span.start) - UNORDERED..until.min(span.end) + UNORDERED;
+        let parent = self.track(ObjectId(state.parent)).zip(levels.checked_sub(1));
+        let above = parent.map_or(Vec::new(), |(it, left)| self.moments(it, (&around, left), fuel));
+        let first = above.iter().rposition(|it| it.state.from <= state.from && !it.is_unordered);
+        if first.is_none() {
+            moments.push(Moment { state, stance: Stance::default(), start, is_unordered: false });
+        }
+        for (at, above) in above.iter().enumerate() {
+            let (from, is_first) = (above.state.from.max(state.from), Some(at) == first);
+            let is_true = is_first || Some(at) > first && from < until && !above.is_unordered;
+            // An object can't have hung from a parent that didn't exist.
+            if !is_true && (above.state.presence == Presence::Absent || from > around.end) {
+                continue;
+            }
+            let start = Start {
+                counted: start.counted.max(above.start.counted),
+                owed: start.owed.max(above.start.owed),
+            };
+            let stance = Stance::of(&state, Some(&above.stance));
+            let state = State { from, is_carried: !is_first, ..state };
+            moments.push(Moment { state, stance, start, is_unordered: !is_true });
+        }
+    }
+
     /// What excuses an object's parent, while the object names it, excuses the object too.
-    pub(in crate::truth) fn excuses_above(
+    pub(in crate::truth) fn excuses_above(&self, track: &Track, terms: &Terms) -> Spans {
+        let levels = if terms.normal.has_own_excuses() { MAX_DEPTH } else { 0 };
+        self.excuses_within(track, terms, levels, &mut Memo::default())
+    }
+
+    fn excuses_within(
         &self,
         track: &Track,
         terms: &Terms,
         levels: usize,
+        memo: &mut Memo<Spans>,
     ) -> Spans {
         let mut all = Vec::new();
-        for (parent, span) in
-            track.parents.iter().filter(|_| levels > 0 && terms.normal.has_own_excuses())
-        {
+        for (parent, span) in track.parents.iter().filter(|_| levels > 0) {
             let Some(parent) = self.track(*parent) else { continue };
-            let above = self.excuses_above(parent, terms, levels - 1);
-            let excuses = terms
-                .normal
-                .own_excuses(parent)
-                .chain(terms.normal.of_home(parent.id))
-                .chain(above.iter());
-            let recent = excuses.filter(|it| it.start < span.end + SECOND && span.start < it.end);
+            let excuses = memo.get((parent.id, levels), |memo| {
+                let above = self.excuses_within(parent, terms, levels - 1, memo);
+                let own = terms.normal.own_excuses(parent).chain(terms.normal.of_home(parent.id));
+                own.chain(above.iter()).collect()
+            });
+            let recent =
+                excuses.iter().filter(|it| it.start < span.end + SECOND && span.start < it.end);
             all.extend(recent.map(|it| it.start.max(span.start)..it.end));
         }
         all.into_iter().collect()

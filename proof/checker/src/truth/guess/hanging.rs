@@ -36,7 +36,7 @@ impl Guess {
             rotation: change.rotation.is_none(),
             layer: self.parent == 0 && !change.rights.as_ref().is_some_and(|it| it.sets_layer()),
         };
-        let own = truth.stances_of([before].into_iter(), &span, crate::truth::groups::MAX_DEPTH);
+        let own = truth.stances_of([before].into_iter(), &span);
         if own.len() * above.len() > MAX_STANCES {
             let layers =
                 Stance::distinct(own.iter().map(|it| Stance { composed: None, ..*it }).collect());
