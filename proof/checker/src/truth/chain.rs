@@ -408,7 +408,7 @@ impl Chain<'_> {
                 format!("{stored}, but not as accepted ({})", self.last()),
             );
         };
-        let is_root = self.guesses.iter().all(|it| it.parent().is_none()) && !state.vague.place;
+        let is_root = self.guesses.iter().all(|it| it.parent().is_none()) && !state.vague.is_any();
         if is_owned && is_root && self.terms.run.world.land.region_at(state.place) != region {
             self.broke(
                 Promise::TwoOwners,

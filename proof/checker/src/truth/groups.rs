@@ -195,7 +195,7 @@ impl Truth {
         (span, levels): (&Span, usize),
         memo: &mut Memo<Vec<Stance>>,
     ) -> Vec<Stance> {
-        let mut all = Vec::new();
+        let (mut all, mut blurred) = (Vec::new(), 0);
         for state in states {
             let parent = ObjectId(state.parent);
             if state.parent == 0 {
@@ -203,7 +203,11 @@ impl Truth {
             } else if let Some(left) = levels.checked_sub(1) {
                 let above = memo
                     .get((parent, left), |memo| self.stances_within(parent, (span, left), memo));
-                all.extend(above.iter().map(|above| Stance::of(state, Some(above))));
+                if all.len() <= MAX_STANCES {
+                    all.extend(above.iter().map(|above| Stance::of(state, Some(above))));
+                } else if std::mem::replace(&mut blurred, state.parent) != state.parent {
+                    all.extend(above.iter().map(|it| Stance { composed: None, ..*it }));
+                }
             }
         }
         Stance::distinct(all)

@@ -136,7 +136,7 @@ impl Truth {
             (tracks, found)
         };
         let traced: Vec<_> =
-            objects.into_par_iter().with_min_len(256).fold(Default::default, trace_one).collect();
+            objects.into_par_iter().with_min_len(16).fold(Default::default, trace_one).collect();
         let mut findings = Findings::default();
         for (tracks, found) in traced {
             for track in tracks {
