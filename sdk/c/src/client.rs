@@ -8,7 +8,7 @@ use meridian_world::{self as world, HashSet};
 use crate::{
     events::{Event, EventKind, Events, c_string},
     glide::DrawPose,
-    inbox::{Inbox, Message, inbox},
+    inbox::{Inbox, Item, Message, inbox},
     network::{Command, MAX_UNANSWERED, Network, Request},
     options::{LOGIN_REQUEST, Plan},
     scene::Scene,
@@ -16,6 +16,8 @@ use crate::{
     values::World,
 };
 
+/// So many objects are fetched at a time, which is few enough to stay in the nearest cache.
+const PREFETCHED: usize = 64;
 const FULL: Problem = Problem(Status::Full, c"too many requests await their answers; poll first");
 
 /// One session with a cluster, which outlives any one server.
@@ -160,7 +162,7 @@ impl Client {
             Message::Status(status) => self.events.add_status(status),
             Message::Frame { news, avatar_version, at } => {
                 let at_s = at.duration_since(self.epoch).as_secs_f64();
-                news.into_iter().for_each(|news| self.apply(news, at_s));
+                self.apply_frame(news, at_s);
                 self.events.add(EventKind::Frame).value = avatar_version.0;
             }
             Message::Skipping => self.must_catch_up = true,
@@ -173,6 +175,26 @@ impl Client {
                 refused_login.iter().for_each(|error| self.end(error));
             }
             Message::Ended(error) => self.end(&error),
+        }
+    }
+
+    fn apply_frame(&mut self, items: Vec<Item>, at_s: f64) {
+        let mut items = items.into_iter();
+        while let Some(upcoming) = items.as_slice().chunks(PREFETCHED).next() {
+            for item in upcoming {
+                if let Item::Move(id, ..) = item {
+                    self.scene.prefetch(*id);
+                }
+            }
+            for item in items.by_ref().take(PREFETCHED) {
+                match item {
+                    Item::Move(id, version, pose) => {
+                        self.events.add(EventKind::Update).object =
+                            self.scene.shift(id, version, pose, at_s);
+                    }
+                    Item::Other(news) => self.apply(news, at_s),
+                }
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::f32::consts::TAU;
 
 use glam::{DVec3, EulerRot, Quat};
-use meridian_world::{Object, Offset, Pose, Rotation};
+use meridian_world::{Offset, Pose, Rotation};
 
 /// The usual time between updates. Glides are no shorter, even where frames come faster.
 const TICK_S: f64 = 0.1;
@@ -80,18 +80,18 @@ impl Glide {
         Self { from: to, to, began_s: now_s, duration_s: 0.0 }
     }
 
-    /// Heads for `new`. A teleport, or a change of parent, is shown at once.
-    pub fn aim(&mut self, [old, new]: [&Object; 2], now_s: f64, limits: Limits) {
-        let has_turned = old.pose.rotation != new.pose.rotation;
-        let rotation = if has_turned { quaternion(new.pose.rotation) } else { self.to.rotation };
-        let to = Smooth::new(&new.pose, rotation);
-        let is_near = old.data.parent() == new.data.parent()
-            && to.place.distance_squared(self.to.place) <= limits.teleport_mm.powi(2);
+    /// Heads for `new`. A teleport is shown at once.
+    pub fn aim(&mut self, [old, new]: [&Pose; 2], now_s: f64, limits: Limits) {
+        let has_turned = old.rotation != new.rotation;
+        let rotation = if has_turned { quaternion(new.rotation) } else { self.to.rotation };
+        let to = Smooth::new(new, rotation);
+        let is_near = to.place.distance_squared(self.to.place) <= limits.teleport_mm.powi(2);
         let duration_s = ((now_s - self.began_s).max(TICK_S) * SLACK).min(limits.longest_glide_s);
         let duration_s = if is_near { duration_s } else { 0.0 };
         *self = Self { from: self.at(now_s), to, began_s: now_s, duration_s };
     }
 
+    #[inline]
     pub fn at(&self, now_s: f64) -> Smooth {
         let elapsed_s = (now_s - self.began_s).max(0.0);
         if elapsed_s >= self.duration_s {

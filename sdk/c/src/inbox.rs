@@ -11,7 +11,7 @@ use std::{
 };
 
 use meridian_client::{
-    Error, News, Object, Observer, Scan, Set, Status, Version, ViewSettings, World,
+    Error, News, Object, ObjectId, Observer, Pose, Scan, Set, Status, Version, ViewSettings, World,
 };
 use tokio::sync::oneshot;
 
@@ -24,7 +24,7 @@ pub enum Message {
     Welcome(World, u32),
     Status(Status),
     Frame {
-        news: Vec<News>,
+        news: Vec<Item>,
         avatar_version: Version,
         at: Instant,
     },
@@ -33,6 +33,12 @@ pub enum Message {
     WholeSet(Vec<Object>, ViewSettings),
     Answer(u64, Result<Answer, Error>),
     Ended(Error),
+}
+
+/// One thing that a frame did.
+pub enum Item {
+    Move(ObjectId, Version, Pose),
+    Other(News),
 }
 
 pub enum Answer {
@@ -115,7 +121,7 @@ impl Outlet {
 /// Gathers the SDK's news into whole frames.
 pub struct Gatherer {
     outlet: Outlet,
-    frame: Vec<News>,
+    frame: Vec<Item>,
     end: Option<oneshot::Sender<Error>>,
 }
 
@@ -139,8 +145,12 @@ impl Observer for Gatherer {
     fn on_news(&mut self, news: News) {
         match news {
             News::Status(status) => self.send_status(Message::Status(status)),
-            news => self.frame.push(news),
+            news => self.frame.push(Item::Other(news)),
         }
+    }
+
+    fn on_move(&mut self, id: ObjectId, version: Version, pose: Pose) {
+        self.frame.push(Item::Move(id, version, pose));
     }
 
     fn on_frame(&mut self, avatar_version: Version) {

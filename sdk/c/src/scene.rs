@@ -1,53 +1,100 @@
 //! The game's own copy of the set, and where each object is being drawn.
 
-use std::{collections::hash_map::Entry, iter, mem};
+use std::{iter, mem};
 
-use meridian_world::{HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, world_pose};
+use meridian_index::prefetch;
+use meridian_world::{HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, Version, world_pose};
 
-use crate::glide::{DrawPose, Glide, Limits};
+use crate::{
+    glide::{DrawPose, Glide, Limits},
+    values,
+};
 
 /// Only a poll changes it, and by whole frames, so it never holds a child without its parent.
 pub struct Scene {
-    members: HashMap<ObjectId, Member>,
+    indexes: HashMap<ObjectId, u32>,
+    members: Vec<Member>,
+    /// In the same order. They are apart, since a game reads all of them each time that it draws.
+    figures: Vec<Figure>,
     limits: Limits,
 }
 
 struct Member {
     object: Object,
+    /// The same for C. It is kept, so that a move doesn't have to fetch the object's data.
+    lent: values::Object,
+}
+
+/// All that is needed to draw an object.
+struct Figure {
+    id: ObjectId,
+    /// 0 for none.
+    parent: ObjectId,
     glide: Glide,
 }
 
 impl Scene {
     pub fn new(limits: Limits) -> Self {
-        Self { members: HashMap::default(), limits }
+        Self { indexes: HashMap::default(), members: Vec::new(), figures: Vec::new(), limits }
     }
 
     /// Takes an enter or an update that arrived at `at_s`. Returns it, and the state that it replaces.
     pub fn put(&mut self, object: Object, at_s: f64) -> (&Object, Option<Object>) {
-        match self.members.entry(object.id) {
-            Entry::Vacant(vacant) => {
-                let glide = Glide::standing(&object.pose, at_s);
-                (&vacant.insert(Member { object, glide }).object, None)
-            }
-            Entry::Occupied(occupied) => {
-                let member = occupied.into_mut();
-                member.glide.aim([&member.object, &object], at_s, self.limits);
-                let old = mem::replace(&mut member.object, object);
-                (&member.object, Some(old))
-            }
+        let (id, parent, lent) =
+            (object.id, object.data.parent().unwrap_or_default(), (&object).into());
+        let standing = |pose| Figure { id, parent, glide: Glide::standing(pose, at_s) };
+        let Some(index) = self.index(id) else {
+            self.indexes.insert(id, self.members.len() as u32);
+            self.figures.push(standing(&object.pose));
+            return (&self.members.push_mut(Member { object, lent }).object, None);
+        };
+        let (member, figure) = (&mut self.members[index], &mut self.figures[index]);
+        if figure.parent == parent {
+            figure.glide.aim([&member.object.pose, &object.pose], at_s, self.limits);
+        } else {
+            *figure = standing(&object.pose);
+        }
+        let old = mem::replace(member, Member { object, lent });
+        (&member.object, Some(old.object))
+    }
+
+    /// Takes an update that sets only a version and a pose.
+    pub fn shift(
+        &mut self,
+        id: ObjectId,
+        version: Version,
+        pose: Pose,
+        at_s: f64,
+    ) -> values::Object {
+        let index = self.index(id).expect("only an object in the set moves");
+        let Member { object, lent } = &mut self.members[index];
+        self.figures[index].glide.aim([&object.pose, &pose], at_s, self.limits);
+        (object.version, object.pose) = (version, pose);
+        (lent.version, lent.pose) = (version.0, pose.into());
+        *lent
+    }
+
+    /// A hint that this object is about to move. In a crowd, waiting for memory is most of the cost.
+    pub fn prefetch(&self, id: ObjectId) {
+        if let Some(index) = self.index(id) {
+            prefetch(&self.members[index]);
+            prefetch(&self.figures[index]);
         }
     }
 
     pub fn remove(&mut self, id: ObjectId) -> Option<Object> {
-        self.members.remove(&id).map(|member| member.object)
+        let index = self.indexes.remove(&id)?;
+        self.figures.swap_remove(index as usize);
+        self.indexes.extend(self.figures.get(index as usize).map(|moved| (moved.id, index)));
+        Some(self.members.swap_remove(index as usize).object)
     }
 
     pub fn get(&self, id: ObjectId) -> Option<&Object> {
-        self.members.get(&id).map(|member| &member.object)
+        Some(&self.members[self.index(id)?].object)
     }
 
     pub fn objects(&self) -> impl ExactSizeIterator<Item = &Object> {
-        self.members.values().map(|member| &member.object)
+        self.members.iter().map(|member| &member.object)
     }
 
     /// By the servers' own arithmetic.
@@ -56,22 +103,30 @@ impl Scene {
     }
 
     pub fn draw_pose(&self, id: ObjectId, now_s: f64) -> Option<DrawPose> {
-        Some(self.draw(self.members.get(&id)?, now_s))
+        Some(self.draw(&self.figures[self.index(id)?], now_s))
     }
 
     /// In the order of [`objects`](Self::objects).
     pub fn draw_poses(&self, now_s: f64) -> impl ExactSizeIterator<Item = DrawPose> {
-        self.members.values().map(move |member| self.draw(member, now_s))
+        self.figures.iter().map(move |figure| self.draw(figure, now_s))
+    }
+
+    fn index(&self, id: ObjectId) -> Option<usize> {
+        self.indexes.get(&id).map(|&index| index as usize)
     }
 
     /// A child glides relative to its parent, and is drawn on that wherever that is being drawn.
-    fn draw(&self, member: &Member, now_s: f64) -> DrawPose {
-        let parent_of = |it: &Member| self.members.get(&it.object.data.parent()?);
-        let ancestors = iter::successors(parent_of(member), |it| parent_of(it));
-        let own = member.glide.at(now_s);
+    #[inline]
+    fn draw(&self, figure: &Figure, now_s: f64) -> DrawPose {
+        let own = figure.glide.at(now_s);
+        if figure.parent == ObjectId(0) {
+            return own.drawn(figure.id.0);
+        }
+        let parent_of = |it: &Figure| Some(&self.figures[self.index(it.parent)?]);
+        let ancestors = iter::successors(parent_of(figure), |it| parent_of(it));
         let pose =
             ancestors.take(MAX_GROUP_DEPTH).fold(own, |pose, it| pose.on(it.glide.at(now_s)));
-        pose.drawn(member.object.id.0)
+        pose.drawn(figure.id.0)
     }
 }
 

@@ -49,6 +49,8 @@ export class Interpolator {
 
   /** Where in the world to draw an object now, if it is in the set. The numbers may be fractions. */
   poseOf(id: number, now = this.#options.now()): Pose | undefined {
+    const own = this.#glides.get(id);
+    if (own && !own.to.parent) return poseAt(own, now);
     return worldPose(id, (id) => {
       const glide = this.#glides.get(id);
       return glide && poseAt(glide, now);
@@ -88,8 +90,7 @@ function poseAt({ from, to, began, durationMs }: Glide, now: number): Hanging {
   // An angle goes the short way round.
   const turn = (a: number, b: number) => wrap(mix(a, a + wrap(b - a + TURN / 2) - TURN / 2));
   const [here, there, faced, faces] = [from.place, to.place, from.rotation, to.rotation];
-  return {
-    ...(to.parent && { parent: to.parent }),
+  const pose = {
     place: { x: mix(here.x, there.x), y: mix(here.y, there.y), z: mix(here.z, there.z) },
     sizeMm: mix(from.sizeMm, to.sizeMm),
     rotation: {
@@ -98,8 +99,10 @@ function poseAt({ from, to, began, durationMs }: Glide, now: number): Hanging {
       roll: turn(faced.roll, faces.roll),
     },
   };
+  return to.parent ? Object.assign(pose, { parent: to.parent }) : pose;
 }
 
 function wrap(angle: number): number {
-  return ((angle % TURN) + TURN) % TURN;
+  // The remainder of a fraction is many times slower than this.
+  return angle - Math.floor(angle / TURN) * TURN;
 }

@@ -4,7 +4,7 @@ import { MalformedError } from "./errors.js";
 import { applied, type Data, readData, readProperties } from "./extras.js";
 import { type Reader, signed } from "./reader.js";
 import { areSame, NO_SETTINGS, readSettings, type ViewSettings } from "./rights.js";
-import { MAX_DATA_BYTES, type WorldObject } from "./world.js";
+import { MAX_DATA_BYTES, type Place, type Rotation, type WorldObject } from "./world.js";
 
 // An update's first byte: its form, and the fields that it carries.
 const FORM = 0x03;
@@ -149,18 +149,16 @@ export class ObjectSet {
       }
       if (flags & Z) z = nearest(z, frame.u16(), 16);
     }
-    if (flags & YAW) rotation = { ...rotation, yaw: frame.u16() };
-    if (flags & TILT) rotation = { ...rotation, pitch: frame.u16(), roll: frame.u16() };
+    if (flags & (YAW | TILT)) {
+      rotation = {
+        yaw: flags & YAW ? frame.u16() : rotation.yaw,
+        pitch: flags & TILT ? frame.u16() : rotation.pitch,
+        roll: flags & TILT ? frame.u16() : rotation.roll,
+      };
+    }
     if (flags & SIZE) sizeMm = frame.u24();
-    const data = form === WIDE && flags & DATA ? readData(frame) : undefined;
-    const object = {
-      ...(data ?? member.object),
-      id: member.object.id,
-      version,
-      place: { x, y, z },
-      sizeMm,
-      rotation,
-    };
+    const data = form === WIDE && flags & DATA ? readData(frame) : member.object;
+    const object = assemble(member.object.id, version, { x, y, z }, sizeMm, rotation, data);
     if (changed) object.properties = applied(object.properties, changed);
     this.#replace(member, object);
   }
@@ -193,17 +191,26 @@ export class ObjectSet {
 
 /** Reads a state, and then its data unless `keptData` is given. */
 function readState(frame: Reader, id: number, keptData?: Data): WorldObject {
-  const state = {
-    id,
-    version: frame.varint(),
-    place: { x: frame.varint(), y: frame.varint(), z: frame.varint() },
-    sizeMm: frame.varint(),
-    rotation: { yaw: frame.u16(), pitch: frame.u16(), roll: frame.u16() },
-  };
-  const object = { ...(keptData ?? readData(frame)), ...state };
-  const { x, y, z } = state.place;
-  if (object.parent) object.place = { x: signed(x), y: signed(y), z: signed(z) };
-  return object;
+  const version = frame.varint();
+  const [x, y, z, sizeMm] = [frame.varint(), frame.varint(), frame.varint(), frame.varint()];
+  const rotation = { yaw: frame.u16(), pitch: frame.u16(), roll: frame.u16() };
+  const data = keptData ?? readData(frame);
+  const place = data.parent ? { x: signed(x), y: signed(y), z: signed(z) } : { x, y, z };
+  return assemble(id, version, place, sizeMm, rotation, data);
+}
+
+/** It names each field, since spreading one object into another took most of an update's time. */
+function assemble(
+  id: number,
+  version: number,
+  place: Place,
+  sizeMm: number,
+  rotation: Rotation,
+  { data, isAvatar, parent, properties, layer, control }: Data,
+) {
+  const object = { id, version, place, sizeMm, rotation, data, isAvatar, parent, properties };
+  if (layer !== undefined) Object.assign(object, { layer });
+  return control ? Object.assign(object, { control }) : object;
 }
 
 function find(members: Map<number, Member>, name: number): Member {

@@ -1,7 +1,7 @@
 //! An observer runs inside the client's own tasks, so it can stand in for a bug in those.
 
 use meridian_client::{
-    Change, Client, Config, Data, Edit, Error, News, ObjectId, Observer, Version, World,
+    Change, Client, Config, Data, Edit, Error, News, ObjectId, Observer, Pose, Version, World,
 };
 
 use crate::town::*;
@@ -10,6 +10,7 @@ struct Faulty;
 
 impl Observer for Faulty {
     fn on_welcome(&mut self, _: &World, _: u32) {}
+    fn on_move(&mut self, _: ObjectId, _: Version, _: Pose) {}
     fn on_frame(&mut self, _: Version) {}
     fn on_end(&mut self, _: &Error) {}
 

@@ -113,7 +113,8 @@ impl Shared {
 impl State {
     pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
         self.session.handle_message(now, id, message, |set, frame| {
-            let version = set.apply(frame, |event| self.audience.tell(|| event.into()))?;
+            let version =
+                set.apply_noting_moves(frame, |it, is_move| self.audience.tell_event(it, is_move))?;
             self.audience.observe(|observer| observer.on_frame(version));
             Ok(())
         });

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use meridian_protocol::frame;
-use meridian_world::{Blob, Object, ObjectId, Version, ViewSettings, World};
+use meridian_world::{Blob, Object, ObjectId, Pose, Version, ViewSettings, World};
 use tokio::sync::mpsc;
 
 use crate::{Error, Status};
@@ -65,6 +65,8 @@ pub trait Observer: Send {
     fn on_welcome(&mut self, world: &World, copies: u32);
     /// One thing happened.
     fn on_news(&mut self, news: News);
+    /// An object has a newer version with the same data and extras. This is in place of an update.
+    fn on_move(&mut self, id: ObjectId, version: Version, pose: Pose);
     /// The news since the last frame is complete, as seen from this version of the avatar.
     fn on_frame(&mut self, avatar_version: Version);
     /// The session is over.
@@ -101,10 +103,25 @@ impl Audience {
         Listener { news, end }
     }
 
-    /// A listener with no room is dropped, so that it learns of the gap and holds nobody up.
     pub fn tell(&mut self, news: impl Fn() -> News) {
-        self.listeners.retain(|(sender, _)| sender.try_send(news()).is_ok());
+        self.tell_listeners(&news);
         self.observe(|observer| observer.on_news(news()));
+    }
+
+    /// A listener with no room is dropped, so that it learns of the gap and holds nobody up.
+    fn tell_listeners(&mut self, news: impl Fn() -> News) {
+        self.listeners.retain(|(sender, _)| sender.try_send(news()).is_ok());
+    }
+
+    /// Passes on what a frame did.
+    pub fn tell_event(&mut self, event: frame::Event<'_>, is_only_a_move: bool) {
+        match event {
+            frame::Event::Update(object) if is_only_a_move => {
+                self.tell_listeners(|| event.into());
+                self.observe(|observer| observer.on_move(object.id, object.version, object.pose));
+            }
+            _ => self.tell(|| event.into()),
+        }
     }
 
     pub fn end(&mut self, error: &Error) {

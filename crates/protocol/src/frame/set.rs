@@ -63,27 +63,39 @@ impl Set {
         frame: &[u8],
         mut on_event: impl FnMut(Event<'_>),
     ) -> Result<Version, Malformed> {
+        self.apply_noting_moves(frame, |event, _| on_event(event))
+    }
+
+    /// The same, with `true` for each update that sets nothing but the version and the pose. Whoever
+    /// keeps a copy of the set can then leave that object's data alone, which is seldom in the cache.
+    pub fn apply_noting_moves(
+        &mut self,
+        frame: &[u8],
+        mut on_event: impl FnMut(Event<'_>, bool),
+    ) -> Result<Version, Malformed> {
         let mut reader = Reader(frame);
         let (avatar_version, updates) =
-            read_moves(&mut reader, |moved| self.apply_move(moved, &mut on_event))?;
+            read_moves(&mut reader, |moved| self.apply_move(moved, &mut |it| on_event(it, false)))?;
         for _ in 0..updates {
             let held = &mut self.bound;
-            let object =
+            let (object, is_only_a_move) =
                 update::unpack(&mut reader, |handle| Some(&mut held.get_mut(&handle)?.object))?;
-            on_event(Event::Update(object));
+            on_event(Event::Update(object), is_only_a_move);
         }
         let mut named = std::mem::take(&mut self.is_view_new).then_some(ViewSettings::NONE);
         while !reader.0.is_empty() {
             match reader.extension()? {
                 (settings::KIND, content) => named = Some(settings::decode(content)?),
-                (events::KIND, content) => events::read(Reader(content), &mut on_event)?,
+                (events::KIND, content) => {
+                    events::read(Reader(content), &mut |it| on_event(it, false))?
+                }
                 // A later release may define other kinds.
                 _ => {}
             }
         }
         if let Some(settings) = named.filter(|it| *it != self.settings) {
             self.settings = settings;
-            on_event(Event::Settings(&self.settings));
+            on_event(Event::Settings(&self.settings), false);
         }
         Ok(avatar_version)
     }

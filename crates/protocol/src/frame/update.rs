@@ -174,10 +174,12 @@ pub(super) fn pack(
 
 /// Reads one update into the object that `find` gives for its handle.
 #[inline]
+///
+/// It also says whether the update left the object's data and extras as they were.
 pub(super) fn unpack<'a>(
     reader: &mut Reader,
     find: impl FnOnce(Handle) -> Option<&'a mut Object>,
-) -> Result<&'a Object, Problem> {
+) -> Result<(&'a Object, bool), Problem> {
     let (mut flags, mut changed) = (reader.u8()?, None);
     if flags == properties::PREFIX {
         changed = Some(properties::read(reader)?);
@@ -204,13 +206,15 @@ pub(super) fn unpack<'a>(
     if flags & SIZE != 0 {
         *size_mm = reader.u24()?;
     }
-    if form == WIDE && flags & DATA != 0 {
+    let has_data = form == WIDE && flags & DATA != 0;
+    let is_only_a_move = !has_data && changed.is_none();
+    if has_data {
         object.data = Incoming::read(reader)?.into();
     }
     if let Some(changed) = changed {
         object.data.edit_extras(|extras| extras.properties.apply(&changed));
     }
-    Ok(object)
+    Ok((object, is_only_a_move))
 }
 
 #[inline]

@@ -38,7 +38,9 @@ impl Recording {
 
     pub fn replay(&self, avatar: ObjectId, world: &World, commands: &[String]) -> Result<()> {
         let (mut set, mut counts, mut sum) = (Set::default(), [0_u32; 2], 0_u32);
+        let mut sizes = Vec::new();
         for (t_ms, frame) in &self.0 {
+            sizes.extend((*t_ms >= WARMUP_MS).then(|| set.len()));
             set.apply(frame, |event| {
                 let numbers = match event {
                     Event::Enter(it) | Event::Update(it) => {
@@ -58,20 +60,32 @@ impl Recording {
         let (kb, events) =
             (self.timed_bytes() as f64 / 1e3 / seconds, f64::from(counts[1]) / seconds);
         println!(
-            "viewer {avatar} sees {} objects, and is sent {kb:.0} kB and {events:.0} events a second",
-            set.len()
+            "viewer {avatar} sees {} objects on average, and is sent {kb:.0} kB and {events:.0} events a second",
+            sizes.iter().sum::<usize>() / sizes.len().max(1)
         );
 
-        for command in commands {
-            let (cpu, printed) = self.play(world, command)?;
-            let expected = format!("{} {sum}", counts[0] + counts[1]);
-            ensure!(
-                printed.trim() == expected,
-                "`{command}` printed {printed:?}, and not {expected}"
-            );
-            println!("{:5.1} ms of CPU a second: {command}", cpu.as_secs_f64() * 1e3 / seconds);
-        }
-        Ok(())
+        // A browser or a game's loop costs something even with no frames, so that is measured too.
+        let idle = Self(self.0.iter().map(|&(t_ms, _)| (t_ms, Vec::new())).collect());
+        let runs = [(self, format!("{} {sum}", counts[0] + counts[1])), (&idle, "0 0".to_owned())];
+        let ms_a_second = |command: &str, (recording, expected): &(&Self, String)| {
+            let (cpu, printed) = recording.play(world, command)?;
+            ensure!(printed.trim() == expected, "`{command}` printed {printed:?}, not {expected}");
+            Ok(cpu.as_secs_f64() * 1e3 / seconds)
+        };
+        println!("ms of CPU a second: with frames, with none, and the difference");
+        // All at once, so that whatever else the machine does weighs on each alike.
+        thread::scope(|scope| {
+            let start =
+                |command| runs.each_ref().map(|run| scope.spawn(move || ms_a_second(command, run)));
+            for (command, plays) in
+                commands.iter().zip(Vec::from_iter(commands.iter().map(|it| start(it))))
+            {
+                let [busy, idle] = plays.map(|play| play.join().expect("a replay panicked"));
+                let (busy, idle) = (busy?, idle?);
+                println!("{busy:6.1} {idle:6.1} {:6.1}  {command}", busy - idle);
+            }
+            Ok(())
+        })
     }
 
     /// The CPU time that the command took after the warm-up, and what it printed.
