@@ -83,6 +83,24 @@ static void events(Game *ada, Game *bob) {
   CHECK(!strcmp(last.payload, "2 hello") && ada->counts[MERIDIAN_EVENT_KIND_EMITTED] == 1);
 }
 
+// Moves that pile up are replaced by the last, and events beyond the budget are dropped and counted.
+static void too_much(Game *service, Game *ada) {
+  uint64_t first, request;
+  OK(meridian_move_latest(service->client, CUP, &HERE, NULL, &first));
+  for (int x = 1; x <= 1000; x++)
+    OK(meridian_move_latest(service->client, CUP, &(MeridianPlace){HERE.x + x, HERE.y, 0}, NULL, &request));
+  uint64_t version = await(service, request).version, replaced = 0;
+  for (; first < request; first++) replaced += await(service, first).status == MERIDIAN_STATUS_REPLACED;
+  CHECK(replaced > 0 && version == 2 + 1001 - replaced);
+  UNTIL(ada, seen(ada, CUP).pose.place.x == HERE.x + 1000);
+
+  static const uint8_t noise[1024];
+  OK(meridian_set_budget(ada->client, 2000));
+  for (; !ada->counts[MERIDIAN_EVENT_KIND_DROPPED]; poll_game(ada), nap(50))
+    UPDATE(service, .verb = MERIDIAN_VERB_EMIT, .id = BOB, .fields = MERIDIAN_FIELD_DATA, .data = {noise, 1024});
+  OK(meridian_set_budget(ada->client, 0));
+}
+
 static void layers_and_thresholds(Game *service, Game *ada) {
   OK(CREATE(service, .id = DOOR, .fields = PLACED | MERIDIAN_FIELD_LAYER, .place = {150000, 100000, 0},
             .size_mm = 2000, .layer = 7).status);
@@ -199,7 +217,6 @@ static void endings(Game *ada, Game *bob) {
   CHECK(refused->end == MERIDIAN_STATUS_DUPLICATE_ID && refused->answers[MERIDIAN_LOGIN_REQUEST].is_answered);
   close_game(refused);
 
-  OK(meridian_set_budget(bob->client, 50000));
   OK(meridian_set_token(bob->client, "forged"));
   UNTIL(bob, bob->end);
   CHECK(bob->end == MERIDIAN_STATUS_CLOSED_UNAUTHENTICATED);
@@ -216,6 +233,7 @@ int main(void) {
   service->on_event = ada->on_event = remember;
   objects_and_properties(ada);
   events(ada, bob);
+  too_much(service, ada);
   layers_and_thresholds(service, ada);
   control(service, ada, bob);
   attachments(service, ada);

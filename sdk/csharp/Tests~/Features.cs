@@ -77,6 +77,12 @@ static class Features
         Make(bob.Emit, new Change { Id = Bob, Data = Bytes("hello") });
         Until(() => heard.Count > 0);
         Check(heard.Single() == "2 hello");
+
+        uint dropped = 0;
+        ada.Dropped += count => dropped += count;
+        ada.SetBudget(2000);
+        for (; dropped == 0; Play(50)) service.Emit(new Change { Id = Bob, Data = new byte[1024] });
+        ada.SetBudget(0);
     }
 
     static void LayersAndThresholds()
@@ -179,7 +185,6 @@ static class Features
 
         Status? end = null;
         bob.Ended += why => end = why.Status;
-        bob.SetBudget(50000);
         bob.SetToken("forged");
         Until(() => end == Status.ClosedUnauthenticated);
 

@@ -76,7 +76,12 @@ impl Set {
         let mut reader = Reader(frame);
         let (avatar_version, updates) =
             read_moves(&mut reader, |moved| self.apply_move(moved, &mut |it| on_event(it, false)))?;
+        let mut fetched = 0;
         for _ in 0..updates {
+            if fetched == 0 {
+                fetched = self.fetch_upcoming(reader.0).max(1);
+            }
+            fetched -= 1;
             let held = &mut self.bound;
             let (object, is_only_a_move) =
                 update::unpack(&mut reader, |handle| Some(&mut held.get_mut(&handle)?.object))?;
@@ -103,6 +108,16 @@ impl Set {
     /// The threshold and the layers that the last frame was made with.
     pub fn settings(&self) -> &ViewSettings {
         &self.settings
+    }
+
+    /// Reads the objects of the next few updates, so that the waits for memory overlap. Says how many.
+    fn fetch_upcoming(&self, updates: &[u8]) -> usize {
+        let fetch = |handle: &Handle| {
+            _ = std::hint::black_box(
+                self.bound.get(handle).map(|it| (it.object.version, it.object.pose)),
+            )
+        };
+        update::upcoming_handles(updates).take(32).inspect(fetch).count()
     }
 
     fn apply_move(

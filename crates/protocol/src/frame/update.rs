@@ -252,6 +252,20 @@ fn unpack_brief(
     Ok(())
 }
 
+/// The handles of the brief records at the start of `bytes`. It is only a hint, so it checks nothing.
+#[inline]
+pub(super) fn upcoming_handles(mut bytes: &[u8]) -> impl Iterator<Item = Handle> {
+    std::iter::from_fn(move || {
+        let head = u32::from_le_bytes(*bytes.first_chunk()?);
+        let flags = head as u8;
+        let of_place = *[0, 3, 4].get(usize::from(flags & FORM))?;
+        let of_fields = [(Z, 2), (YAW, 2), (TILT, 4), (SIZE, 3)]
+            .map(|(flag, length)| usize::from(flags & flag != 0) * length);
+        bytes = bytes.get(4 + of_place + of_fields.iter().sum::<usize>()..)?;
+        Some(head >> (FLAG_BITS + VERSION_BITS))
+    })
+}
+
 #[inline]
 fn low(value: u32, bits: u32) -> u32 {
     value & ((1 << bits) - 1)

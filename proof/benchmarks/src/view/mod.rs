@@ -32,7 +32,7 @@ pub struct Args {
     /// Serve one viewer in so many, as each member of a crowd's team does.
     #[arg(long, value_name = "N", default_value_t = 1)]
     one_in: usize,
-    /// Then play the busiest viewer's frames to this shell command, which is given a URL, and
+    /// Then play the frames of the viewer that sees most to this shell command, which is given a URL, and
     /// measure its CPU time. It may be repeated. `scripts/decode` does so for each SDK.
     #[arg(long, value_name = "COMMAND")]
     replay_to: Vec<String>,
@@ -89,8 +89,8 @@ pub fn run(args: &Args) -> Result<()> {
         }
     }
     report(&tally, &servers, f64::from(timed_ms) / 1000.0);
-    let busiest = recordings.into_iter().max_by_key(|(_, recording)| recording.timed_bytes());
-    busiest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))
+    let fullest = recordings.into_iter().max_by_key(|(_, recording)| recording.mean_set());
+    fullest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))
 }
 
 fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<&'a Object> {

@@ -32,15 +32,23 @@ impl Recording {
         self.0.push((t_ms, frame.to_vec()));
     }
 
-    pub fn timed_bytes(&self) -> usize {
+    /// The size of the set after each frame past the warm-up, on average.
+    pub fn mean_set(&self) -> usize {
+        let (mut set, mut sizes) = (Set::default(), Vec::new());
+        for (t_ms, frame) in &self.0 {
+            set.apply(frame, |_| {}).expect("the view wrote it");
+            sizes.extend((*t_ms >= WARMUP_MS).then(|| set.len()));
+        }
+        sizes.iter().sum::<usize>() / sizes.len().max(1)
+    }
+
+    fn timed_bytes(&self) -> usize {
         self.0.iter().filter(|(t_ms, _)| *t_ms >= WARMUP_MS).map(|(_, frame)| frame.len()).sum()
     }
 
     pub fn replay(&self, avatar: ObjectId, world: &World, commands: &[String]) -> Result<()> {
         let (mut set, mut counts, mut sum) = (Set::default(), [0_u32; 2], 0_u32);
-        let mut sizes = Vec::new();
         for (t_ms, frame) in &self.0 {
-            sizes.extend((*t_ms >= WARMUP_MS).then(|| set.len()));
             set.apply(frame, |event| {
                 let numbers = match event {
                     Event::Enter(it) | Event::Update(it) => {
@@ -61,7 +69,7 @@ impl Recording {
             (self.timed_bytes() as f64 / 1e3 / seconds, f64::from(counts[1]) / seconds);
         println!(
             "viewer {avatar} sees {} objects on average, and is sent {kb:.0} kB and {events:.0} events a second",
-            sizes.iter().sum::<usize>() / sizes.len().max(1)
+            self.mean_set()
         );
 
         // A browser or a game's loop costs something even with no frames, so that is measured too.
