@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use meridian_protocol::{
     frame::{Event, Set},
     join_notice,
@@ -101,7 +101,8 @@ impl Recording {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let line = format!("{command} ws://{}", listener.local_addr()?);
         let child = Command::new("sh").args(["-c", &line]).stdout(Stdio::piped()).spawn()?;
-        let mut socket = welcome(listener.accept()?.0, world)?;
+        let stream = accept(&listener).with_context(|| format!("`{command}` never connected"))?;
+        let mut socket = welcome(stream, world)?;
 
         let (start, mut cpu_before) = (Instant::now(), None);
         for (index, (t_ms, frame)) in self.0.iter().enumerate() {
@@ -123,6 +124,15 @@ impl Recording {
         send(&mut socket, &Notice { close, ..Notice::default() }, &[])?;
         Ok((cpu, String::from_utf8(child.wait_with_output()?.stdout)?))
     }
+}
+
+/// Gives up after half a minute.
+fn accept(listener: &TcpListener) -> Option<TcpStream> {
+    listener.set_nonblocking(true).ok()?;
+    (0..3000).find_map(|_| {
+        thread::sleep(Duration::from_millis(10));
+        Some(listener.accept().ok()?.0)
+    })
 }
 
 fn welcome(stream: TcpStream, world: &World) -> Result<WebSocket<TcpStream>> {
