@@ -6,20 +6,28 @@ Ten seconds without CPU took from 2 s to over 20 s to recover from, and over thr
 and eight tests that meant "overloaded", each added for one run that had missed. Many answered slowness with more work:
 elections, snapshots, moved viewers and repeated batches. Those then kept the servers slow.
 
-We made it visible first, with the bench's `squeeze` fault. These are the old rules on a quiet 32-core machine, one run each, with
-`city --servers 16 --links internet --server-load 60 --faults ...`. The machine's cores often waited for its host's.
+## How we knew
 
-| fault | old rules | goal |
-| --- | --- | --- |
-| `squeeze:0.5:10` | normal after 13.3 s | 5 s |
-| `squeeze:0.25:10` | 11.6 s | 5 s |
-| `squeeze:0.25:30` | 14.3 s | 5 s |
-| `squeeze:0.125:3` | 7.6 s | 5 s |
-| `squeeze:0.125:10` | 20.3 s | 5 s |
-| `slow` | a pause of 20.5 s | 3 s |
-| `reconnect` | all back after 10.5 s | 10 s |
+`meridian bench --faults squeeze` and [`simulate --overload`](simulated-overload.md) were built first, and run on the old rules.
 
-[The simulator](simulated-overload.md) showed the same: 147 of 600 seeds failed.
+**On real processes.** Each row is one run of `scripts/brief city --servers 16 --links internet --server-load 60 --faults PLAN`, on 32 cores, with the servers of 7f5b59c and
+the throttle of 129137b. The load went on for 12 to 20 s after each squeeze. The goals are a recovery and a pause of at most 5 s, and at most 1.5 times the usual memory.
+
+| plan | recovery | longest pause of a near object | memory, against the usual | largest mirror, before and after | views moved for no reason of their own |
+| --- | --- | --- | --- | --- | --- |
+| `squeeze:0.5:10` | late until the load ended, 13 s | 4.9 s | 1.38 | 73,000 to 105,000 | 1,118 |
+| `squeeze:0.25:10` | 11.6 s | 8.9 s | 1.76 | 63,000 to 82,000 | 10,170 |
+| `squeeze:0.25:30` | 14.3 s | 26.0 s | 2.43 | 40,000 to 111,000 | 6,657 |
+| `squeeze:0.125:3` | 7.6 s | all 3 s | 1.58 | 65,000 to 88,000 | 11,574 |
+| `squeeze:0.125:10` | late until the load ended, 20 s | all 10 s | 2.32 | 53,000 to 101,000 | 8,284 |
+
+No avatar was lost, and the promises that are never broken held. With `slow:0.1:20`, the slow server's viewers were late for all 20 s. With `reconnect` the last
+client was back after 10.5 s, in a run that was invalid because the bots were late. `slow-disk` moved nothing, and had 186 misses in a minute.
+These ran on a virtual machine whose host was busy: its cores waited for between 17 and 330 s in all during a run or two. So `city` took 10 to 12 cores, and single misses prove little.
+The thousands of moved views and the grown mirrors are the rules' own doing.
+
+**In the simulator**, 147 of the first 600 seeds failed. In 118 somebody was late over 5 s after the trouble had ended, and in 77 a near object paused for over 5 s. In 23 the
+cluster had still not come to rest 30 s after all load had stopped, with all its CPU back. Those runs also report `lost`, `diverged` or once `flicker`, but the checker needs a world at rest, so those counts mean nothing.
 
 ## The rules
 
@@ -49,6 +57,39 @@ the cut of every budget to 40 kB/s, and, with [sessions and views](sessions-and-
 region's log, which shows in no step. We have no like-for-like count of control loops, since the review's list of 46 wasn't published; the seven
 rules above are all that react to load. Constants did not fall. `grep -c 'const [A-Z_]*:'` over the server's crates gave 307 at 50ae1f8 and 428 afterwards,
 with the caps and the new features. Those that depend on each other are now in `world/src/timing.rs` and `limits.rs`, and the build fails if their order is broken.
+
+## Results
+
+Each row is one run of `scripts/brief city --servers 16 --links internet --server-load 60 --faults PLAN` at b788949, on a quiet 32-core machine, with the load going on for 10 s after the squeeze.
+That is before the rule that nobody judges itself just after starting or after an overload.
+
+| plan | last miss, after the end | end of the trouble that began in it | longest pause of a near object | memory, against the usual | acknowledged for each core, against the usual | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `squeeze:0.5:10` | **10.0 s** | 1.0 s | 2.0 s | 1.06 | 190% | 1 `leaked` |
+| `squeeze:0.5:30` | 2.2 s | 2.2 s | 2.1 s | 1.09 | 199% | none |
+| `squeeze:0.25:10` | 3.6 s | 3.6 s | 4.3 s | 1.04 | 358% | none |
+| `squeeze:0.25:30` | 2.7 s | 2.7 s | 4.5 s | 1.09 | 376% | none |
+| `squeeze:0.125:3` | 1.7 s | 1.7 s | all 3 s | 1.02 | 346% | none |
+| `squeeze:0.125:10` | **7.1 s** | 3.0 s | **7.5 s** | 1.04 | 585% | 2 `stale` |
+| `squeeze:0.125:30` | **6.2 s** | 3.3 s | **22.9 s** | 1.10 | 664% | 1 `late` |
+
+![Recovery against the depth and length of a squeeze, under the old rules and the new](../docs/recovery.svg)
+
+The second column is `recovery_ms`. The third is `longest_pause_ms` less the squeeze's length, and leaves out misses that began over 5 s after the end. Three runs had one or two of those. `--links internet`
+has such single misses with no fault too, but we did not trace these, so they count against us. No avatar was lost, no region moved, at most 83 views were displaced, and the largest mirror stayed as it was.
+**At an eighth, near objects pause for too long.**
+
+- `slow:0.1:20` had no violation. The slow server's work was being done elsewhere after **3.6 s**, against a goal of 3.
+- With `reconnect`, the last client was back after 9.1 s, and memory rose 1.59 times. The run was **invalid**, since the bots were late.
+- **64 servers did not fit.** `city --side 16 --scale 0.25` takes 18 cores, so at 60% the bots had 3 or 4 of the 32. `squeeze:0.25:10`, `squeeze-third:0.1:10` and `kill-domain` were all invalid, and late before
+  any fault. They need `--slow-time 2`. In the last, the starved bots lost 3,171 avatars, and the checker counted 3,774 `flicker`. Freezing a worker for 44 s through a kill gives the same on a small
+  scale. The leaves that we read there were of an avatar, which expires while its frozen client can't reconnect. The checker allows no expiry before a client has said that it quit, so we take these for false alarms.
+- Not run: `surge`, `slow-disk`, the idle minute, and the 3 s squeezes at a half and a quarter.
+
+**In the simulator**, `simulate 1000000 --count 11000 --overload` ran on the servers of fe8953a. The goal was 20,000 seeds with none that fails to recover, and it is **missed**:
+20 of these 11,000 were late over 5 s after the trouble, and in 301 more a near object paused for over 5 s (at worst 27 s). None broke a promise that is never to be broken, lost an avatar, or failed to come to rest.
+We looked at the faults of the first 20 late ones. Each had one machine or a third of them slow, and none had a squeeze of all. In about half, the rest were 60% busy beforehand, as in
+seeds 217, 473 and 545, where a standby had too much to do while a machine that was well again rested. In others the slow machine was left too late (6.2 s in seed 1006292), or its standby missed by a few milliseconds. Those were not traced further.
 
 ## Rivals
 
