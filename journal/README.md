@@ -65,6 +65,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Hostile players](hostile-players.md) | Caps are on by default, one server adds up each player's rate, and no player enlarges a mirror. | argued; the choice is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |
+| [The example world](example-world.md) | Its service runs in the visitor's browser, and its buttons in the demo's own process. | argued |
 | **Knowing that it works** | | |
 | [Checking](checking.md) | A text history, checked pair by pair at every instant. | estimated; the choice is measured |
 | [Simulation](simulation.md) | Many small runs of the real logic, in virtual time. | argued; the choice is measured |

@@ -60,7 +60,7 @@ enum LogFormat {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a cluster on this machine with bots in it, and show live figures.
+    /// Run a cluster on this machine with bots in it, and a town to walk around in.
     Demo(demo::Args),
     /// Run a cluster on this machine, until Ctrl-C.
     Up(up::Args),

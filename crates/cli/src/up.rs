@@ -63,16 +63,21 @@ pub fn announce(cluster: &mut LocalCluster) -> anyhow::Result<()> {
         println!("  {name:<11} {url}   admin {admin}   pid {}", pid.unwrap_or(0));
     }
     println!("  {:<11} {}\n", "directory", cluster.directory().address());
-    let (Keys { token_key, authority, .. }, world) = (cluster.keys(), cluster.map()?.world.name);
-    let operator = Grant::new("operator", Role::Operator);
-    let token = token::mint(token_key, &world, operator, INSPECTOR_TOKEN_HOURS)?;
-    println!("Watch it in the inspector:\n  {}/inspector/#{token}\n", cluster.admin_url(0));
+    println!("Watch it in the inspector:\n  {}\n", inspector_url(cluster, 0)?);
     if cluster.is_secure() {
-        let key = token_key.display();
+        let Keys { token_key, authority, .. } = cluster.keys();
+        let (key, world) = (token_key.display(), cluster.map()?.world.name);
         println!("Clients trust {}, and log in with a token:", authority.display());
         println!("  meridian token --token-key {key} --world {world:?} player ada --avatar 1\n");
     }
     Ok(())
+}
+
+/// The inspector's address on one server, with an operator's token.
+pub fn inspector_url(cluster: &LocalCluster, server: usize) -> anyhow::Result<String> {
+    let (operator, world) = (Grant::new("operator", Role::Operator), cluster.map()?.world.name);
+    let token = token::mint(&cluster.keys().token_key, &world, operator, INSPECTOR_TOKEN_HOURS)?;
+    Ok(format!("{}/inspector/#{token}", cluster.admin_url(server)))
 }
 
 /// Tells of any server that has ended, and fails once all have.

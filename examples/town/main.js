@@ -1,0 +1,87 @@
+// Starts the service and the player, reads the keys, and draws a picture for each screen refresh.
+
+import { Captions } from "./captions.js";
+import { drawMap, spotOf } from "./map.js";
+import { Player } from "./player.js";
+import { Scene } from "./scene.js";
+import { DOORWAY, START, TRACK } from "./town.js";
+
+const [WALK_M_S, RUN_M_S, TURN_RADIANS_S] = [5, 25, 2];
+const NORTH = Math.PI / 2;
+/** Where the links in the list of things to try lead. */
+const SIGHTS = {
+  cups: { x: START.x + 1, y: START.y + 3, yaw: NORTH },
+  tram: { x: START.x, y: TRACK.y - TRACK.radius - 3, yaw: NORTH },
+  garden: { x: DOORWAY.x, y: DOORWAY.y - 8, yaw: NORTH },
+  towers: { x: 600, y: 470, yaw: NORTH },
+};
+
+const element = (id) => document.getElementById(id);
+const servers = (
+  new URLSearchParams(location.search).get("servers") ?? "ws://127.0.0.1:7400"
+).split(",");
+
+export const player = new Player(servers);
+const { client } = player;
+const captions = new Captions(player);
+const complain = (error) => captions.tell(error.message);
+addEventListener("unhandledrejection", ({ reason }) => complain(reason));
+client.on("error", ({ message }) => captions.tell(`${message}. Reload to log in again.`));
+
+const service = new Worker("worker.js", { type: "module" });
+service.onerror = ({ message }) => captions.tell(`The service has stopped. ${message ?? ""}`);
+service.postMessage(servers);
+
+await client.connect();
+// If this doesn't get through, the avatar goes when the world's grace period ends.
+addEventListener("pagehide", () => client.logOut());
+setInterval(() => player.sendPose(), 100);
+
+const scene = new Scene(element("view"), client.world);
+const pressed = new Set();
+let [pitch, choice] = [0, undefined];
+
+addEventListener("keydown", (event) => {
+  if (event.target === element("chat")) return;
+  pressed.add(event.code);
+  if (event.code === "KeyE" && !event.repeat) choice?.act();
+  if (event.code === "Enter" && event.target === document.body) element("chat").focus();
+});
+addEventListener("keyup", ({ code }) => pressed.delete(code));
+addEventListener("blur", () => pressed.clear());
+element("chat").addEventListener("keydown", ({ key, target }) => {
+  if (key !== "Enter" && key !== "Escape") return;
+  if (key === "Enter" && target.value) player.say(target.value);
+  target.value = "";
+  target.blur();
+});
+element("view").addEventListener("pointermove", ({ buttons, movementX, movementY }) => {
+  if (!buttons) return;
+  player.pose.yaw -= movementX / 300;
+  pitch = Math.min(Math.max(pitch - movementY / 300, -1.2), 1.2);
+});
+element("map").addEventListener("click", (event) => player.teleport(spotOf(event, player.pose)));
+for (const button of document.querySelectorAll("[data-sight]")) {
+  button.addEventListener("click", () => {
+    player.teleport(SIGHTS[button.dataset.sight]);
+    button.blur();
+  });
+}
+
+let drawnAt = performance.now();
+requestAnimationFrame(function draw(now) {
+  const seconds = Math.min(Math.max(now - drawnAt, 0) / 1000, 0.5);
+  drawnAt = now;
+  const held = (...codes) => Number(codes.some((code) => pressed.has(code)));
+  const stride = seconds * (held("ShiftLeft", "ShiftRight") ? RUN_M_S : WALK_M_S);
+  const ahead = held("KeyW", "ArrowUp") - held("KeyS", "ArrowDown");
+  player.pose.yaw += seconds * TURN_RADIANS_S * (held("ArrowLeft") - held("ArrowRight"));
+
+  const things = player.step(stride * ahead, stride * (held("KeyA") - held("KeyD")));
+  scene.draw(things, player.pose, pitch);
+  captions.draw(things, scene);
+  drawMap(element("map"), things, player.pose);
+  choice = player.choice(things);
+  element("choice").textContent = choice ? `Press E to ${choice.text}` : "";
+  requestAnimationFrame(draw);
+});

@@ -1,0 +1,159 @@
+// The player: all that it asks of Meridian is in this file.
+
+import { Client, Interpolator } from "../../sdk/typescript/bundle/meridian.js";
+import { kindOf } from "./looks.js";
+import { IS_OPEN, NAME, START } from "./town.js";
+import { beside, distance, inMetres, toBytes, toPlace, toRotation } from "./town.js";
+
+const NAMES = ["Ada", "Bo", "Cy", "Dee", "Eli", "Fay", "Gus", "Ida", "Jo", "Kit", "Lou", "Max"];
+/** An avatar's place is its middle, which is this far above its feet. */
+const MIDDLE = 1;
+/** Where others see a cup that it carries, and where it sees that itself. */
+const HAND = { x: 0.45, y: -0.35, z: 0 };
+const IN_VIEW = { x: 1.7, y: -0.6, z: 0.4 };
+/** How near something must be to be picked up or boarded. */
+const REACH = { cup: 4, tram: 10 };
+
+export class Player {
+  // A real world's login service would choose the id, and put it in a token.
+  id = 9_000_000_000 + Math.floor(Math.random() * 1e9);
+  name = `${NAMES[this.id % NAMES.length]} ${this.id % 100}`;
+  /** Where it is drawn. That follows the keys at once, and never waits for a server. */
+  pose = {
+    x: START.x + Math.random() * 2 - 1,
+    y: START.y - Math.random() * 3,
+    z: MIDDLE,
+    yaw: Math.PI / 2,
+  };
+  #interpolator;
+  #lastSent;
+  /** While it rides: the tram's id, and where on it. */
+  #seat;
+  /** While it carries a cup: the cup's id, and the term of its control. */
+  #cup;
+
+  constructor(servers) {
+    const properties = { [NAME]: toBytes(this.name) };
+    const avatar = { id: this.id, place: toPlace(this.pose), sizeMm: 1800, properties };
+    this.client = new Client({ servers, avatar });
+    this.#interpolator = new Interpolator(this.client);
+  }
+
+  /**
+   * Goes so many metres ahead and to the left, or wherever its tram goes. Returns all that the
+   * servers have sent it, each with its kind and the pose to draw it in now.
+   */
+  step(ahead, left) {
+    const things = [...this.client.objects.values()]
+      .filter(({ id }) => id !== this.id)
+      .map((object) => {
+        const pose = inMetres(this.#interpolator.poseOf(object.id));
+        return { ...pose, object, kind: kindOf(object), away: distance(pose, this.pose) };
+      });
+    const tram = things.find(({ object }) => object.id === this.#seat?.id);
+    if (tram) this.#ride(tram);
+    else this.#walk(ahead, left, things);
+    // The servers' news of this avatar trails the keys, and its cup would trail with that.
+    const cup = things.find(({ object }) => object.parent === this.id);
+    if (cup) Object.assign(cup, beside(this.pose, IN_VIEW), { yaw: this.pose.yaw + 1 });
+    return things;
+  }
+
+  /** Tells the world where it is, if that has changed. Call it ten times a second. */
+  async sendPose() {
+    const now = JSON.stringify(this.pose);
+    // A rider sends nothing: the tram's one move carries it.
+    if (this.#seat || now === this.#lastSent) return;
+    this.#lastSent = now;
+    await this.client.moveLatest(this.id, toPlace(this.pose), toRotation(this.pose.yaw));
+  }
+
+  /** A teleport is a move like any other. */
+  async teleport(spot) {
+    Object.assign(this.pose, this.#onLand(spot), { yaw: spot.yaw ?? this.pose.yaw });
+    this.#seat = undefined;
+    await this.client.update(this.id, { parent: null, place: toPlace(this.pose) });
+  }
+
+  say(text) {
+    return this.client.emit(this.id, toBytes(text));
+  }
+
+  /** What the E key would do now, if anything. */
+  choice(things) {
+    const nearest = (kind) =>
+      things
+        .filter((it) => it.kind === kind && it.away < REACH[kind] && !it.object.parent)
+        .sort((a, b) => a.away - b.away)[0];
+    const [cup, tram] = [nearest("cup"), nearest("tram")];
+    if (this.#seat) return { text: "step off", act: () => this.#stepOff() };
+    if (tram) return { text: "board the tram", act: () => this.#board(tram) };
+    if (this.#cup) return { text: "put the cup down", act: () => this.#putDown() };
+    if (cup) return { text: "pick up the cup", act: () => this.#pickUp(cup.object.id) };
+  }
+
+  #walk(ahead, left, things) {
+    // Steps are short, so that none passes through a wall.
+    const steps = Math.ceil(Math.hypot(ahead, left) / 0.3);
+    for (let step = 0; step < steps; step++) {
+      const next = this.#onLand(beside(this.pose, { x: ahead / steps, y: left / steps }));
+      if (things.some((it) => blocks(it, next) && !blocks(it, this.pose))) return;
+      Object.assign(this.pose, next);
+    }
+  }
+
+  #ride(tram) {
+    const yaw = this.pose.yaw + tram.yaw - this.#seat.yaw;
+    Object.assign(this.pose, beside(tram, this.#seat.offset), { yaw });
+    this.#seat.yaw = tram.yaw;
+  }
+
+  async #board({ object: { id }, yaw }) {
+    const offset = { x: Math.random() * 3 - 2, y: Math.random() - 0.5, z: MIDDLE + 0.6 };
+    this.#seat = { id, offset, yaw };
+    this.pose.yaw = yaw;
+    try {
+      await this.client.update(this.id, {
+        parent: id,
+        offset: toPlace(offset),
+        rotation: toRotation(0),
+      });
+    } catch (error) {
+      await this.#stepOff();
+      throw error;
+    }
+  }
+
+  #stepOff() {
+    return this.teleport(beside({ ...this.pose, yaw: this.#seat?.yaw ?? 0 }, { x: 0, y: -3 }));
+  }
+
+  /** If two players grab one cup, one claim succeeds, and the other is refused. */
+  async #pickUp(id) {
+    const term = await this.client.claim(id);
+    this.#cup = { id, term };
+    const inHand = { parent: this.id, offset: toPlace(HAND), rotation: toRotation(1) };
+    await this.client.update(id, inHand, { term });
+  }
+
+  async #putDown() {
+    const { id, term } = this.#cup;
+    this.#cup = undefined;
+    const place = toPlace({ ...this.#onLand(beside(this.pose, { x: 3, y: 0 })), z: 0 });
+    await this.client.update(id, { parent: null, place }, { term });
+    await this.client.release(id, term);
+  }
+
+  #onLand({ x, y }) {
+    const { columns, rows, regionSideMm } = this.client.world;
+    const clamp = (m, regions) => Math.min(Math.max(m, 1), (regions * regionSideMm) / 1000 - 1);
+    return { x: clamp(x, columns), y: clamp(y, rows), z: MIDDLE };
+  }
+}
+
+/** Meridian has no physics, so walls are the game's own business. */
+function blocks({ kind, object, x, y, yaw, size }, spot) {
+  if (kind !== "wall" && (kind !== "door" || object.properties.has(IS_OPEN))) return false;
+  const from = beside({ x: 0, y: 0, yaw: -yaw }, { x: spot.x - x, y: spot.y - y });
+  return Math.abs(from.x) < size / 2 + 0.2 && Math.abs(from.y) < 0.5;
+}

@@ -1,0 +1,39 @@
+// What players and the service agree on. Meridian knows none of it: to the servers an object is a
+// place, a size and some bytes. Lengths are metres here, and millimetres in the SDK.
+
+/** The numbers of properties. An object's `data` holds its kind, such as "cup". */
+export const [NAME, IS_OPEN] = [0, 1];
+export const GARDEN_LAYER = 7;
+
+export const START = { x: 250, y: 196 };
+/** The trams go round the point where four regions meet. */
+export const TRACK = { x: 256, y: 256, radius: 26 };
+/** The private garden is a square with a door in its south wall. */
+export const GARDEN = { x: 238, y: 220, reach: 6 };
+export const DOORWAY = { x: GARDEN.x, y: GARDEN.y - GARDEN.reach };
+
+const TURN = 65_536;
+export const toPlace = ({ x, y, z = 0 }) => ({ x: x * 1000, y: y * 1000, z: z * 1000 });
+export const toRotation = (yaw) => ({ yaw: (yaw / (2 * Math.PI)) * TURN, pitch: 0, roll: 0 });
+
+/** One of the SDK's poses, in metres and radians. */
+export function inMetres({ place: { x, y, z }, sizeMm, rotation }) {
+  const yaw = (rotation.yaw / TURN) * 2 * Math.PI;
+  return { x: x / 1000, y: y / 1000, z: z / 1000, size: sizeMm / 1000, yaw };
+}
+
+/** The spot that is so far ahead of a pose, to its left, and above it. */
+export function beside({ x, y, z = 0, yaw }, offset) {
+  const [cos, sin] = [Math.cos(yaw), Math.sin(yaw)];
+  return {
+    x: x + offset.x * cos - offset.y * sin,
+    y: y + offset.x * sin + offset.y * cos,
+    z: z + (offset.z ?? 0),
+  };
+}
+
+export const distance = (a, b) => Math.hypot(a.x - b.x, a.y - b.y);
+
+const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
+export const toBytes = (text) => encoder.encode(text);
+export const toText = (bytes) => decoder.decode(bytes);

@@ -1,0 +1,184 @@
+// The example world, as `meridian demo` serves it, in a real browser. A visitor uses only the keys
+// and the mouse. A subscriber to the land around the start sees what the servers made of that.
+
+import assert from "node:assert/strict";
+import { execSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { get } from "node:http";
+import { createInterface } from "node:readline";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { Page } from "playwright-core";
+
+import { Client } from "../src/node.js";
+import { openPage } from "./browser.js";
+import { MERIDIAN } from "./cluster.js";
+import { readText, SDK } from "./files.js";
+
+const PATIENCE = { timeout: 300_000 };
+const [NAME, IS_OPEN, GARDEN_LAYER, DOOR] = [0, 1, 7, 8_000_001];
+const FIRST_IN_CROWD = 7_400_000;
+const text = (bytes?: Uint8Array) => new TextDecoder().decode(bytes);
+
+async function startDemo(t: TestContext) {
+  const args = ["demo", "--port", "0", "--scale", "0.002"];
+  const demo = spawn(MERIDIAN, args, { stdio: ["ignore", "pipe", "inherit"] });
+  const exited = once(demo, "exit");
+  t.after(async () => {
+    demo.kill("SIGINT");
+    await exited;
+  });
+  const servers: { url: string; admin: string; pid: number }[] = [];
+  for await (const line of createInterface(demo.stdout)) {
+    const [, url, admin, pid] = line.match(/(ws:\S+) +admin (\S+) +pid (\d+)/) ?? [];
+    if (url && admin) servers.push({ url, admin, pid: Number(pid) });
+    const site = line.match(/http:[\d/.:]+$/)?.[0];
+    if (!site) continue;
+    demo.stdout.resume();
+    return { servers, site };
+  }
+  throw new Error(`${MERIDIAN} demo ended before it was ready`);
+}
+
+function says(page: Page, id: string, words: string | RegExp) {
+  return page.locator(`#${id}`).filter({ hasText: words }).waitFor({ timeout: 120_000 });
+}
+
+function isRunning(pid: number): boolean {
+  try {
+    return process.kill(pid, 0);
+  } catch {
+    return false;
+  }
+}
+
+test("the committed three.js is current", () => {
+  const made = execSync("npm run --silent three:print", { cwd: SDK, encoding: "utf8" });
+  assert.ok(made === readText("examples/town/three/three.js"), "run `npm run bundle`");
+});
+
+test("a visitor does all that the town offers", PATIENCE, async (t) => {
+  const { servers, site } = await startDemo(t);
+  // Chromium draws without a graphics card here, so it is given few pixels.
+  const { page, errors } = await openPage(t, { deviceScaleFactor: 0.25 });
+  const area = { minX: 200_000, minY: 150_000, maxX: 270_000, maxY: 270_000 };
+  const urls = servers.map(({ url }) => url);
+  const world = new Client({ servers: urls, subscription: { id: 6_000_000, area } });
+  t.after(() => world.close());
+  await world.connect();
+  const all = () => [...world.objects.values()];
+  const until = async (holds: () => unknown) => {
+    while (!(await holds())) await sleep(50, 0, t);
+  };
+  const goTo = (sight: string) => page.getByRole("button", { name: sight }).click();
+  const pressE = async (choice: string) => {
+    await says(page, "choice", choice);
+    await page.keyboard.press("e");
+  };
+
+  await page.goto(site);
+  await until(() => all().some((it) => it.properties.has(NAME)));
+  const { id, properties } = all().find((it) => it.properties.has(NAME))!;
+  const [name, me] = [text(properties.get(NAME)), () => world.read(id)];
+  const cupInHand = () => all().find((it) => it.parent === id && text(it.data) === "cup");
+
+  await t.test("towers are seen from afar, and cups from near", async () => {
+    await says(page, "labels", /tower.*seen within [\d.]+\skm/);
+    await says(page, "why", /A cup appeared, because it is within 15\sm/);
+  });
+
+  await t.test("a cup is picked up, teleported with, and put down", async () => {
+    await goTo("a cup");
+    await pressE("pick up the cup");
+    await until(cupInHand);
+    const cup = cupInHand()!.id;
+    await page.locator("#map").click({ position: { x: 100, y: 2 } });
+    await until(async () => (await me()).place.y > 900_000);
+    await pressE("put the cup down");
+    await until(async () => (await world.read(cup)).control?.holder === undefined);
+    const { parent, place } = await world.read(cup);
+    assert.ok(parent === undefined && place.y > 900_000);
+  });
+
+  await t.test("a tram carries its rider over a border", async () => {
+    await goTo("a tram");
+    // A tram that was in reach may be out of it by the time that the key goes down.
+    do {
+      await pressE("board the tram");
+      await page.evaluate(() => new Promise(requestAnimationFrame));
+    } while (!(await page.textContent("#choice"))!.includes("step off"));
+    await until(async () => (await me()).parent);
+    const { version } = await me();
+    await says(page, "place", /region [145]$/);
+    assert.equal((await me()).version, version);
+    await pressE("step off");
+    await until(async () => !(await me()).parent);
+  });
+
+  const [other] = await Promise.all([page.waitForEvent("popup"), page.click("text=a second tab")]);
+  other.on("pageerror", (error) => errors.push(error));
+
+  await t.test("a second tab is a second player, who hears the first", async () => {
+    await goTo("a cup");
+    await says(other, "labels", name);
+    await page.keyboard.press("Enter");
+    await page.keyboard.type("hello");
+    await page.keyboard.press("Enter");
+    await says(other, "lines", `${name}: hello`);
+  });
+
+  await t.test("the door opens, and the garden hides its guest", async () => {
+    await goTo("the private garden");
+    await until(async () => (await me()).place.x === 238_000);
+    assert.ok(!world.objects.get(DOOR)!.properties.has(IS_OPEN));
+    await page.keyboard.down("w");
+    await until(() => world.objects.get(DOOR)!.properties.has(IS_OPEN));
+    await until(async () => (await me()).layer === GARDEN_LAYER);
+    await page.keyboard.up("w");
+    await says(page, "why", "granted you a private layer");
+    await until(async () => !(await other.textContent("#labels"))!.includes(name));
+    await goTo("a cup");
+    await says(other, "labels", name);
+    assert.deepEqual((await me()).settings?.layers ?? [], []);
+  });
+
+  await t.test("neither a server nor another site can press the demo's buttons", async () => {
+    const post = async (url: string, headers = {}) =>
+      (await fetch(url, { method: "POST", headers })).status;
+    for (const { admin } of servers) assert.equal(await post(`${admin}/demo/kill/0`), 404);
+    assert.equal(await post(`${site}/demo/kill/0`, { origin: "http://example.com" }), 403);
+    const asking = get(`${site}/demo/report`, { headers: { host: "example.com" } });
+    assert.equal((await once(asking, "response"))[0].resume().statusCode, 403);
+  });
+
+  await t.test("a crowd comes while a killed server is down", async () => {
+    await other.click("#kill");
+    await until(() => servers.filter(({ pid }) => !isRunning(pid)).length === 1);
+    await says(other, "servers", "is dead");
+    await says(other, "servers", "serves you");
+    await other.click("#crowd");
+    await until(() =>
+      all().some((it) => it.isAvatar && it.id >= FIRST_IN_CROWD && it.id < FIRST_IN_CROWD + 100),
+    );
+  });
+
+  await t.test("the inspector is one click away", async () => {
+    const [inspector] = await Promise.all([other.waitForEvent("popup"), other.click("#inspector")]);
+    await says(inspector, "shown", /dots/);
+    await inspector.close();
+  });
+
+  await t.test("the second tab takes the service over", async () => {
+    await page.close();
+    await sleep(1000, 0, t);
+    const tram = all().find((it) => text(it.data) === "tram")!;
+    await until(async () => (await world.read(tram.id)).version > tram.version + 10);
+  });
+
+  await t.test("the killed server comes back", async () => {
+    await other.locator("#kill:enabled").waitFor({ timeout: 120_000 });
+    assert.doesNotMatch((await other.textContent("#servers"))!, /is dead/);
+  });
+  assert.deepEqual(errors, []);
+});
