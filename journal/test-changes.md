@@ -209,7 +209,10 @@ a version that has leapt above the one held, so now only such an object is spare
   The load above which a server asks for help was not scaled down with the population. And a step read any backlog whole, where a real one stops at 49,152 changes.
   With these mended, 24 of the 600 still failed. The [fixes to the servers](simulated-overload.md#what-it-found) came afterwards.
 
-**A second reader has yet to check it.**
+**Second reader: the prices and two of the three stand, and spreading the services was too wide.** The prices were measured, and some rose. The bound on a step's intake is the
+real one, scaled like the population, and so is the load that calls for help. But a real cluster can have several services on one server, since each takes the first that greets it. That made the
+test easier, though by little: of `simulate 1000 --overload --count 200`, 6 seeds failed with the services spread and 8 without (4b1e2fe). Now every other seed from 1,000 on lets them dial as they like.
+The test of the first forty seeds doesn't judge pauses of over 5 s, which are promised. It says so, and so do the guarantees.
 
 ## The checker and the attackers' test know of layers and control
 
@@ -222,7 +225,31 @@ With layers, the checker's rules gained cases that apply only to histories that 
 - After a forced recovery, an object that was ever on a private layer may leave at any time, one that was ever under control may end at a later version than its last change made,
   and a leave is judged by the coarsest threshold that the viewer ever asked for.
 
-**A second reader has yet to check it.**
+**Second reader: the attacks and the first two cases stand, and the third was too wide.** The first two follow from [layers.md](../docs/layers.md), and an end of control is still tied to its holder's absence.
+In the third, a layer that had long been set back excused every later leave, and so did a threshold that had yet to be asked for. An object that had ever been under control could end in any later state, at any place.
+Now a layer or a threshold counts only until an acknowledged change after the last recovery has replaced it, and the end of control may add one version and move nothing. Two new stories fail the old rules.
+`simulate 1000000500000 --count 1000` and `1000000600000 --count 1000` pass with that.
+
+These gaps came with attachments and subscriptions, and nobody had listed them. In a run with a forced recovery, no leave or sighting is judged by place for a subscriber, for an object that ever
+named a parent, or for an avatar that did. Such an object may also end deleted or in any later state. Runs without a forced recovery check all of that. They are still open.
+
+## The unit tests of overload follow the new measure
+
+"One measure of load decides what gives way, and slowness makes no work" replaced the time for which a server had been behind with the time that its steps take. Three tests in
+`balancer/src/overload.rs` changed with it. The promise is the order in which things give way, and that this ends with its cause. It names no step lengths.
+
+| test | what changed | second reader's verdict |
+| --- | --- | --- |
+| `overload_degrades_in_order_and_recovers_within_two_seconds` | Steps of 300 ms lead to push-back, where steps of 150 ms did in the end | Stands. It asks for the same seven levels in the same order, and recovers in the same 2 s from a worse load. A new test has a backlog go through them too |
+| `logins_are_refused_only_while_rationing_is_not_enough` | Four steps of 150 ms refuse no login, where ten did not | Stands, as it follows [the documented levels](../docs/operations.md#crowds-and-overload). It does ask less: logins are refused after fewer slow steps than before. Such steps miss the deadlines anyway |
+| `very_slow_steps_count_in_full` | It asked for `RefusingLogins`, and then for that *or worse* | **Too wide.** It now names the exact levels again. They show that steps of 700 ms go straight to push-back, so that all three remedies begin at once. None comes before a milder one |
+
+## The audit uses every feature
+
+The audit's load gained events, properties, layers, cameras, thresholds, players, subscribers and groups, and its check four new results. No deadline, excuse or fault changed. Its existing stories have the same
+outcomes, once their avatar is marked as one. Three rules are wider, and only for what is new. A parent may be in the set while it is out of sight itself, and for 250 ms after its last child has gone.
+A change of parent is a cause for a leave. And a gap of one version is allowed where it ends the control of a holder that has logged out. Each follows from the documents.
+The author of this change is the second reader of the entries above, so **a second reader has yet to check it.**
 
 ## Wrong guesses
 

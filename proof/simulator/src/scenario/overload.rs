@@ -38,6 +38,10 @@ pub(crate) struct Overload {
     pub excuses: Vec<Excuse>,
 }
 
+/// In every other seed from this one on, services dial as any client does, so several may share a
+/// server. In the rest each has its own, as in the bench.
+const FIRST_SEED_WITH_FREE_SERVICES: u64 = 1000;
+
 impl Scenario {
     /// Draws the scenario of `seed` in which work takes time. It has nothing in common with the one
     /// that [`Scenario::new`] draws.
@@ -62,11 +66,12 @@ impl Scenario {
             Recipe { side: Some(side), scale, seed, seconds, ..Recipe::new(Workload::City) };
         let comfortable_load_bytes = Settings::new(ServerId(0), 0, [0; 32]).comfortable_load_bytes;
         let script = recipe.generate().expect("the recipe is legal");
+        let is_spread = seed < FIRST_SEED_WITH_FREE_SERVICES || seed.is_multiple_of(2);
         Self {
             weather: Weather::Showers,
             bug: None,
             links: Links::Local,
-            roles: cast(&mut dice, &script, servers, quiet),
+            roles: cast(&mut dice, &script, (servers, is_spread), quiet),
             world: script.world,
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 16,
@@ -127,10 +132,16 @@ impl Overload {
     }
 }
 
-/// One client for each avatar, and a service on each server to drive the objects.
-fn cast(dice: &mut Dice, script: &Script, services: usize, quiet: Moment) -> Vec<Role> {
-    let mut roles: Vec<Role> =
-        (0..services).map(|server| Role { entrance: Some(server), ..Role::default() }).collect();
+/// One client for each avatar, and as many services as there are servers to drive the objects.
+fn cast(
+    dice: &mut Dice,
+    script: &Script,
+    (services, is_spread): (usize, bool),
+    quiet: Moment,
+) -> Vec<Role> {
+    let mut roles: Vec<Role> = (0..services)
+        .map(|server| Role { entrance: is_spread.then_some(server), ..Role::default() })
+        .collect();
     for track in &script.tracks {
         let spawned_at = OPENING + SET_UP.mul_f64(f64::from(dice.roll(0..=500)) / 1000.0);
         let at = |t_ms: u32| match t_ms {
