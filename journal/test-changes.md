@@ -249,7 +249,8 @@ named a parent, or for an avatar that did. Such an object may also end deleted o
 The audit's load gained events, properties, layers, cameras, thresholds, players, subscribers and groups, and its check four new results. No deadline, excuse or fault changed. Its existing stories have the same
 outcomes, once their avatar is marked as one. Three rules are wider, and only for what is new. A parent may be in the set while it is out of sight itself, and for 250 ms after its last child has gone.
 A change of parent is a cause for a leave. And a gap of one version is allowed where it ends the control of a holder that has logged out. Each follows from the documents.
-The author of this change is the second reader of the entries above, so **a second reader has yet to check it.**
+
+**A second reader has yet to check it.**
 
 ## Wrong guesses
 

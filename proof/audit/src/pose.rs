@@ -110,3 +110,34 @@ fn angle(y: i64, x: i64) -> u32 {
     let ahead = (0..TURN).filter(|&it| x * cos(it) + y * sin(it) > 0);
     ahead.min_by_key(|&it| (y * cos(it) - x * sin(it)).abs()).unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn state(numbers: &str) -> State {
+        let numbers = numbers.split_whitespace().map(|it| it.parse::<i64>().unwrap() as u32);
+        let [x, y, z, yaw, pitch, roll] = Vec::from_iter(numbers).try_into().unwrap();
+        State {
+            place: Place { x, y, z },
+            rotation: Rotation { yaw, pitch, roll },
+            ..State::default()
+        }
+    }
+
+    #[test]
+    fn the_documents_arithmetic_gives_the_published_vectors() {
+        let world = World { columns: 8, rows: 8, side_mm: 256_000, threshold: (1, 1), grace_us: 0 };
+        let vectors = include_str!("../../../crates/protocol/vectors/transforms.txt").lines();
+        for (line, due) in
+            vectors.filter(|it| !it.starts_with('#')).filter_map(|it| it.split_once('='))
+        {
+            let (root, children) = line.split_once(',').unwrap();
+            let pose = children
+                .split(',')
+                .fold(Pose::of_root(&state(root)), |pose, it| pose.of_child(&state(it)));
+            let due = state(due);
+            assert_eq!((pose.place(world), pose.rotation()), (due.place, due.rotation), "{line}");
+        }
+    }
+}
