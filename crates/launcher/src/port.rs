@@ -1,7 +1,7 @@
 //! Ports that stay free while their server is down.
 
 use std::{
-    io,
+    fs, io,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
 };
@@ -9,8 +9,17 @@ use std::{
 use anyhow::Context;
 use socket2::{Domain, Socket, Type};
 
-/// Below the ports that systems give to outgoing connections.
+/// Below the ports that most systems give to outgoing connections.
 const PORTS: Range<u16> = 10_000..32_000;
+
+/// Those of [`PORTS`] that no outgoing connection can take, unless that leaves too few.
+fn safe_ports() -> Range<u16> {
+    let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    match outgoing.split_whitespace().next().and_then(|first| first.parse().ok()) {
+        Some(first) if first > PORTS.start + 2000 => PORTS.start..PORTS.end.min(first),
+        _ => PORTS,
+    }
+}
 
 /// A TCP port on loopback that no other local cluster will choose while this lives.
 #[derive(Debug)]
@@ -28,7 +37,10 @@ impl Port {
             probe((Ipv4Addr::LOCALHOST, number).into()).ok()?;
             Some(Self { number, _lock: Some(lock) })
         };
-        (0..1000).find_map(|_| reserve(rand::random_range(PORTS))).context("no port is free")
+        let ports = safe_ports();
+        (0..1000)
+            .find_map(|_| reserve(rand::random_range(ports.clone())))
+            .context("no port is free")
     }
 
     pub(crate) fn given_or_free(given: Option<u16>) -> anyhow::Result<Self> {
