@@ -252,6 +252,13 @@ A change of parent is a cause for a leave. And a gap of one version is allowed w
 
 **A second reader has yet to check it.**
 
+## Where a vague object is stored
+
+At the end of a run, the checker reports `two_owners` for an object that is stored by a region in which it doesn't lie. When the rotation or the layer of a state
+was unknown, several guesses at its place fitted, and the checker took the first for certain. That was a false alarm in `churn`. ecad18e skipped the check for all such objects.
+
+**Second reader: too wide.** Now such an object is reported if every guess lies in another region. The record that raised the false alarm passes.
+
 ## Wrong guesses
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the

@@ -408,8 +408,13 @@ impl Chain<'_> {
                 format!("{stored}, but not as accepted ({})", self.last()),
             );
         };
-        let is_root = self.guesses.iter().all(|it| it.parent().is_none()) && !state.vague.is_any();
-        if is_owned && is_root && self.terms.run.world.land.region_at(state.place) != region {
+        // If any part of a state is vague, several guesses may fit what is stored.
+        let lies_elsewhere = |guess: &Guess| {
+            let State { place, vague, .. } = guess.state();
+            let land = &self.terms.run.world.land;
+            guess.parent().is_none() && !vague.place && land.region_at(place) != region
+        };
+        if is_owned && self.guesses.iter().all(lies_elsewhere) {
             self.broke(
                 Promise::TwoOwners,
                 NEVER,
