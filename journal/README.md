@@ -38,6 +38,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
+| [Engines](engines.md) | The C library runs the Rust SDK on a thread, and the game polls its own copy of the set. | measured for decoding, argued for the rest |
 | [Three seconds](three-seconds.md) | A deaf leader is ignored, and a crowd is hurried after a failure. | argued; the choice is measured |
 | [Sessions and views](sessions-and-views.md) | Any server holds a client's connection, and its view runs where the land is mirrored. | measured against the old design; two rivals argued |
 | [Players who are far away](distance.md) | How distance broke the deadlines, what separate sessions and views gained, and what still misses. | measured |
