@@ -36,7 +36,7 @@ check some of that, but couldn't be kept in a list or passed to an `Action`. The
 
 ## The cost of a crowd
 
-`scripts/decode` plays a concert viewer's frames to each SDK. The first version took twice the goal of 10 ms a second. `perf` showed almost all of it as waiting for memory: each update is to one of 20,000
+`scripts/decode` plays a concert viewer's frames to each SDK. The first version took nearly twice the goal of 10 ms a second. `perf` showed almost all of it as waiting for memory: each update is to one of 20,000
 objects, in a cache that has gone cold since the last frame.
 
 The table has milliseconds of CPU a second for the frames alone, in C. The three builds ran at the same time, twice each, at a load of 80 to 100 on 32 cores.
@@ -51,7 +51,7 @@ To repeat it, build `libmeridian_c.so` at each commit, and give `scripts/decode`
 Putting what drawing needs in an array of its own took the whole program, with every pose at 60 Hz, from 122 ms to about 35, in separate runs.
 
 In the same runs, writing out an object's fields in place of spreading them took TypeScript from 40 and 33 ms to 34 and 27. With an `Interpolator`, whose angles also lost a floating-point remainder, it went from 92 and 83 to 61 and 52.
-[The benchmarks](../docs/benchmarks.md#decoding-in-each-sdk) have the current figures. C# is still over its goal, by the 3 ms that it adds to C. We didn't profile that.
+[The benchmarks](../docs/benchmarks.md#decoding-in-each-sdk) have the current figures. C# is still over its goal, by the 3 to 5 ms that it adds to C. We didn't profile that.
 
 ## Wrong guesses
 
