@@ -51,8 +51,28 @@ So a census takes every group apart, and a region joins again those pairs that i
 - **That versions order the pointers to a record.** A part that is carried takes no version, so its home kept a pointer that led in a circle. Records in groups now count their handoffs.
 - **That two groups which look for each other would meet.** Each was sent to where the other had just been, for ever. The first cure gave the lower id another hop, and the simulator found two that were both higher. Now it goes by a hash.
 - **That the checker could trace each object by itself.** An object that is attached where it is gets an offset that depends on its parent's history, and that may depend on its own. The checker now works in rounds, each narrowing the last.
+- **That the checker's walks over ancestors were short.** Eight objects that have all hung from each other have 7^8 chains, and the first attack on groups kept it busy for ten minutes. The walks now remember what they have found, and give up beyond a bound.
 - **That caps on speed would carry over.** A player could spin a root to throw a rider 500 m, or shuttle 100 objects over a border with each move. A turn now counts as a move, and a player's groups are small.
 
 ## What it costs
 
-The figures are still to be measured.
+The goal was that `fleet`'s vehicles cost a third of the CPU and a fifth of the bytes of the same parts moved as loose objects. **Both were missed.**
+
+    meridian bench WORKLOAD --side 2 --riders 0 --servers 3 --seconds 15 --slow-time 4 --witnesses 20 --seed 1901
+
+| workload | changes/s | cores | MB/s to viewers | beyond the city |
+| --- | --- | --- | --- | --- |
+| `city` | | 0.95 | 13.6 | |
+| `fleet` | 29k | 2.43 | 36.1 | 1.49 cores, 22.5 MB/s |
+| `fleet-loose` | 203k | 2.78 | 87.3 | 1.84 cores, 73.8 MB/s |
+
+That is 81% of the CPU and 31% of the bytes. These are single runs of a development build, on a machine that was so busy that the `fleet` run missed deadlines for two seconds. So the CPU figure is rough.
+
+Attachments remove the changes, the log records, the feed events and the updates of the parts. They don't remove what each viewer costs: every part near it is still tested each tick, and enters and leaves
+as the vehicle passes. At 30 m/s a small part is in sight for a second or less, and its enter costs as much as several updates. The chassis is also seen from much farther than most parts, and its updates remain.
+A profile shows no one thing to mend: adding ancestors to sets is 5.5% of the servers' time, carrying children in the index 5%, and hash tables about 10%. The next step would be to test a group once
+for viewers who are far from it, instead of each of its parts.
+
+## What still misses
+
+An attachment whose parent is itself travelling can take over 200 ms. `simulate 2000000001075` has one that is 27 ms late for that, and so had one with a distant writer.

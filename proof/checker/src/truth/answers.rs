@@ -227,10 +227,10 @@ impl Judge<'_> {
     }
 
     fn may_attach_a_camera(&self, change: &Submission, bounds: [u64; 2]) -> bool {
-        let mut states = self.versions_met(change, bounds).flat_map(|it| self.track.possible(it));
+        let mut met = self.versions_met(change, bounds).map(|it| &self.track.states[it as usize]);
         change.more().hanging.named().is_some()
             && (change.rights.as_ref().is_some_and(|it| it.is_camera())
-                || states.any(|it| it.layer == CAMERA))
+                || met.any(|it| it.presence == Presence::Doubtful || it.layer == CAMERA))
     }
 
     /// Whether `change` may have lacked the control that it needed at `version`.
