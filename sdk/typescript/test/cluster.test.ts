@@ -34,7 +34,8 @@ test("writes resolve to versions, and failures are typed errors", PATIENCE, asyn
   const cup = { id, place, sizeMm: 90, rotation: { yaw: 1, pitch: 2, roll: 3 } };
   const data = new Uint8Array(1024).fill(7);
   assert.deepEqual(await Promise.all([first.create(cup), first.update(id, { data })]), [1, 2]);
-  assert.deepEqual(await first.read(id), { ...cup, version: 2, data });
+  const extras = { isAvatar: false, properties: new Map() };
+  assert.deepEqual(await first.read(id), { ...cup, version: 2, data, ...extras });
   await assert.rejects(first.create(cup), { name: "RefusedError", refusal: "DUPLICATE_ID" });
   await assert.rejects(first.delete(id, { expectedVersion: 1 }), { refusal: "WRONG_VERSION" });
   await assert.rejects(first.update(id, { sizeMm: 0 }), { refusal: "BAD_SIZE" });
