@@ -83,9 +83,4 @@ impl EventLog {
         let number = number.max(self.first);
         (number..).zip(self.events.range((number - self.first) as usize..))
     }
-
-    /// Those before this number.
-    pub fn before(&self, number: u64) -> impl Iterator<Item = &Logged> {
-        self.events.range(..number.saturating_sub(self.first) as usize)
-    }
 }

@@ -244,7 +244,10 @@ impl View {
             lists: Default::default(),
         };
         let understands = features.has(Features::EVENTS);
-        hearing.listen(&self.events, audible, |it| earshot.distance_to(it).filter(|_| understands));
+        let distance_to = |it: &_| earshot.distance_to(it).filter(|_| understands);
+        // A subscriber is promised an object's state before the events that came from that state.
+        let must_wait = |id| from.area.is_some() && admission.has_unnamed(id);
+        hearing.listen(&self.events, audible, distance_to, must_wait);
         if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
             let clock = (self.now, self.config.step_ms);
             hearing.ration(clock, budget, &self.events, audible);

@@ -1,6 +1,7 @@
 //! How far one viewer has come through the mirror's events, and how many it can afford.
 //!
-//! Each is considered once, in the first frame after it came, and is sent then or never.
+//! Each is considered once, in the first frame after it came, and is sent then or never. The exception is
+//! a subscriber's, which waits for its object to be named after a change of view.
 
 use meridian_protocol::frame::{append_events, event_bytes};
 use meridian_world::{EventOrder, ObjectId, Stamp};
@@ -42,6 +43,8 @@ impl Heard {
 pub(crate) struct Hearing {
     /// The number of the first event that has yet to be considered.
     next: u64,
+    /// Those before it that wait for their objects.
+    waiting: Vec<u64>,
     /// What events may take, as of a step. One event may overdraw it, so that none is too long.
     credit_bytes: (f32, Step),
     earlier: Box<Earlier>,
@@ -89,24 +92,34 @@ impl Audible {
 
 impl Hearing {
     pub fn new(heard: Heard, passed_by: (Stamp, Step)) -> Self {
-        Self { next: 0, credit_bytes: (f32::MAX, 0), earlier: Earlier { heard, passed_by }.into() }
+        let earlier = Earlier { heard, passed_by }.into();
+        Self { next: 0, waiting: Vec::new(), credit_bytes: (f32::MAX, 0), earlier }
     }
 
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
-    /// squared, if it is for this viewer.
+    /// squared, if it is for this viewer. The events of an object that `must_wait` are put off.
     #[inline]
     pub fn listen(
         &mut self,
         log: &EventLog,
         audible: &mut Audible,
         distance_to: impl Fn(&Logged) -> Option<u64>,
+        must_wait: impl Fn(ObjectId) -> bool,
     ) {
         audible.chosen.clear();
         audible.dropped = 0;
-        if self.next == log.end() {
+        if self.next == log.end() && self.waiting.is_empty() {
             return;
         }
-        for (number, logged) in log.since(std::mem::replace(&mut self.next, log.end())) {
+        let waiting = std::mem::take(&mut self.waiting).into_iter();
+        let waiting = waiting.filter_map(|it| log.since(it).next().filter(|(kept, _)| *kept == it));
+        for (number, logged) in
+            waiting.chain(log.since(std::mem::replace(&mut self.next, log.end())))
+        {
+            if must_wait(logged.id) {
+                self.waiting.push(number);
+                continue;
+            }
             let distance = distance_to(logged).filter(|_| !self.earlier.has(logged));
             audible.chosen.extend(distance.map(|distance| (distance, number)));
         }
@@ -151,7 +164,9 @@ impl Hearing {
     /// What the next view must not send.
     pub fn export(&self, log: &EventLog) -> Heard {
         let until = self.earlier.heard.until.max(log.forgotten());
-        let here = log.before(self.next).map(|logged| (logged.id, logged.event.order));
+        let considered = log.since(0).take_while(|(number, _)| *number < self.next);
+        let considered = considered.filter(|(number, _)| !self.waiting.contains(number));
+        let here = considered.map(|(_, logged)| (logged.id, logged.event.order));
         let all = here.chain(self.earlier.heard.newest.iter().copied());
         let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));

@@ -5,7 +5,10 @@ use meridian_protocol::frame::Set;
 use meridian_view::{Features, HeldSet};
 use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Stamp};
 
-use crate::stage::{AVATAR, Client, Stage, east};
+use crate::{
+    stage::{AVATAR, Client, Stage, east},
+    subscriptions::subscribe,
+};
 
 const BELL: u64 = 2;
 
@@ -155,4 +158,27 @@ fn a_crowd_keeps_to_a_quarter_of_the_budget_and_the_farthest_are_dropped() {
     assert_eq!(client.heard.len() + client.dropped as usize, 8000);
     let last_frame = client.heard.iter().rev().take(50).map(|(id, _)| *id);
     assert!(last_frame.eq((40..90).rev()));
+}
+
+#[test]
+fn a_subscribers_event_waits_until_its_new_view_has_named_the_object() {
+    let mut old = Stage::new();
+    furnish(&mut old);
+    subscribe(&mut old, [0, 200]);
+    let mut client = old.connect(AVATAR, 0, Set::default());
+    old.step([&mut client]);
+
+    // The bell rings and goes. The new mirror can't tell that it has gone without a read.
+    let mut new = old.twin();
+    new.put(AVATAR, east(0));
+    subscribe(&mut new, [0, 200]);
+    new.view.hear(ObjectId(BELL), event(&old, BELL, 10, 1), false);
+    let held = old.export(&client);
+    old.remove(BELL);
+    new.open(&mut client, &held);
+    new.step([&mut client]);
+    assert_eq!((heard(&client), client.ids()), (vec![], vec![AVATAR, BELL]));
+    new.answer_reads();
+    new.step([&mut client]);
+    assert_eq!((heard(&client), client.ids()), (vec![10], vec![AVATAR]));
 }

@@ -5,7 +5,7 @@ use meridian_world::{Area, Layer, Place};
 
 use crate::stage::{AVATAR, Client, Stage, east};
 
-fn subscribe(stage: &mut Stage, [from, to]: [i32; 2]) {
+pub fn subscribe(stage: &mut Stage, [from, to]: [i32; 2]) {
     let area = Some(Area { min: [east(from).x, 0], max: [east(to).x, 600_000] });
     stage.edit(AVATAR, |it| it.data.edit_extras(|it| (it.layer, it.area) = (Layer::CAMERA, area)));
 }
