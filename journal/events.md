@@ -46,7 +46,8 @@ We kept them because a busy host's feed can do so in normal time, and the simula
 3, 6 and 8. An event is ordered by its entry's stamp, and stamps rise across handoffs. A mirror keeps one log of the last second, which turns away
 copies. Each viewer has only a position in that log, so a world without events pays one comparison a frame.
 
-An event is considered once, in the first frame after it came, and is sent then or counted as dropped. Nothing queues.
+An event is considered once, in the first frame after it came, and is sent then or counted as dropped. Nothing queues, with one exception: after a
+subscriber changes view, an object's events wait until the new view has named that object.
 
 The limits that follow:
 
@@ -59,3 +60,6 @@ The limits that follow:
 - We first let a new view send all that the list didn't name. After a teleport it sent the last second's events from the new place, which the old mirror
   had never had. So a view also passes over what its own mirror had well before the client's last frame.
 - Testing the emitter's place looked like a cheap way to tell that it is in the set. An object that a mirror has just lost is in no set, wherever it last was.
+- A new view sent a subscriber events of objects that it hadn't yet brought up to date. [The independent check](independent-check.md) found that after failovers.
+- Once snapshots came in slices, a new event could reach a mirror before the slice that repeated its object's earlier ones, which were then turned away as overtaken
+  (`simulate 102000000000094 --links internet`). Now the earlier ones go first.

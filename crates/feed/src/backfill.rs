@@ -31,6 +31,10 @@ impl Backfill {
         self.untold.remove(&id)
     }
 
+    pub fn has(&self, id: ObjectId) -> bool {
+        self.untold.contains(&id)
+    }
+
     pub fn is_done(&self) -> bool {
         self.roots.is_empty()
     }

@@ -140,7 +140,10 @@ impl<'a> Edition<'a> {
     }
 
     /// Sends an event to each subscriber whose viewers may have its object in their sets.
-    pub fn add_event(&mut self, id: ObjectId, event: &Emitted) {
+    ///
+    /// A mirror that still waits for the object's slice may have missed its `earlier` events, and
+    /// would turn them away once it had this one. So it is sent those first.
+    pub fn add_event(&mut self, id: ObjectId, event: &Emitted, earlier: &[Emitted]) {
         let reach = self.ruler.reach(event.group.unwrap_or(event.pose.into()));
         let event = Event::Emitted(id, Cow::Borrowed(event));
         // If the object is outside the region, the audience's order is no help.
@@ -155,6 +158,9 @@ impl<'a> Edition<'a> {
         for (rank, at) in self.audience.within(first, farthest) {
             let them = &mut self.subscribers[at];
             if them.interest().is_reached_by(Some(reach)) {
+                if self.audience.has_backfills && them.is_untold(self.audience.region, id) {
+                    Event::repeat_all(id, earlier, them.events());
+                }
                 event.append_to(them.events());
                 self.reached = self.reached.max(rank + 1);
             }

@@ -137,6 +137,12 @@ impl<'a> Event<'a> {
     /// Appends the recent events of an object that has just come to a region or to a mirror.
     #[inline]
     pub fn repeat(&Transition { id, events, .. }: &Transition<'a>, page: &mut Vec<u8>) {
+        Self::repeat_all(id, events, page);
+    }
+
+    /// Appends these `events` of an object, as repeats.
+    #[inline]
+    pub fn repeat_all(id: ObjectId, events: &'a [Emitted], page: &mut Vec<u8>) {
         events.iter().for_each(|event| Self::Repeated(id, Cow::Borrowed(event)).append_to(page));
     }
 

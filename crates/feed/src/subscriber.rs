@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meridian_region::{Region, Transition};
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{ObjectId, RegionId, ServerId};
 
 use crate::{
     Ask, Delivery, Interest,
@@ -83,6 +83,11 @@ impl Subscriber {
     #[inline]
     pub fn take_untold(&mut self, region: RegionId, transition: &Transition<'_>) -> bool {
         self.backfills.get_mut(&region).is_some_and(|backfill| backfill.take(transition.id))
+    }
+
+    /// Whether the object still waits for its slice.
+    pub fn is_untold(&self, region: RegionId, id: ObjectId) -> bool {
+        self.backfills.get(&region).is_some_and(|backfill| backfill.has(id))
     }
 
     /// Starts the region's feed afresh.

@@ -294,7 +294,7 @@ impl Region {
         let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
         let order = record.events.next_order(stamp);
         let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        effects.emitted(id, &event);
+        effects.emitted(id, &event, record.events.all());
         record.events.push(event);
     }
 

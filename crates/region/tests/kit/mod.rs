@@ -37,7 +37,7 @@ impl Effects for Heard {
         self.repeated = transition.events.iter().map(|event| event.payload.clone()).collect();
     }
 
-    fn emitted(&mut self, _: ObjectId, event: &Emitted) {
+    fn emitted(&mut self, _: ObjectId, event: &Emitted, _: &[Emitted]) {
         self.emitted.push(event.payload.clone());
     }
 
