@@ -118,7 +118,7 @@ impl<'a> Deadlines<'a> {
             let age_us = at_us - next.since_us;
             let is_allowed = self.crowd_allowance_us(at_us).is_some_and(|allowed_us| {
                 at_us <= next.owed_us + self.extra_us + allowed_us
-                    && self.distances(history, &eyes, at_us).any(|it| it >= radius())
+                    && self.distances(history, &eyes, at_us).1 >= radius()
             });
             if !is_allowed && oldest.content != Content::Unknown {
                 broken(Promise::Stale, &|| {
@@ -137,10 +137,10 @@ impl<'a> Deadlines<'a> {
         radius: u128,
         at_us: u64,
     ) -> bool {
-        let distance = self.distances(object, eyes, at_us).max().unwrap_or(u128::MAX);
+        let distance = self.distances(object, eyes, at_us).1;
         let is_farther = |id: &u64| {
             let other = self.truth.histories.get(id).filter(|_| !self.truth.parents.contains(id));
-            other.is_some_and(|it| self.distances(it, eyes, at_us).all(|it| it > distance))
+            other.is_some_and(|it| self.distances(it, eyes, at_us).0 > distance)
         };
         let is_loose = |history| {
             self.window(at_us)
@@ -169,13 +169,17 @@ impl<'a> Deadlines<'a> {
         self.truth.scene(move |it: &History| it.true_at(at_us)..=it.true_at(at_us))
     }
 
-    /// The squared distance for every pairing in that window.
-    fn distances(&self, object: &History, eyes: &[Eye], at_us: u64) -> impl Iterator<Item = u128> {
-        let bodies: Vec<_> = self.window(at_us).looks(object).map(Look::body).collect();
-        bodies.into_iter().flat_map(move |body| {
-            eyes.iter()
-                .map(move |eye| body.map_or(u128::MAX, |it| distance_squared(it.place, eye.place)))
-        })
+    /// The least and the greatest squared distance of any pairing in that window.
+    fn distances(&self, object: &History, eyes: &[Eye], at_us: u64) -> (u128, u128) {
+        let (mut least, mut most) = (u128::MAX, 0);
+        self.window(at_us).looks(object).for_each(|look| {
+            for eye in eyes {
+                let distance =
+                    look.body().map_or(u128::MAX, |it| distance_squared(it.place, eye.place));
+                (least, most) = (least.min(distance), most.max(distance));
+            }
+        });
+        (least, most)
     }
 
     fn near(&self, eyes: &[Eye], at_us: u64) -> impl Iterator<Item = &History> {
@@ -261,8 +265,7 @@ impl<'a> Deadlines<'a> {
                 .looks(it)
                 .any(|look| eyes.iter().any(|eye| look.is_seen(it.id, eye) == Some(true)))
         });
-        let mut nearest: Vec<_> =
-            in_view.filter_map(|it| self.distances(it, eyes, at_us).min()).collect();
+        let mut nearest: Vec<_> = in_view.map(|it| self.distances(it, eyes, at_us).0).collect();
         nearest.sort_unstable();
         nearest.get(NEAREST).copied().unwrap_or(u128::MAX)
     }

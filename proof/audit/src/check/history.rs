@@ -54,6 +54,8 @@ pub(super) struct History {
     pub id: u64,
     /// Indexed by version, from the absence at 0.
     pub versions: Vec<Version>,
+    /// Each version's `since_us` and `owed_us`, packed, since searching them is most of a check.
+    times_us: Vec<[u64; 2]>,
     /// The versions that ended control unasked, each with the holder that must have gone.
     pub lapses: Vec<(u64, u64)>,
     /// The changes that an unknown version may come from.
@@ -84,6 +86,7 @@ impl History {
         let mut history = Self {
             id,
             versions: vec![origin],
+            times_us: Vec::new(),
             lapses: Vec::new(),
             doubts_left: claims.doubtful.len() as u64,
             first_doubt_us: claims.doubtful.iter().map(|it| it.0).min().unwrap_or(0),
@@ -118,6 +121,7 @@ impl History {
         let last = stored.unwrap_or(history.latest() + history.doubts_left);
         history.fill_to(last, history.versions[history.latest() as usize].since_us, report);
         history.carry_times_back();
+        history.times_us = history.versions.iter().map(|it| [it.since_us, it.owed_us]).collect();
         history
     }
 
@@ -242,12 +246,12 @@ impl History {
 
     /// The truth at a moment: the last accepted change that had been scheduled by then.
     pub fn true_at(&self, at_us: u64) -> u64 {
-        self.versions.partition_point(|it| it.since_us <= at_us) as u64 - 1
+        self.times_us.partition_point(|it| it[0] <= at_us) as u64 - 1
     }
 
     /// The newest version whose deadlines had started to run by a moment.
     pub fn owed_at(&self, at_us: u64) -> u64 {
-        self.versions.partition_point(|it| it.owed_us <= at_us) as u64 - 1
+        self.times_us.partition_point(|it| it[1] <= at_us) as u64 - 1
     }
 
     /// The highest version that anyone had been told of before a moment.
