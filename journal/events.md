@@ -55,6 +55,15 @@ The limits that follow:
 - A handoff repeats at most 32 events, and 8 kB. An object that emits more during one handoff may have some overtaken and left out.
 - A view that dies leaves no list. The next goes by the floor, so the client may miss events, and is never sent one twice.
 
+## Chat in the concert
+
+**1,000 chatting fans are not yet shown to break nothing.** At 1d8042b the concert [missed its deadlines without them](extras.md#what-it-costs) on our 32 cores. With them it missed more: `late`, `leaked`,
+`stale` and `refused`, and half the events took over 518 and 308 ms. No promise about order or content was broken, and the busiest viewer got 160 and 151 kB/s of its 200.
+
+    meridian bench concert --servers 8 --chatters 1000 --seconds 10 --seed 19401      # and 19402
+
+Each viewer considers each event, which here is 20 million times a second. A profile of a smaller concert puts that at about one core in all.
+
 ## Wrong guesses
 
 - We first let a new view send all that the list didn't name. After a teleport it sent the last second's events from the new place, which the old mirror
