@@ -21,6 +21,9 @@ use crate::team::Team;
 /// Each helper must mirror the whole crowd, which costs about as much as its share of the viewers in a
 /// team of this size. So a larger team grows only while its members have twice their comfort.
 const LARGE_TEAM: usize = 16;
+/// A crowd on a corner is in four regions. Without a limit, the lightest server of a busy cluster would
+/// take up everyone's invitations at once, and mirror much of the world.
+const MAX_HELPED_REGIONS: usize = 4;
 
 /// Shares of a load, in percent. The gaps between them are what prevents oscillation.
 const INVITE_ABOVE: Mark = Mark { comfort: [100, 200], mean: [120, 105] };
@@ -125,7 +128,9 @@ impl Crowds {
         let invitations = peers.iter().flat_map(|(_, said)| &said.invitations);
         for &(region, _) in invitations.filter(|(_, guest)| has_room && *guest == self.me) {
             let help = Help { is_ready: false, needed_at: now, team_size: 0 };
-            self.helping.entry(region).or_insert(help).needed_at = now;
+            if self.helping.len() < MAX_HELPED_REGIONS || self.helping.contains_key(&region) {
+                self.helping.entry(region).or_insert(help).needed_at = now;
+            }
         }
         self.helping.retain(|&region, help| {
             if !help.is_ready && is_mirrored(region) {
@@ -168,8 +173,12 @@ impl Crowds {
         if self.load() <= bearable {
             return;
         }
-        let mut lightest_first = self.everyone.0.clone();
-        lightest_first.retain(|(server, _)| !self.behind.contains(server));
+        let has_room = |(server, said): &&(ServerId, &Presence)| {
+            let helped = said.helping.len() + said.preparing.len();
+            helped < MAX_HELPED_REGIONS && !self.behind.contains(server)
+        };
+        let with_room = servers.iter().filter(has_room);
+        let mut lightest_first = Vec::from_iter(with_room.map(|(id, said)| (*id, said.work)));
         lightest_first.sort_unstable_by_key(|&(server, load)| (load, server));
         let mut heaviest_first: Vec<_> =
             self.carried.iter().filter_map(|(r, work)| Some((*work, (*r)?))).collect();

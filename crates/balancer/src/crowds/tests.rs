@@ -193,3 +193,14 @@ fn a_team_grows_past_sixteen_only_for_a_crowd_that_needs_it_and_then_stays_put()
         assert_eq!(cluster.moves, 0);
     }
 }
+
+#[test]
+fn an_idle_server_among_many_busy_ones_helps_with_only_a_few_regions() {
+    let mut cluster = Cluster::of(32);
+    (0..10).for_each(|region| cluster.arrive(region, 1200));
+    for _ in 0..100 {
+        cluster.run(1);
+        assert!(cluster.servers.iter().all(|it| it.helped_regions().count() <= MAX_HELPED_REGIONS));
+    }
+    assert!(cluster.heaviest() <= percent(SHED_ABOVE_TEAM, COMFORT), "{}", cluster.heaviest());
+}
