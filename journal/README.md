@@ -61,6 +61,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |
 | [Separate machines](separate-machines.md) | Only busy servers give up regions, snapshots are paced, and a large crowd's owner only feeds. | argued; the choice is measured |
 | [Collapse](collapse.md) | A lost delivery is sent again, heirs take a slow server's clients, and nothing looks at all the withheld. | argued; the choice is measured |
+| [A crowd's feed](feed-tree.md) | Helpers share their events and pass them on in a tree that keeps nothing. New ground comes in slices. | measured against pages; topics argued |
 | [The whole world](whole-world.md) | Distant regions look only at their landmarks, and a slow cluster mirrors no more than it must. | measured; three rivals argued |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
 | [Hostile players](hostile-players.md) | Caps are on by default, one server adds up each player's rate, and no player enlarges a mirror. | argued; the choice is measured |

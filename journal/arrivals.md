@@ -26,7 +26,7 @@ which stalled in its turn. The simulator's crowds are too small to show this.
 
 The third. One step's first frames name about 200,000 objects, going by the sets that last arrived: 200 views in a city, and 10 to 20 in a crowd. A viewer that
 already holds a set goes before a login. A server with a line is sent no views by its team, and while the line is over half a second long its logins are refused with a time to retry.
-A view that has had no frame costs nothing to pass to a helper. Those that have now go at most ten in a step.
+A view that has had no frame costs nothing to pass to a helper. Those that have now go at most ten in a step, and [fewer in a crowd](feed-tree.md#moving-a-crowds-views).
 
 With the line, and the overload rules of the same day (b17bc17), all 24,688 players were in after 17 s. No server's mean step was over 132 ms until then, and at most 367 views were given up between two
 readings. That machine's host was short of CPU, the servers were rationing afterwards, and the run was cut off before its check. So it shows that the set-up no longer collapses, and nothing about deadlines.

@@ -44,7 +44,7 @@ where 16 may. With about 24, the owner was deposed again and again. With the lim
 
 **What remains**, besides [what the whole world showed](whole-world.md), is the owner's one thread, and its network. It sends every change of the crowd to each server that mirrors it, and in a city of 64 servers it is full.
 [The concert is stable there, but late](../docs/benchmarks.md#the-concert). Helpers that pass the feed on to each other would lift that, and are the next thing to build.
-Taking on ground is the other lump: 70,000 objects stop a helper's steps for 150 to 500 ms, and should come a few thousand a step.
+Taking on ground is the other lump: 70,000 objects stop a helper's steps for 150 to 500 ms, and should come a few thousand a step. [Both were built later](feed-tree.md).
 
 ## Wrong guesses
 

@@ -22,7 +22,8 @@ Many small runs rather than few large ones: 1 to 7 servers, 1 to 9 regions, abou
   promised until 5 s after the last, and a quarter go on long enough to check that recovery.
 
 From seed 1,000,000 on, 15% also have a crowd of 15 to 30 viewers, and servers that want help with
-only a few. The seeds below that are as they were.
+only a few. From seed 100,000,000,000,000 on, slices are of a few objects and servers [pass feeds on](feed-tree.md) in a tree with one to three branches.
+The seeds below each of those are as they were.
 
 Every run must end with all regions whole, all changes answered and all sets equal to the stored world.
 
