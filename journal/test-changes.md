@@ -263,3 +263,13 @@ was unknown, several guesses at its place fitted, and the checker took the first
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the
 cure applied everywhere. The narrower cures pass the same seeds, so the extra width had bought nothing.
+
+## A crowd's feed
+
+These changed together with the code, in a8b4022, 3304541 and the commit that lifted the limit on teams, and not in commits of their own.
+
+- `each_loss_is_reported_at_once_and_once`, in the feed's unit tests, now expects the report at the next step. Deliveries take different ways, so one that was only overtaken gets that long to come. A new test covers that case.
+- The feed's older tests use slices so large that every snapshot is one page, as before. New ones play 3,000 of the same worlds with one object to a slice.
+- The balancer's tests that a team stops at 16, and that a large team's owner is spared its viewers, went with those rules. A test of how large teams grow replaces them.
+
+**A second reader has yet to check it.**
