@@ -50,6 +50,7 @@ So a census takes every group apart, and a region joins again those pairs that i
 
 - **That versions order the pointers to a record.** A part that is carried takes no version, so its home kept a pointer that led in a circle. Records in groups now count their handoffs.
 - **That two groups which look for each other would meet.** Each was sent to where the other had just been, for ever. The first cure gave the lower id another hop, and the simulator found two that were both higher. Now it goes by a hash.
+  That still failed where each region was the home of the parent that had just left it, since a home gives no onward hop (`simulate 2000001000795`). So after two visits in vain, the gateway also waits at random.
 - **That the checker could trace each object by itself.** An object that is attached where it is gets an offset that depends on its parent's history, and that may depend on its own. The checker now works in rounds, each narrowing the last.
 - **That the checker's walks over ancestors were short.** Eight objects that have all hung from each other have 7^8 chains, and the first attack on groups kept it busy for ten minutes. The walks now remember what they have found, and give up beyond a bound.
 - **That caps on speed would carry over.** A player could spin a root to throw a rider 500 m, or shuttle 100 objects over a border with each move. A turn now counts as a move, and a player's groups are small.

@@ -428,6 +428,7 @@ impl Gateway {
                 pending.parent().into_iter().for_each(|(_, lead)| *lead = Lead::Unknown);
                 if let Answer::Forwarded(next) = answer {
                     (track.region, pending.is_in_doubt) = (next, true);
+                    pending.visits = pending.visits.saturating_add(1);
                     self.outrun.insert(key);
                 } else if let Some((parent, lead)) = pending.parent() {
                     let seen = clients.locate(parent).map(|(region, _)| region);
@@ -460,8 +461,10 @@ impl Gateway {
     fn land_search(&mut self, key: TrackKey, parent: ObjectId, answer: Option<Answer>) {
         // A writer may create a parent and its children without waiting for any answer.
         let is_being_made = self.writers.has_earlier_change(key, parent);
+        let coin = parent.0.wrapping_add(self.next_batch.wrapping_mul(self.next_batch));
         let track = &mut self.writers[key];
         match answer {
+            Some(Answer::Read(Some(_))) if track.should_wait(coin) => {}
             Some(Answer::Read(Some(it))) => {
                 track.end_search(Lead::In(self.land.region_at(it.bounds.place)));
             }

@@ -37,12 +37,15 @@ pub struct Pending {
     pub replaced: Option<Box<Replaced>>,
     /// Once it has been in a batch, it stays as it is.
     was_sent: bool,
+    /// How often its object's group has been sent off to the parent that it names.
+    pub(crate) visits: u8,
 }
 
 impl Pending {
     /// `is_in_doubt` says whether it has been sent on another connection.
     pub fn new(operation: Operation, number: u64, is_in_doubt: bool) -> Self {
-        Self { operation, number, born: Stamp(0), is_in_doubt, replaced: None, was_sent: false }
+        let born = Stamp(0);
+        Self { operation, number, born, is_in_doubt, replaced: None, was_sent: false, visits: 0 }
     }
 
     /// The lowest number that it stands for.
@@ -154,6 +157,15 @@ impl Track {
     pub fn sought(&mut self) -> Option<ObjectId> {
         let (parent, lead) = self.queue.first_mut()?.parent()?;
         matches!(lead, Lead::SoughtFor(_)).then_some(parent)
+    }
+
+    /// Whether its first change should look for the parent once more before it goes there.
+    ///
+    /// Two groups that are each sent to the other can pass on the way, and do so again for as long
+    /// as they keep in step. So after two visits in vain, a toss of the `coin` decides.
+    pub fn should_wait(&self, coin: u64) -> bool {
+        let is_heads = (coin ^ coin >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 1;
+        is_heads && self.queue.first().is_some_and(|first| first.visits >= 2)
     }
 
     /// Takes what has been found out about that parent back to the child's region.
