@@ -59,21 +59,24 @@ So a census takes every group apart, and a region joins again those pairs that i
 
 The goal was that `fleet`'s vehicles cost a third of the CPU and a fifth of the bytes of the same parts moved as loose objects. **Both were missed.**
 
-    meridian bench WORKLOAD --side 2 --riders 0 --servers 3 --seconds 15 --slow-time 4 --witnesses 20 --seed 1901
+    meridian bench WORKLOAD --side 4 --riders 0 --servers 6 --seconds 15 --witnesses 20 --seed 1903
 
-| workload | changes/s | cores | MB/s to viewers | beyond the city |
-| --- | --- | --- | --- | --- |
-| `city` | | 0.95 | 13.6 | |
-| `fleet` | 29k | 2.43 | 36.1 | 1.49 cores, 22.5 MB/s |
-| `fleet-loose` | 203k | 2.78 | 87.3 | 1.84 cores, 73.8 MB/s |
+| workload | cores | MB/s to viewers | beyond the city |
+| --- | --- | --- | --- |
+| `city` | 2.32 | 69 | |
+| `fleet` | 6.40 | 184 | 4.07 cores, 115 MB/s |
+| `fleet-loose` | 8.15 | 409 | 5.82 cores, 340 MB/s |
 
-That is 81% of the CPU and 31% of the bytes. These are single runs of a development build, on a machine that was so busy that the `fleet` run missed deadlines for two seconds. So the CPU figure is rough.
+That is 70% of the CPU and 34% of the bytes. These are single runs at de1db69, on 32 quiet cores, and all three were valid and clean. A quarter of that world, on a busy machine and a development build, gave 81% and 31%.
 
 Attachments remove the changes, the log records, the feed events and the updates of the parts. They don't remove what each viewer costs: every part near it is still tested each tick, and enters and leaves
 as the vehicle passes. At 30 m/s a small part is in sight for a second or less, and its enter costs as much as several updates. The chassis is also seen from much farther than most parts, and its updates remain.
-A profile shows no one thing to mend: adding ancestors to sets is 5.5% of the servers' time, carrying children in the index 5%, and hash tables about 10%. The next step would be to test a group once
+A profile of that smaller run shows no one thing to mend: adding ancestors to sets is 5.5% of the servers' time, carrying children in the index 5%, and hash tables about 10%. The next step would be to test a group once
 for viewers who are far from it, instead of each of its parts.
 
 ## What still misses
+
+**The whole `fleet --servers 6 --tls --links internet` has had no valid run.** With `--seconds 15 --seed 1903` on those 32 cores its servers used 15 and the bots fell behind in reading. It had 3,004 `late`, 2,544 `leaked` and
+141,439 `stale`, and broke no other promise. How much of that is the bots' is not known. At `--side 2 --scale 0.1` it was clean under the plans `mixed` and `wipe`.
 
 An attachment whose parent is itself travelling can take over 200 ms. `simulate 2000000001075` has one that is 27 ms late for that, and so had one with a distant writer.
