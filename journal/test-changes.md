@@ -259,6 +259,11 @@ was unknown, several guesses at its place fitted, and the checker took the first
 
 **Second reader: too wide.** Now such an object is reported if every guess lies in another region. The record that raised the false alarm passes.
 
+Likewise the checker took one guess at such an object's *parent* for certain, and reported that it was stored apart from that parent (`simulate 2000002002108 --links internet`).
+A trace of the region showed that the object had never hung from it. Now, if the guesses at a vague stored state name different parents, its place in the world at the end is not judged.
+
+**A second reader has yet to check that.**
+
 ## Wrong guesses
 
 Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the

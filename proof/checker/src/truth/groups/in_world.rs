@@ -81,6 +81,12 @@ impl Truth {
         let End::Stored { version, state, may_expire, may_be_released } = track.end else {
             return track.end;
         };
+        // What is stored doesn't tell vague states apart, and unanswered changes may name other parents.
+        if state.vague.is_any()
+            && track.possible(version).iter().any(|it| it.parent != state.parent)
+        {
+            return End::Unknown;
+        }
         let (id, mut chain) = (track.id, vec![state]);
         while let Some(parent) = chain.last().map(|it| ObjectId(it.parent)).filter(|it| it.0 != 0) {
             let owners =
