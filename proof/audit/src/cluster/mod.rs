@@ -24,10 +24,11 @@ use crate::client::Access;
 use crate::record::{Fault, Record};
 use crate::workload::{self, Load};
 
-const DIRECTORY_PORT: usize = 17_399;
-const PEER_PORTS: usize = 16_400;
-const CLIENT_PORTS: usize = 17_400;
-const ADMIN_PORTS: usize = 18_400;
+/// Below the ports that systems give to outgoing connections, which start at 16,384 on some.
+const DIRECTORY_PORT: usize = 12_399;
+const PEER_PORTS: usize = 11_400;
+const CLIENT_PORTS: usize = 12_400;
+const ADMIN_PORTS: usize = 13_400;
 const RECOVERY_LIMIT: Duration = Duration::from_secs(90);
 
 /// What to start, and what to do to it.
