@@ -277,4 +277,12 @@ These changed together with the code, in a8b4022, 3304541 and the commit that li
 - The feed's older tests use slices so large that every snapshot is one page, as before. New ones play 3,000 of the same worlds with one object to a slice.
 - The balancer's tests that a team stops at 16, and that a large team's owner is spared its viewers, went with those rules. A test of how large teams grow replaces them.
 
-**A second reader has yet to check it.**
+**Second reader: these stand.** A loss is still reported exactly once, and the test now also pins that it isn't reported early. The promises name no time for that, and the simulator's deadlines are as they were.
+The older tests of the feed keep their seeds and assertions. The two tests of the balancer tested rules that are gone. The one that replaces them was later changed without an entry (1d8042b): it now bounds a team's size
+from both sides, for two crowds, but watches for needless moves for half as long. That stands too, since nothing is promised about either.
+
+## The refusal of an untraced camera
+
+A camera can't be attached. The checker took that refusal for one without cause if it couldn't trace the camera's versions (seed 2000000001221). de1db69 believed it of any object whose version is in doubt.
+
+**Second reader: too wide, by a little.** Now it is believed only of an id that has logged in as a camera. The seed passes.

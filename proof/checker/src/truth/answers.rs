@@ -228,9 +228,12 @@ impl Judge<'_> {
 
     fn may_attach_a_camera(&self, change: &Submission, bounds: [u64; 2]) -> bool {
         let mut met = self.versions_met(change, bounds).map(|it| &self.track.states[it as usize]);
-        change.more().hanging.named().is_some()
-            && (change.rights.as_ref().is_some_and(|it| it.is_camera())
-                || met.any(|it| it.presence == Presence::Doubtful || it.layer == CAMERA))
+        let is_camera = |it: &Submission| it.rights.as_ref().is_some_and(|it| it.is_camera());
+        let may_be_one = |it: &State| {
+            it.layer == CAMERA
+                || it.presence == Presence::Doubtful && self.changes.iter().any(is_camera)
+        };
+        change.more().hanging.named().is_some() && (is_camera(change) || met.any(may_be_one))
     }
 
     /// Whether `change` may have lacked the control that it needed at `version`.
