@@ -264,11 +264,6 @@ A trace of the region showed that the object had never hung from it. Now, if the
 
 **A second reader has yet to check that.**
 
-## Wrong guesses
-
-Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the
-cure applied everywhere. The narrower cures pass the same seeds, so the extra width had bought nothing.
-
 ## A crowd's feed
 
 These changed together with the code, in a8b4022, 3304541 and the commit that lifted the limit on teams, and not in commits of their own.
@@ -280,6 +275,11 @@ These changed together with the code, in a8b4022, 3304541 and the commit that li
 **Second reader: these stand.** A loss is still reported exactly once, and the test now also pins that it isn't reported early. The promises name no time for that, and the simulator's deadlines are as they were.
 The older tests of the feed keep their seeds and assertions. The two tests of the balancer tested rules that are gone. The one that replaces them was later changed without an entry (1d8042b): it now bounds a team's size
 from both sides, for two crowds, but watches for needless moves for half as long. That stands too, since nothing is promised about either.
+
+## Wrong guesses
+
+Three times a real false alarm was silenced with more than it needed: the alarm came in a fault, and the
+cure applied everywhere. The narrower cures pass the same seeds, so the extra width had bought nothing.
 
 ## The refusal of an untraced camera
 
