@@ -86,8 +86,8 @@ has such single misses with no fault too, but we did not trace these, so they co
   scale. The leaves that we read there were of an avatar, which expires while its frozen client can't reconnect. The checker allows no expiry before a client has said that it quit, so we take these for false alarms.
 - Not run: `surge`, `slow-disk`, the idle minute, and the 3 s squeezes at a half and a quarter.
 
-**In the simulator**, `simulate 1000000 --count 17000 --overload` ran on the servers of fe8953a. The goal was 20,000 seeds with none that fails to recover, and it is **missed**:
-35 of these 17,000 were late over 5 s after the trouble, and in 468 more a near object paused for over 5 s (at worst 28 s). None broke a promise that is never to be broken, lost an avatar, or failed to come to rest.
+**In the simulator**, `simulate 1000000 --count 20000 --overload` ran on the servers of fe8953a. The goal was 20,000 seeds with none that fails to recover, and it is **missed**:
+39 of these 20,000 were late over 5 s after the trouble, and in 547 more a near object paused for over 5 s (at worst 28 s). None broke a promise that is never to be broken, lost an avatar, or failed to come to rest.
 We looked at the faults of the first 20 late ones. Each had one machine or a third of them slow, and none had a squeeze of all. In about half, the rest were 60% busy beforehand, as in
 seeds 217, 473 and 545, where a standby had too much to do while a machine that was well again rested. In others the slow machine was left too late (6.2 s in seed 1006292), or its standby missed by a few milliseconds. Those were not traced further.
 
