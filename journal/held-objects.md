@@ -44,7 +44,7 @@ A viewer that came from the other half could hold objects of which this half had
 
 But the client needn't be asked. Its last server knows which regions it could hear, and now says so in the floor that it signs (0c8806b). The new server waits for those that
 the last one could hear and it can't. When a machine fails nobody hears it, so no bystander waits. Our first version had every viewer that was still arriving
-vouch for all regions, and the story of a stopped region caught a bystander waiting for 410 ms. [The audit's count since](../docs/guarantees.md#latest-check) is the measure.
+vouch for all regions, and the story of a stopped region caught a bystander waiting for 410 ms. [The audit's count since](independent-check.md#the-third-round) is the measure.
 
 ## Orphans
 
@@ -53,4 +53,4 @@ dropped. The new region's came 0.1 s later.
 
 Such an object is now an *orphan* (9522631). It stays while other lost feeds may be about to return, for a second at most, and is shown to nobody who has been told of anything later.
 Waiting for every lost feed would have kept deleted objects in sight for as long as any region was down. The next audit, with the same faults, counted **1 and 4**. Four of those five were of
-viewers that had just changed server in a fault, and are [still open](../docs/guarantees.md#latest-check).
+viewers that had just changed server in a fault, and are [still open](independent-check.md#the-third-round).

@@ -57,3 +57,76 @@ A rehearsal of 11 faults on separate machines (27b07b7) had 32 misses in the cro
 failed by the audit's own faults: its client ignored the window, and a superseded session was held to no flicker.
 
 We first blamed all 91 drops of the second run on a far feed that was held up. Tracing one more showed that 90 had the other cause.
+
+## The third round
+
+[The audit](../docs/audit.md) ran three times on f37a077, with TLS and tokens on six servers. **Nothing was lost, and no answer was wrong.** It passed on one
+machine. Both runs on separate machines failed: five objects were dropped from a set for no cause, and 115 deadlines were missed.
+
+- **On separate machines**, each server had a virtual machine of 4 cores, joined by tunnels. Three also ran etcd, over TLS. The clients had
+  one of 8 cores, and were late for at most 0.2% of their ticks, where 1% is allowed. The commands were `record` and `check`.
+  Each excuse began 0.1 s before its fault was ordered. The plan was the last check's, rebuilt from its logs.
+- **The 27 faults** came about 14 s apart: power loss on one machine (4), on two, and on all (2, in pairs half a second apart); partitions
+  that were full (2), one-way (3), partial, and into halves; pauses (4); a kill; disks that were wiped (2), rolled back, full and slow
+  (20 operations a second); clocks that jumped an hour (2); and a link that lost 10% for 3 s. Then an operator's token drained a server.
+- **On one machine** is `scripts/audit --servers 6 --tls --crowd 1500` in a release build: its 16 faults, and the drain.
+
+| | a crowd | borders | on one machine |
+| --- | --- | --- | --- |
+| faults | 27 | 27 | 16 |
+| seed | 2694078052 | 702454463 | 1769647322 |
+| `--viewers`, `--objects` | 200, 5,000 | 700, 16,000 | 300, 5,000 |
+| `--crowd`, `--fans` | 1,500, 200 | 0, 0 | 1,500, 0 |
+| changes accepted | 17,551,456 | 14,387,638 | 10,171,093 |
+| border crossings | 689,944 | 1,961,207 | 415,486 |
+| enters, updates and leaves | 610,728,446 | 310,873,547 | 188,770,020 |
+| reads and scans | 103,954 | 103,888 | 62,764 |
+| witnesses (crowded) | 377 (279) | 392 (0) | 375 (199) |
+| `Lost`, `TwoOwners`, `Replayed`, `Order` | kept | kept | kept |
+| `Stream`, `WrongState`, `Diverged` | kept | kept | kept |
+| `WrongAnswer`, `StaleRead`, `WrongClose`, `Unrecovered` | kept | kept | kept |
+| `Dropped` | **1** | **4** | kept |
+| `Late`, `Leaked`, `Stale` | **32, 8, 47** | **10, 7, 11** | kept |
+| `Flicker`, `Refused`, `Silent`, `Lingered` | kept | kept | kept |
+| the last miss after one machine failed (goal 3 s) | **4.9 s** | **3.6 s** | 1.7 s |
+| excused leaves with no cause: a stopped region was named; others | 2,757; 1 | 706; 72 | 15,458; 0 |
+
+- **The split's heal dropped one object**, where it had dropped 211. The viewer had changed server 1.6 s before. Six regions were named as stopped,
+  but not the object's. It entered again 128 ms later.
+- **The other four drops** came 3.8 s into the split, on the lossy link, and as one link was cut (2). We traced three. Each object had entered at most 1.2 s
+  before, the viewer had just changed server, and no region was named. Two were back in about 0.1 s. The one in the split was gone for 10 s.
+- **The late ones seem to be narrow misses.** The ten `Stale` that the check printed were 252 to 270 ms old. Of 14 misses that we traced, 11 were of an
+  avatar that was logging in. Others saw it 134 to 240 ms after its login was sent, and the time to find a server counts too. The other three were
+  of objects that crossed a border or jumped. We don't know why the borders had none last time.
+- **They came in bursts.** In the crowd, 25 fell as a one-way cut healed, 17 while a disk was still slow after 5 s, and 16 in the first 12 s. The other 29 fell in
+  eight separate seconds. At the borders, 14 fell from 5 s after the link was cut until 5 s after it was mended, and the other 14 in the last 65 s.
+- **Over 3 s** were the lossy link (4.3 and 3.6 s), and at the borders the full disk (3.5 s), whose server stopped only after 2.7 s. In the crowd so were both
+  wipes (4.9 and 4.2 s) and a cut (3.3 s). The 4.9 s was a state 250 ms old, and may be a stray miss like those above. All else was back in 2.5 s.
+
+**The check before**, on 4adbfe4, also lost nothing. Its crowd and borders had 174 and 41 `Dropped`, nearly all as the split healed, and 235 and 0 timing misses.
+Three runs on a170588 and 4d6f608 had 27, 73 and 91 `Dropped`, and 199, 4 and 97 misses. [Runs before that](#the-second-round) had
+`Dropped` on one machine too, of objects in mid-handoff.
+
+## The fourth round
+
+The audit was extended to layers, control, properties, events, subscriptions and attachments, again from the documents alone. [The last check](../docs/guarantees.md#latest-check) describes the machines and the faults.
+These are the runs before it. "Safety" means `--safety-only`.
+
+| commit | run | seed | whatever fails | `Late`, `Leaked`, `Stale`, `MissedEvent` |
+| --- | --- | --- | --- | --- |
+| 4b1e2fe, not a release build | Separate machines, with no crowd. One machine lost 14% of its time to other tenants, and was replaced afterwards | 3615620691 | **24 `WrongEvent`** | 763, 1,079, 4,919, 161 |
+| dac4218 | Separate machines | 2075994295 | **16 `WrongEvent`** | 5,532, 6,467, 19,939, 297 |
+| dac4218 | One machine | 310718263 | **36 `WrongEvent`** | none, but one silence of 413 ms |
+| 60a0e4e | `--tls --links 40 --keep-connections --builders 8 --faults none,none,none,none,kill,drain` | 1482400896 | kept | none |
+| 60a0e4e | The same with `--links internet` | 1661160118 | kept | **528, 512, 16**, 0 |
+| 60a0e4e | Safety, five times: `--tls --viewers 150 --objects 1500 --builders 40 --fault-s 3 --calm-s 2`, three of them with `--links internet`. They made 37,673 attachments and detachments | 1697932924, 1004329393, 3318489558, 2460241765, 2947331534 | kept | |
+
+- **A subscriber got an event before its object's state.** Its new view's first frame had the event, while the object was still held at an old version and waited for its drop. 8517823 fixed that.
+- **One event never came**, of 294,259 that were owed in the first run. It was emitted between two moves, on a server that was short of CPU. d8e774f fixed a way to lose events, but we didn't show that it was this one.
+- **Boarding a vehicle in another region is late for distant players.** The misses with `--links internet` fell in eight separate seconds. All four that we traced were of a player 80 or 120 ms away whose attachment
+  was acknowledged 80 to 100 ms after a move that was sent with it. The states that the check printed were up to 284 ms old.
+- **Misses on separate machines come in bursts.** In the second run, nearly three quarters fell as one machine was silent for 617 ms, for no reason that its log shows. Another fifth came 6 to 9 s into the slow disk, which had made nothing late in its first 5 s.
+  The two runs also had 21 and 81 `Silent`, and the first had one `Disconnected`.
+- **The documents left three things open**, and the audit guessed two of them wrong. An object with no holder that can't be claimed has no term. One that moves straight from a hidden group to another parent doesn't take
+  the hidden layer with it. And a revocation holds for a service's avatar too. The check of the first run was repeated with the second of these mended, and the table has that result.
+- A sixth safety run never started, since one server didn't come up. The audit's ports were among those that the machine gave to outgoing connections, which is the likely cause, and they were moved.
