@@ -120,6 +120,8 @@ These are the runs before it. "Safety" means `--safety-only`.
 | 60a0e4e | `--tls --links 40 --keep-connections --builders 8 --faults none,none,none,none,kill,drain` | 1482400896 | kept | none |
 | 60a0e4e | The same with `--links internet` | 1661160118 | kept | **528, 512, 16**, 0 |
 | 60a0e4e | Safety, five times: `--tls --viewers 150 --objects 1500 --builders 40 --fault-s 3 --calm-s 2`, three of them with `--links internet`. They made 37,673 attachments and detachments | 1697932924, 1004329393, 3318489558, 2460241765, 2947331534 | kept | |
+| 60a0e4e | Safety, with 40 builders and shorter faults: twice with `--relayed 100 --links 120`, and once with `--servers 8 --crowd 1500 --fans 100` | 3506788205, 2369167489, 3895975309 | kept | |
+| 60a0e4e | The same, twice with `--servers 3 --viewers 600 --objects 8000` | 4269029989, 1177763420 | kept, but both fail as `Unrecovered`, since a drain is rightly refused with three servers | |
 
 - **A subscriber got an event before its object's state.** Its new view's first frame had the event, while the object was still held at an old version and waited for its drop. 8517823 fixed that.
 - **One event never came**, of 294,259 that were owed in the first run. It was emitted between two moves, on a server that was short of CPU. d8e774f fixed a way to lose events, but we didn't show that it was this one.
@@ -129,4 +131,4 @@ These are the runs before it. "Safety" means `--safety-only`.
   The two runs also had 21 and 81 `Silent`, and the first had one `Disconnected`.
 - **The documents left three things open**, and the audit guessed two of them wrong. An object with no holder that can't be claimed has no term. One that moves straight from a hidden group to another parent doesn't take
   the hidden layer with it. And a revocation holds for a service's avatar too. The check of the first run was repeated with the second of these mended, and the table has that result.
-- A sixth safety run never started, since one server didn't come up. The audit's ports were among those that the machine gave to outgoing connections, which is the likely cause, and they were moved.
+- Two more safety runs never started, since one server didn't come up. The audit's ports were among those that the machine gave to outgoing connections, which is the likely cause, and they were moved. Then 36 of 36 clusters started.

@@ -262,7 +262,7 @@ was unknown, several guesses at its place fitted, and the checker took the first
 Likewise the checker took one guess at such an object's *parent* for certain, and reported that it was stored apart from that parent (`simulate 2000002002108 --links internet`).
 A trace of the region showed that the object had never hung from it. Now, if the guesses at a vague stored state name different parents, its place in the world at the end is not judged.
 
-**A second reader has yet to check that.**
+**Second reader: that stands, as a blind spot.** It needs both a vague state and unanswered changes that name different parents. The stored version is still compared with the changes, and every frame is still checked for a child without its parent.
 
 ## A crowd's feed
 
