@@ -16,7 +16,7 @@ use std::{
 use kit::*;
 use meridian_region::{Answer, Command, Operation, Region};
 use meridian_world::{Blob, Edit, Emission, Patch, RegionId, Version};
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 struct Handoff {
     edits: Vec<Edit>,
@@ -176,7 +176,14 @@ fn is_found(regions: &[Region]) -> bool {
 
 fn explore(edits: Vec<Edit>, admits_twice: bool) -> impl Checker<Handoff> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    Handoff { edits, admits_twice }.checker().threads(threads).spawn_bfs().join()
+    // With the planted bug there is no end of states, so the search can't wait for every property to fail.
+    let enough = HasDiscoveries::AnyOf(["at most one owner"].into());
+    Handoff { edits, admits_twice }
+        .checker()
+        .finish_when(enough)
+        .threads(threads)
+        .spawn_bfs()
+        .join()
 }
 
 #[test]
