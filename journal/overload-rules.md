@@ -84,6 +84,7 @@ has such single misses with no fault too, but we did not trace these, so they co
 - **64 servers did not fit.** `city --side 16 --scale 0.25` takes 18 cores, so at 60% the bots had 3 or 4 of the 32. `squeeze:0.25:10`, `squeeze-third:0.1:10` and `kill-domain` were all invalid, and late before
   any fault. They need `--slow-time 2`. In the last, the starved bots lost 3,171 avatars, and the checker counted 3,774 `flicker`. Freezing a worker for 44 s through a kill gives the same on a small
   scale. The leaves that we read there were of an avatar, which expires while its frozen client can't reconnect. The checker allows no expiry before a client has said that it quit, so we take these for false alarms.
+  As a trial, we let it allow the expiry of avatars whose sessions had ended early. In one such run, in which 4 avatars were lost, the 5 `flicker` then fell to none. The large run's history was not kept.
 - Not run: `surge`, `slow-disk`, the idle minute, and the 3 s squeezes at a half and a quarter.
 
 **In the simulator**, `simulate 1000000 --count 20000 --overload` ran on the servers of fe8953a. The goal was 20,000 seeds with none that fails to recover, and it is **missed**:

@@ -260,7 +260,8 @@ was unknown, several guesses at its place fitted, and the checker took the first
 **Second reader: too wide.** Now such an object is reported if every guess lies in another region. The record that raised the false alarm passes.
 
 Likewise the checker took one guess at such an object's *parent* for certain, and reported that it was stored apart from that parent (`simulate 2000002002108 --links internet`).
-A trace of the region showed that the object had never hung from it. Now, if the guesses at a vague stored state name different parents, its place in the world at the end is not judged.
+A trace of the region showed that the object had never hung from it. It did the same with the object's offset, and reported `diverged` (seeds 2000011000211, and 2000012000187 with `--links internet`).
+In both, the stored offset was not the one that the checker had picked. Now, if the guesses at a vague stored state differ, the place in the world at the end is not judged, for that object or for what hangs from it.
 
 **Second reader: that stands, as a blind spot.** It needs both a vague state and unanswered changes that name different parents. The stored version is still compared with the changes, and every frame is still checked for a child without its parent.
 
@@ -275,6 +276,11 @@ These changed together with the code, in a8b4022, 3304541 and the commit that li
 **Second reader: these stand.** A loss is still reported exactly once, and the test now also pins that it isn't reported early. The promises name no time for that, and the simulator's deadlines are as they were.
 The older tests of the feed keep their seeds and assertions. The two tests of the balancer tested rules that are gone. The one that replaces them was later changed without an entry (1d8042b): it now bounds a team's size
 from both sides, for two crowds, but watches for needless moves for half as long. That stands too, since nothing is promised about either.
+
+## The handoff model's planted bug
+
+The search for the planted bug ended only once every property had failed. The property for events can't fail in that run, so after it was added the test never ended.
+The search now stops when an object has two owners, which fails the other tests of that model too. Their assertions are the same.
 
 ## Wrong guesses
 

@@ -292,6 +292,13 @@ impl Track {
         }
     }
 
+    /// Whether it may be stored in several ways. A fingerprint doesn't tell vague states apart.
+    pub fn has_several_ends(&self) -> bool {
+        let End::Stored { version, state, .. } = self.end else { return false };
+        let stand = |it: &State| (it.parent, it.place, it.rotation, it.size_mm);
+        state.vague.is_any() && self.possible(version).iter().any(|it| stand(it) != stand(&state))
+    }
+
     /// Whether `version` may be a deletion or an expiry.
     pub fn may_be_absent(&self, version: u64) -> bool {
         !self.states[version as usize].is_present() && !self.surely_present.contains(&version)

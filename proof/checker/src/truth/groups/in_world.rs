@@ -81,10 +81,7 @@ impl Truth {
         let End::Stored { version, state, may_expire, may_be_released } = track.end else {
             return track.end;
         };
-        // What is stored doesn't tell vague states apart, and unanswered changes may name other parents.
-        if state.vague.is_any()
-            && track.possible(version).iter().any(|it| it.parent != state.parent)
-        {
+        if track.has_several_ends() {
             return End::Unknown;
         }
         let (id, mut chain) = (track.id, vec![state]);
@@ -99,6 +96,9 @@ impl Truth {
                 }
                 End::Stored { .. } if owners[0] != owners[1] => {
                     (Promise::TwoOwners, "has another owner")
+                }
+                _ if self.track(parent).is_some_and(Track::has_several_ends) => {
+                    return End::Unknown;
                 }
                 End::Stored { state, may_expire: false, .. } => {
                     chain.push(state);
