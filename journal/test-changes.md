@@ -263,7 +263,7 @@ Likewise the checker took one guess at such an object's *parent* for certain, an
 A trace of the region showed that the object had never hung from it. It did the same with the object's offset, and reported `diverged` (seeds 2000011000211, and 2000012000187 with `--links internet`).
 In both, the stored offset was not the one that the checker had picked. Now, if the guesses at a vague stored state differ, the place in the world at the end is not judged, for that object or for what hangs from it.
 
-**Second reader: that stands, as a blind spot.** It needs both a vague state and unanswered changes that name different parents. The stored version is still compared with the changes, and every frame is still checked for a child without its parent.
+**Second reader: that stands, as a blind spot.** It was read again once it covered offsets and descendants too. It needs a vague state whose guesses differ, and so an unanswered change or a pose that the checker couldn't work out. The audit works out such poses exactly, for its own load. The stored version is still compared with the changes, and every frame is still checked for a child without its parent.
 
 ## A crowd's feed
 
@@ -281,6 +281,8 @@ from both sides, for two crowds, but watches for needless moves for half as long
 
 The search for the planted bug ended only once every property had failed. The property for events can't fail in that run, so after it was added the test never ended.
 The search now stops when an object has two owners, which fails the other tests of that model too. Their assertions are the same.
+
+**Second reader: it stands.** A search ends early only once it has found a violation.
 
 ## Wrong guesses
 
