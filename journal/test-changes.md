@@ -261,7 +261,8 @@ was unknown, several guesses at its place fitted, and the checker took the first
 
 Likewise the checker took one guess at such an object's *parent* for certain, and reported that it was stored apart from that parent (`simulate 2000002002108 --links internet`).
 A trace of the region showed that the object had never hung from it. It did the same with the object's offset, and reported `diverged` (seeds 2000011000211, and 2000012000187 with `--links internet`).
-In both, the stored offset was not the one that the checker had picked. Now, if the guesses at a vague stored state differ, the place in the world at the end is not judged, for that object or for what hangs from it.
+In both, the stored offset was not the one that the checker had picked.
+Seeds 2000013001408 and 2000013002431, with `--links 120`, reported `wrong_state` in the same way, though every stored object was in its parent's region and in no cycle. Now, if the guesses at a vague stored state differ, the place in the world at the end is not judged, for that object or for what hangs from it.
 
 **Second reader: that stands, as a blind spot.** It was read again once it covered offsets and descendants too. It needs a vague state whose guesses differ, and so an unanswered change or a pose that the checker couldn't work out. The audit works out such poses exactly, for its own load. The stored version is still compared with the changes, and every frame is still checked for a child without its parent.
 
