@@ -67,6 +67,17 @@ row. The machine was busy, so only sizes are worth reading.
 On the default caps, with `--tls`, nothing was refused as `OVER_LIMIT` in `city` or `churn` at full scale, or in `border`,
 `storm` and `concert` at a tenth to a fifth of it. That `churn` run had 12 missed deadlines, on the host that was short of CPU.
 
+**With version 2 of the protocol** the attackers cost 1.30 times the CPU, and made some states late. A profile showed that most of the extra was the P-384 key exchange,
+which our TLS library tried first. Servers now refuse it (cd97892). These runs are of `city --side 6 --servers 9 --tls --seconds 10 --slow-time 2`, with and without `--attackers 15`,
+in turn on one machine of 8 cores:
+
+| seed | cores | promises, with attackers |
+| --- | --- | --- |
+| 6 | 6.59 to 7.47 (1.13 times) | all kept |
+| 7 | 6.58 to 7.33 (1.11 times) | **71 `late`, 88 `leaked` and 9,789 `stale`**, in a run that was invalid because the bots fell behind too |
+
+Two more pairs had each run on a different machine, which makes their CPU hard to compare: 5.13 to 8.59 cores, and 6.57 to 6.49. Both kept every promise.
+
 ## What is left
 
 - In one `churn` run on an overloaded machine, which stalled for 7 s, three honest changes were refused as `OVER_LIMIT`. The likely
