@@ -250,7 +250,7 @@ The audit's load gained events, properties, layers, cameras, thresholds, players
 outcomes, once their avatar is marked as one. Three rules are wider, and only for what is new. A parent may be in the set while it is out of sight itself, and for 250 ms after its last child has gone.
 A change of parent is a cause for a leave. And a gap of one version is allowed where it ends the control of a holder that has logged out. Each follows from the documents.
 
-**A second reader has yet to check it.**
+**Second reader: the three rules stand.** Each is what the protocol says, and applies only where there is a parent or a holder. Only the rules were read, and not their code.
 
 ## Where a vague object is stored
 
@@ -282,6 +282,7 @@ from both sides, for two crowds, but watches for needless moves for half as long
 
 The search for the planted bug ended only once every property had failed. The property for events can't fail in that run, so after it was added the test never ended.
 The search now stops when an object has two owners, which fails the other tests of that model too. Their assertions are the same.
+That wasn't enough: with the bug, delivering all that is waiting may never end either. Delivery now counts as failed after 10,000 rounds.
 
 **Second reader: it stands.** A search ends early only once it has found a violation.
 

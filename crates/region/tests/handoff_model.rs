@@ -147,8 +147,8 @@ impl Model for Handoff {
                 "delivery leaves one record, which its home can find",
                 |_, s: &State| {
                     let mut regions = s.regions.clone();
-                    settle(&mut regions);
-                    s.made == 0 || (holders(&regions) == 1 && is_found(&regions))
+                    try_settle(&mut regions)
+                        && (s.made == 0 || (holders(&regions) == 1 && is_found(&regions)))
                 },
             ),
             Property::sometimes("all is answered", |m: &Self, s: &State| {

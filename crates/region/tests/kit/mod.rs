@@ -117,12 +117,18 @@ pub fn scan(region: &Region) -> Contents {
 
 /// Delivers and confirms every handoff and report, until there are none.
 pub fn settle(regions: &mut [Region]) {
-    while let Some(source) =
-        regions.iter().position(|r| r.wants_report() || r.targets().count() > 0)
-    {
+    assert!(try_settle(regions), "handoffs go on for ever");
+}
+
+/// The same, but returns whether it came to an end.
+pub fn try_settle(regions: &mut [Region]) -> bool {
+    for _ in 0..10_000 {
+        let is_busy = |it: &Region| it.wants_report() || it.targets().count() > 0;
+        let Some(source) = regions.iter().position(is_busy) else { return true };
         commit(&mut regions[source], &Command::Report);
         deliver(regions, source);
     }
+    false
 }
 
 /// Ships all that one region has waiting, and has it confirmed if it is admitted.
