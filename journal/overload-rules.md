@@ -85,7 +85,14 @@ has such single misses with no fault too, but we did not trace these, so they co
   any fault. They need `--slow-time 2`. In the last, the starved bots lost 3,171 avatars, and the checker counted 3,774 `flicker`. Freezing a worker for 44 s through a kill gives the same on a small
   scale. The leaves that we read there were of an avatar, which expires while its frozen client can't reconnect. The checker allows no expiry before a client has said that it quit, so we take these for false alarms.
   As a trial, we let it allow the expiry of avatars whose sessions had ended early. In one such run, in which 4 avatars were lost, the 5 `flicker` then fell to none. The large run's history was not kept.
-- Not run: `surge`, `slow-disk`, the idle minute, and the 3 s squeezes at a half and a quarter.
+- Not run: the 3 s squeezes at a half and a quarter.
+
+Three more rows ran at 51fa033, on slower machines of 8 cores, with `--links internet`. None met its goal.
+
+- `surge --servers 4 --server-cores 2 --seconds 160`, on seeds 20270168 to 20270172, was **late until the run ended** in all five, two of them invalid. Those two cores were full, and deadlines were missed,
+  before the surge began, so the runs say nothing of recovery. No avatar was lost in the three whose counts we kept. Memory rose 1.47 to 1.61 times, and near objects paused for 2.4 to 6.1 s.
+- `city --side 4 --servers 6 --faults slow-disk --seconds 75 --seed 20270112` was **invalid**, and late before its fault.
+- `city --side 4 --servers 4 --seconds 30 --idle-seconds 60 --seed 20270111` had no violation, and displaced no view under load. But **377 views were opened in the idle minute**, where there should be none. We haven't traced them.
 
 **In the simulator**, `simulate 1000000 --count 20000 --overload` ran on the servers of fe8953a. The goal was 20,000 seeds with none that fails to recover, and it is **missed**:
 39 of these 20,000 were late over 5 s after the trouble, and in 547 more a near object paused for over 5 s (at worst 28 s). None broke a promise that is never to be broken, lost an avatar, or failed to come to rest.
