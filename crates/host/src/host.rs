@@ -13,7 +13,7 @@ use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
-use meridian_replication::{ForceError, KeptCopy, Replicas, Saved, Stored, Write};
+use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_world::{
     HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, Workers, limits, timing,
 };
@@ -34,6 +34,10 @@ pub struct Config {
     pub incarnation: u64,
     /// The least time between two log entries of a region.
     pub slot: Duration,
+    /// The time between a region's collections. The retry limit is a fixed number of them.
+    pub collection_interval: Duration,
+    /// Whether to keep what replicas commit, for [`Host::poll_commit`]. Only the simulator asks.
+    pub keeps_commits: bool,
     /// How Raft is timed.
     pub replication: meridian_replication::Config,
     /// How feeds are published.
@@ -71,6 +75,7 @@ pub struct Host {
     announced_at: Moment,
     reachable: Vec<ServerId>,
     to_front: VecDeque<ToFront>,
+    commits: VecDeque<Event>,
     has_waiting: bool,
     take_snapshot: Box<TakeSnapshot>,
     /// The size of the entries applied since the last timeout.
@@ -140,6 +145,7 @@ impl Host {
             announced_at: now,
             reachable: Vec::new(),
             to_front: VecDeque::new(),
+            commits: VecDeque::new(),
             has_waiting: false,
             take_snapshot: Box::new(Region::snapshot),
             applied_bytes: 0,
@@ -167,6 +173,11 @@ impl Host {
         self.take_snapshot = Box::new(move |region| {
             region.snapshot_with(|parts| workers.run(parts, SnapshotPart::encode))
         });
+    }
+
+    /// The next thing that happened to a replica, if the host [keeps](Config::keeps_commits) those.
+    pub fn poll_commit(&mut self) -> Option<Event> {
+        self.commits.pop_front()
     }
 
     /// The directory has a new map.

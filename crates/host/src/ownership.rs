@@ -4,8 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
 use meridian_region::{
-    Admission, Affected, Answer, COLLECTION_INTERVAL, Command, Effects, Region, SWEEPS_PER_GRACE,
-    Transition,
+    Admission, Affected, Answer, Command, Effects, Region, SWEEPS_PER_GRACE, Transition,
 };
 use meridian_world::{Bounds, Emitted, Moment, ObjectId, RegionId, ServerId, World, limits};
 
@@ -38,6 +37,7 @@ pub(crate) struct Ownership {
     sweep_interval: Duration,
     /// By the steady clock, since the retry limit is promised in real time.
     collect_at: Moment,
+    collection_interval: Duration,
 }
 
 impl Ownership {
@@ -46,9 +46,10 @@ impl Ownership {
         region: RegionId,
         world: &World,
         was_handed_over: bool,
+        collection_interval: Duration,
     ) -> Self {
         // A collection looks at every record, so one server's regions take turns.
-        let turn = COLLECTION_INTERVAL * region.0 / world.land.region_count() as u32;
+        let turn = collection_interval * region.0 / world.land.region_count() as u32;
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
         let sweep_interval = grace / u32::from(SWEEPS_PER_GRACE);
         Self {
@@ -62,7 +63,8 @@ impl Ownership {
             report_at: now + REPORT_INTERVAL,
             sweep_at: now + sweep_interval,
             sweep_interval,
-            collect_at: real_now + COLLECTION_INTERVAL + turn,
+            collect_at: real_now + collection_interval + turn,
+            collection_interval,
         }
     }
 
@@ -98,7 +100,7 @@ impl Ownership {
             }
         }
         if real_now >= self.collect_at && self.enqueue(&Command::Collect.encode()) {
-            self.collect_at = real_now + COLLECTION_INTERVAL;
+            self.collect_at = real_now + self.collection_interval;
         }
         if now >= self.sweep_at {
             self.sweep_at = now + self.sweep_interval;

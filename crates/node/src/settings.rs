@@ -70,6 +70,8 @@ impl Settings {
             me: self.me,
             incarnation: self.incarnation,
             slot: self.slot,
+            collection_interval: meridian_region::COLLECTION_INTERVAL,
+            keeps_commits: false,
             replication: self.replication.clone(),
             feed: self.feed,
             #[cfg(feature = "planted-bugs")]

@@ -69,6 +69,7 @@ impl Host {
     }
 
     pub(super) fn handle_replication(&mut self, event: Event) {
+        self.commits.extend(self.settings.keeps_commits.then(|| event.clone()));
         match event {
             Event::Committed { region, entry } if self.owned.contains_key(&region) => {
                 self.apply(region, &entry);
@@ -101,6 +102,7 @@ impl Host {
                     region,
                     &self.map.world,
                     was_handed_over,
+                    self.settings.collection_interval,
                 );
                 if lineage > self.regions[&region].lineage() {
                     ownership.begin_with_recovery(lineage);
