@@ -3,6 +3,7 @@
 use std::{
     env, fs,
     net::SocketAddr,
+    num::NonZeroU32,
     ops::Range,
     path::{Path, PathBuf},
     time::Duration,
@@ -14,7 +15,7 @@ use meridian_bots::{
     Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, Page, ServerCores,
     TargetCluster, Witnesses,
 };
-use meridian_workloads::{Links, Recipe, Script, Workload};
+use meridian_workloads::{Links, Recipe, Script, Wobble, Workload};
 use tempfile::TempDir;
 
 use crate::{directory::Location, progress::ProgressLine};
@@ -26,7 +27,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "chatters", "subscribers", "own_threshold", "riders"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "fan_logins_per_s", "chatters", "subscribers", "own_threshold", "riders"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -43,6 +44,9 @@ pub struct Args {
     /// The avatars in a concert or crowd [default: 20,000 times the scale]
     #[arg(long, value_name = "N")]
     fans: Option<u32>,
+    /// Log so many of those fans in each second of the timed part, and none before it.
+    #[arg(long, value_name = "N")]
+    fan_logins_per_s: Option<NonZeroU32>,
     /// How many avatars each chat once a second. In a concert or crowd they are fans.
     #[arg(long, value_name = "N", default_value_t = 0)]
     chatters: u32,
@@ -55,6 +59,9 @@ pub struct Args {
     /// The most riders that a vehicle of the fleet has.
     #[arg(long, value_name = "N", default_value_t = 4)]
     riders: u8,
+    /// Add noise of up to this many millimetres to each coordinate of each move, and 2° to its yaw.
+    #[arg(long, value_name = "MM", default_value_t = 0)]
+    wobble: u16,
     /// Delay every avatar's connection: `local` for not at all, a round trip in milliseconds, or
     /// `internet` for a mix from 20 to 200.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
@@ -94,10 +101,16 @@ struct Local {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     servers: Option<u16>,
     /// A file, or kill, pause, partition, wipe, rollback, blackout, mixed, lifetime, no-directory,
-    /// squeeze, squeeze-third, slow, slow-disk, kill-domain or reconnect.
+    /// squeeze, squeeze-third, slow, slow-disk, kill-domain, reconnect or hiccups.
     /// `squeeze:0.5:30` leaves the servers half of their CPU for 30 s.
     #[arg(long, value_name = "PLAN")]
     faults: Option<String>,
+    /// Have every third one work at half speed, as beside a busy neighbour.
+    #[arg(long)]
+    uneven: bool,
+    /// The `meridian` program that they run, such as an older release [default: this one]
+    #[arg(long, value_name = "FILE")]
+    server_binary: Option<PathBuf>,
     /// Turn on login tokens, and TLS everywhere. Each avatar is then a player.
     #[arg(long)]
     tls: bool,
@@ -111,7 +124,7 @@ struct Local {
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..=100))]
     #[arg(conflicts_with = "server_cores")]
     server_load: Option<u8>,
-    /// Slow every clock this many times, so that one machine can rehearse a world that needs more
+    /// Slow every clock and their threads this many times, so that one machine can rehearse a world that needs more
     /// cores than it has.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
     #[arg(conflicts_with = "listen")]
@@ -172,6 +185,7 @@ pub fn run(args: Args) -> Result<()> {
         hiring: Hiring { listen, workers, meters },
         distances: Distances { links: args.links, seed, real_round_trip },
         stays: args.stay,
+        wobble: Wobble { mm: args.wobble, seed },
         witnesses: args.witnesses,
         seed,
         overload_ms,
@@ -209,6 +223,7 @@ impl Args {
             scale,
             seconds,
             fans,
+            fan_logins_per_s,
             chatters,
             subscribers,
             own_threshold,
@@ -223,6 +238,7 @@ impl Args {
             seed,
             seconds,
             fans,
+            fan_logins_per_s,
             chatters,
             subscribers,
             own_threshold,
@@ -253,7 +269,9 @@ impl Args {
         let faults =
             local.faults.as_ref().map(|name| FaultPlan::load(name, servers)).transpose()?;
         Ok(TargetCluster::Local(ClusterOptions {
+            binary: local.server_binary.clone().map_or_else(env::current_exe, Ok)?,
             servers,
+            is_uneven: local.uneven,
             folder: folder.to_owned(),
             serve_args: local.serve_arg.clone(),
             cores: match (local.server_cores, local.server_load) {

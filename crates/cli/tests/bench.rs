@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Output, Stdio},
     thread,
@@ -150,6 +151,24 @@ fn slowed_time_takes_longer_and_says_so() {
 }
 
 #[test]
+fn hiccups_wobble_and_slow_servers_of_another_binary_are_survived_and_excuse_nothing() {
+    let folder = tempdir().unwrap();
+    write_script(folder.path(), MOVES);
+    let wrapper = folder.path().join("other");
+    let script = format!("#!/bin/sh\necho $MERIDIAN_SLOW_WORK >> speeds\nexec {MERIDIAN} \"$@\"");
+    fs::write(&wrapper, script).unwrap();
+    fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
+    let flags = "--faults hiccups --wobble 20 --uneven --server-binary ./other --record run";
+    let figures = check_in(folder.path(), &format!("--script . --servers 3 {flags}"));
+    assert!(figures["hiccups"].as_u64() > Some(0) && figures["faults_injected"] == 0, "{figures}");
+    let speeds = fs::read_to_string(folder.path().join("speeds")).unwrap();
+    assert_eq!((speeds.matches('1').count(), speeds.matches('2').count()), (2, 1));
+    // Every move of the script has the avatar at the same y and z.
+    let history = logs(&folder.path().join("run"));
+    assert!(history.matches(" 50000 1000 1800 ").count() < 10, "{history}");
+}
+
+#[test]
 fn pauses_are_survived() {
     check_plan("pause", 16, 2);
 }
@@ -228,10 +247,14 @@ fn links_delay_the_avatars_and_the_history_says_by_how_much() {
     assert_eq!(round_trips_us(&folder.path().join("run")), ["150000"; 4]);
 }
 
-fn round_trips_us(history: &Path) -> Vec<String> {
+fn logs(history: &Path) -> String {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
     let logs = entries(history).flat_map(|part| entries(&part.path()).collect::<Vec<_>>());
-    let text: String = logs.map(|log| fs::read_to_string(log.path()).unwrap()).collect();
+    logs.map(|log| fs::read_to_string(log.path()).unwrap()).collect()
+}
+
+fn round_trips_us(history: &Path) -> Vec<String> {
+    let text = logs(history);
     let lines = text.lines().filter(|line| line.starts_with("round-trip"));
     lines.filter_map(|line| Some(line.rsplit_once(' ')?.1.to_owned())).collect()
 }

@@ -93,6 +93,7 @@ impl<'a> Assignment<'a> {
                 passes: Default::default(),
                 distances: Default::default(),
                 stays: false,
+                wobble: Default::default(),
                 role,
             }));
         }

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use meridian_checker::{Excuse, History, Run, Scope};
 use meridian_launcher::LocalCluster;
 use meridian_placement::Map;
-use meridian_workloads::{Kind, Script};
+use meridian_workloads::{Kind, Script, Wobble};
 use meridian_world::{HashSet, Moment};
 
 use crate::{
@@ -30,7 +30,7 @@ const LAST_MOVES: Duration = Duration::from_secs(2);
 
 /// One measurement, ready to be made.
 pub struct Bench {
-    /// The `meridian` program, for servers and workers.
+    /// The `meridian` program, for the workers.
     pub binary: PathBuf,
     /// The servers.
     pub target: TargetCluster,
@@ -40,6 +40,8 @@ pub struct Bench {
     pub distances: Distances,
     /// Whether every client keeps its connection to the server that it first reached.
     pub stays: bool,
+    /// The noise on every move.
+    pub wobble: Wobble,
     /// How many avatars to check in full. Without this, the usual number.
     pub witnesses: Option<Witnesses>,
     /// Draws the witnesses, and the targets of faults.
@@ -67,7 +69,7 @@ impl Bench {
         run.founded_at = matches!(self.target, TargetCluster::Local(_)).then_some(Moment(0));
         watcher(Progress::at(Stage::Checking))?;
         let report = meridian_checker::check(&History::complete(&self.history, &run)?)?;
-        Ok(Figures::new(&run, observed, report))
+        Ok(Figures::new(self, &run, observed, report))
     }
 
     fn record(&self, script: Script, watcher: Watcher) -> Result<(Run, Observed)> {
@@ -75,7 +77,7 @@ impl Bench {
         let (mut cluster, injector, urls) = match &self.target {
             TargetCluster::Joined { urls, .. } => (None, None, urls.clone()),
             TargetCluster::Local(local) => {
-                let (cluster, proxy) = local.open(&self.binary, &script.world)?;
+                let (cluster, proxy) = local.open(&script.world)?;
                 let injector = FaultInjector::new(clock, proxy, busiest_region(&script), self.seed);
                 let urls = cluster.urls();
                 (Some(cluster), Some(injector), urls)
@@ -91,6 +93,7 @@ impl Bench {
             server_cores: self.target.server_cores(),
             distances: self.distances,
             stays: self.stays,
+            wobble: self.wobble,
             ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
         };
 
@@ -105,10 +108,10 @@ impl Bench {
         drop(tracks);
         let start = conductor.start()?;
         let timed = after(start, timed_ms.start)..after(start, timed_ms.end);
-        if let (Some(injector), TargetCluster::Local(local)) =
-            (&mut conductor.injector, &self.target)
+        if let (Some(injector), Some(local), Some(cluster)) =
+            (&mut conductor.injector, self.target.local(), &conductor.cluster)
         {
-            injector.schedule(&local.faults, &timed);
+            injector.schedule(&local.faults, &timed, cluster);
         }
         let attackers = self.start_attackers(&conductor, &timed)?;
         conductor.play(start, timed_ms)?;
@@ -119,7 +122,7 @@ impl Bench {
             conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let (totals, clock_error_us) = crew.finish()?;
-        let Injected { faults, mut excuses } = self.injected(injector, &clock, start)?;
+        let Injected { faults, mut excuses, hiccups } = self.injected(injector, &clock, start)?;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
         cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
@@ -129,17 +132,15 @@ impl Bench {
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
         let (metrics, idle) = (scraper.finish(), timed.end + LAST_MOVES..timed.end + self.idle);
         let observed = Observed {
-            seed: self.seed,
             servers: urls.len(),
             viewers,
             timed: timed.end - timed.start,
             usage,
-            busiest_thread: meter.busiest_thread(),
+            threads: meter.threads(),
             totals,
             unsettled_changes,
+            hiccups,
             attacks: attacks.unwrap_or_default(),
-            distances: self.distances,
-            stays: self.stays,
             metrics: metrics.summary(&timed),
             idle_metrics: (!idle.is_empty()).then(|| metrics.summary(&idle)).flatten(),
             server_cores,

@@ -5,7 +5,7 @@ use std::{ops::Range, path::Path, thread, time::Duration};
 use anyhow::{Result, ensure};
 use meridian_launcher::LocalCluster;
 use meridian_placement::Map;
-use meridian_workloads::{Kind, Script};
+use meridian_workloads::{Kind, Script, Wobble};
 use meridian_world::{HashSet, Moment, ObjectId, RegionId};
 
 use crate::{
@@ -91,6 +91,7 @@ pub struct Conductor<'a> {
     pub server_cores: ServerCores,
     pub distances: Distances,
     pub stays: bool,
+    pub wobble: Wobble,
 }
 
 impl<'a> Conductor<'a> {
@@ -110,6 +111,7 @@ impl<'a> Conductor<'a> {
             server_cores: ServerCores::Shared,
             distances: Distances::default(),
             stays: false,
+            wobble: Wobble::default(),
         }
     }
 
@@ -141,6 +143,7 @@ impl<'a> Conductor<'a> {
             share.passes = self.credentials.passes(&share.script)?;
             share.distances = self.distances;
             share.stays = self.stays;
+            share.wobble = self.wobble;
         }
         self.crew.deal(shares)?;
 

@@ -7,8 +7,13 @@ use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
 use crate::{
-    AttackTally, Distances, FaultCosts, MirrorSizes, ServerCores, Tally, Usage,
-    attackers::AttackTallies, link::Totals, metrics::Summary, slowdown, thread_meter::ThreadUsage,
+    AttackTally, Bench, FaultCosts, MirrorSizes, ServerCores, Tally, Usage,
+    attackers::AttackTallies,
+    faults::Hiccup,
+    link::Totals,
+    metrics::Summary,
+    slowdown,
+    thread_meter::{BusyShares, ThreadUsage},
     worker::MAX_UNREAD,
 };
 
@@ -19,19 +24,17 @@ const MAX_SHARE_BEHIND: f64 = 0.01;
 
 /// What was counted outside the history.
 pub(crate) struct Observed {
-    pub seed: u64,
     pub servers: usize,
     pub viewers: u64,
     pub timed: Duration,
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
+    pub hiccups: Vec<Hiccup>,
     pub attacks: AttackTallies,
-    pub distances: Distances,
-    pub stays: bool,
     pub metrics: Option<Summary>,
     pub idle_metrics: Option<Summary>,
-    pub busiest_thread: Option<ThreadUsage>,
+    pub threads: Vec<ThreadUsage>,
     pub server_cores: ServerCores,
     pub fault_costs: Option<FaultCosts>,
 }
@@ -47,6 +50,8 @@ pub struct Figures {
     pub links: String,
     pub real_round_trip_ms: f64,
     pub stay: bool,
+    pub wobble_mm: u16,
+    pub uneven: bool,
     pub slow_time: u16,
     pub workers: usize,
     pub timed_s: f64,
@@ -57,11 +62,13 @@ pub struct Figures {
     pub moves_per_s: f64,
     pub faults_injected: usize,
     pub faults: Vec<String>,
+    pub hiccups: usize,
     pub server_cores: Option<f64>,
     pub server_cores_allowed: Option<usize>,
     pub busiest_server_cores: Option<f64>,
     pub busiest_thread_cores: Option<f64>,
     pub busiest_thread: Option<String>,
+    pub busy_shares: BusyShares,
     pub server_rss_mb: Option<f64>,
     pub mirrored_objects: Option<MirrorSizes>,
     pub relayed_share: Option<f64>,
@@ -86,8 +93,9 @@ pub struct Figures {
 }
 
 impl Figures {
-    pub(crate) fn new(run: &Run, observed: Observed, report: Report) -> Self {
-        let Observed { timed, totals, usage, distances, metrics, .. } = observed;
+    pub(crate) fn new(bench: &Bench, run: &Run, observed: Observed, report: Report) -> Self {
+        let Observed { timed, totals, usage, metrics, mut threads, .. } = observed;
+        let (distances, local) = (bench.distances, bench.target.local());
         let (tally, broken_sessions) = add_up(&totals);
         let per_s = |count: u64| count as f64 / timed.as_secs_f64().max(0.001);
         let bot_lateness_ms = lateness(&totals);
@@ -95,17 +103,20 @@ impl Figures {
         let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
         let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();
         let bot_share_behind = time_behind.as_secs_f64() / timed.as_secs_f64().max(0.001);
-        let threads = totals.iter().filter_map(|meter| meter.busiest_thread.clone());
-        let busiest_thread = ThreadUsage::busiest(threads.chain(observed.busiest_thread));
+        threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
+        let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
+        let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
         let faults = run.faults.iter();
         Self {
             valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS && bot_share_behind <= MAX_SHARE_BEHIND,
             workload: run.world.name.clone(),
-            seed: observed.seed,
+            seed: bench.seed,
             servers: observed.servers,
             links: distances.links.to_string(),
             real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
-            stay: observed.stays,
+            stay: bench.stays,
+            wobble_mm: bench.wobble.mm,
+            uneven: local.is_some_and(|it| it.is_uneven),
             slow_time: slowdown(),
             workers: totals.len(),
             timed_s: timed.as_secs_f64(),
@@ -118,14 +129,16 @@ impl Figures {
             faults: faults
                 .map(|it| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what))
                 .collect(),
+            hiccups: observed.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
             server_cores_allowed: match observed.server_cores {
                 ServerCores::Count(count) => Some(count),
                 ServerCores::Shared | ServerCores::Load(_) => None,
             },
             busiest_server_cores: usage.map(|usage| usage.busiest_cores),
-            busiest_thread_cores: busiest_thread.as_ref().map(|thread| thread.cores),
-            busiest_thread: busiest_thread.map(|thread| thread.name),
+            busiest_thread_cores: busiest_thread.map(|thread| thread.cores),
+            busiest_thread: busiest_thread.map(|it| format!("{} of server {}", it.name, it.server)),
+            busy_shares: ThreadUsage::busy_shares(&threads, |it| slowness(it).unwrap_or(1)),
             server_rss_mb: usage.map(|usage| usage.rss_bytes as f64 / 1e6),
             mirrored_objects: metrics.map(|it| it.mirrors),
             relayed_share: metrics.map(|it| it.relayed_share),
@@ -202,6 +215,12 @@ impl Figures {
         if let (Some(cores), Some(name)) = (self.busiest_thread_cores, &self.busiest_thread) {
             writeln!(f, "  threads  the busiest, {name}, used {cores:.2} cores")?;
         }
+        for (role, shares) in &self.busy_shares {
+            let percents = || shares.values().map(|share| 100.0 * share);
+            let (mean, most) =
+                (percents().sum::<f64>() / shares.len() as f64, percents().fold(0.0, f64::max));
+            writeln!(f, "           {role}: {mean:.0}% busy on average, and {most:.0}% at most")?;
+        }
         if let Some(MirrorSizes { mean, max }) = self.mirrored_objects {
             writeln!(f, "  mirrors  {mean:.0} objects on average, and {max} at most")?;
         }
@@ -257,8 +276,8 @@ impl fmt::Display for Figures {
             writeln!(
                 f,
                 "  TIME WAS SLOWED {} TIMES, so this is a rehearsal. Cores are what full speed would \
-                 need.\n  Each thread, each fsync and the network seemed that many times faster than \
-                 they are.\n",
+                 need.\n  The servers' threads were slowed too, but each fsync and the network seemed \
+                 that many times faster than they are.\n",
                 self.slow_time
             )?;
         }
@@ -284,6 +303,9 @@ impl fmt::Display for Figures {
             self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
+        if self.hiccups > 0 {
+            writeln!(f, "  hiccups  {} times a server was stopped for 20 ms", self.hiccups)?;
+        }
         self.fault_costs.iter().try_for_each(|costs| costs.fmt(f))?;
         for (attack, AttackTally { dials, welcomed, accepted, refused }) in &self.attacks {
             writeln!(

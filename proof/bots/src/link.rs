@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridian_workloads::Script;
+use meridian_workloads::{Script, Wobble};
 use meridian_world::Moment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -74,6 +74,7 @@ pub struct Share {
     pub distances: Distances,
     /// Whether clients ignore a server that asks them to follow their views.
     pub stays: bool,
+    pub wobble: Wobble,
 }
 
 impl Share {
@@ -90,6 +91,7 @@ impl Share {
             passes: Passes::default(),
             distances: Distances::default(),
             stays: false,
+            wobble: Wobble::default(),
         }
     }
 }
@@ -164,7 +166,7 @@ pub struct Totals {
     pub avatars_lost: u64,
     /// What a meter measured.
     pub usage: Option<Usage>,
-    pub busiest_thread: Option<ThreadUsage>,
+    pub threads: Vec<ThreadUsage>,
 }
 
 /// A connection that carries whole messages. It blocks.

@@ -71,7 +71,9 @@ impl Sample {
         let sample = |process: Process| {
             let (name, words) = (process.stat().ok()?.comm, process.cmdline().ok()?);
             let serves = name == "meridian" && words.get(1).is_some_and(|word| word == "serve");
-            (serves || name == "etcd").then(|| Self::of(words.join(" "), process.pid as u32))?
+            let own_name = words.iter().skip_while(|word| *word != "--name").nth(1).cloned();
+            let server = own_name.filter(|_| serves).unwrap_or_else(|| words.join(" "));
+            (serves || name == "etcd").then(|| Self::of(server, process.pid as u32))?
         };
         let processes = procfs::process::all_processes().into_iter().flatten().flatten();
         processes.filter_map(sample).collect()
@@ -105,8 +107,8 @@ impl Meter {
         self.threads.record_if_due(now, servers);
     }
 
-    pub(crate) fn busiest_thread(&self) -> Option<ThreadUsage> {
-        self.threads.busiest()
+    pub(crate) fn threads(&self) -> Vec<ThreadUsage> {
+        self.threads.usage()
     }
 
     /// Takes in all that is running now. What a process uses after its last sample is lost.

@@ -1,4 +1,4 @@
-//! Slowed time and slow disks, both through the library in proof/preload.
+//! Slowed time, slow threads and slow disks, all through the library in proof/preload.
 
 use std::{
     convert::Infallible,
@@ -47,6 +47,12 @@ pub(crate) fn library() -> Result<(String, String)> {
     let mut file = File::from(memfd_create("meridian-preload", MemfdFlags::empty())?);
     file.write_all(LIBRARY).context("can't write the library to preload")?;
     Ok(("LD_PRELOAD".to_owned(), format!("/proc/{}/fd/{}", process::id(), file.into_raw_fd())))
+}
+
+/// What a server must have in its environment, beside the library, for its threads to work this
+/// many times more slowly than usual. In slowed time they are slowed as the clocks are, too.
+pub(crate) fn slow_work(slowness: u16) -> (String, String) {
+    (settings::SLOW_WORK.to_owned(), (slowness * slowdown()).to_string())
 }
 
 /// The speed of the disk of one server into which the library was preloaded.

@@ -1,6 +1,6 @@
 //! The cluster that a run plays against.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster};
@@ -34,8 +34,12 @@ pub enum TargetCluster {
 /// How to start servers for one run.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
+    /// The `meridian` program that they run.
+    pub binary: PathBuf,
     /// How many.
     pub servers: usize,
+    /// Whether every third one works at half speed.
+    pub is_uneven: bool,
     /// A new folder for their data and logs.
     pub folder: PathBuf,
     /// More arguments for each `meridian serve`.
@@ -51,6 +55,13 @@ pub struct ClusterOptions {
 }
 
 impl TargetCluster {
+    pub(crate) fn local(&self) -> Option<&ClusterOptions> {
+        match self {
+            Self::Local(local) => Some(local),
+            Self::Joined { .. } => None,
+        }
+    }
+
     pub(crate) fn server_cores(&self) -> ServerCores {
         match self {
             Self::Local(local) => local.cores,
@@ -77,30 +88,33 @@ impl TargetCluster {
 }
 
 impl ClusterOptions {
+    /// How many times as long as usual this server's work takes. One that joins is like the first.
+    pub(crate) fn slowness(&self, server: usize) -> u16 {
+        if self.is_uneven && server < self.servers && server % 3 == 2 { 2 } else { 1 }
+    }
+
     /// Starts the servers, behind a proxy if the fault plan needs one.
-    pub(crate) fn open(
-        &self,
-        binary: &Path,
-        world: &World,
-    ) -> Result<(LocalCluster, Option<Proxy>)> {
+    pub(crate) fn open(&self, world: &World) -> Result<(LocalCluster, Option<Proxy>)> {
         let proxy = self.faults.has_partitions().then(|| Proxy::start(self.servers)).transpose()?;
-        let mut plan = ClusterPlan::new(binary, &self.folder, world.clone(), self.servers);
+        let mut plan = ClusterPlan::new(&self.binary, &self.folder, world.clone(), self.servers);
         plan.is_secure = self.is_secure;
         if let Some(members) = self.faults.etcd_members {
             ensure!(preload::slowdown() == 1, "etcd's clocks can't be slowed; use another plan");
             plan.directory = DirectoryPlan::Etcd { members: members.get() };
         }
-        let library = self.faults.slows_disks().then(preload::library).transpose()?;
+        let needs_library = self.faults.slows_disks() || self.is_uneven;
+        let library = needs_library.then(preload::library).transpose()?;
         for (number, server) in plan.servers.iter_mut().enumerate() {
             if let ServerCores::Count(count) = self.cores {
                 server.cores = Some(count);
             }
             server.args.clone_from(&self.serve_args);
             server.domain = self.faults.domains.map(|count| format!("domain-{}", number % count));
-            if let Some(library) = &library {
-                server
-                    .env
-                    .extend([library.clone(), DiskSpeed::of(&self.folder, number).variable()]);
+            server.env.extend(
+                library.clone().into_iter().chain([preload::slow_work(self.slowness(number))]),
+            );
+            if self.faults.slows_disks() {
+                server.env.push(DiskSpeed::of(&self.folder, number).variable());
             }
             if let Some(proxy) = &proxy {
                 server.peer_port = Some(proxy.address_of(number).port());

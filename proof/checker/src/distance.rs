@@ -2,6 +2,8 @@
 //!
 //! A round trip only ever adds time to a deadline. No promise that holds whatever fails depends on it.
 
+use std::time::Duration;
+
 use crate::spans::{DEADLINE, MS, SECOND, Time};
 
 /// The 250 ms include the network for round trips of up to this.
@@ -10,7 +12,7 @@ const INCLUDED: Time = 120 * MS;
 const HANDSHAKES: Time = 3;
 
 /// One client's round trip to the servers. The default is that of a client in the datacentre.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RoundTrip {
     pub microseconds: u32,
 }
@@ -25,6 +27,10 @@ pub(crate) struct Allowance {
 }
 
 impl RoundTrip {
+    pub fn duration(self) -> Duration {
+        Duration::from_micros(self.microseconds.into())
+    }
+
     pub fn excess(self) -> Time {
         (Time::from(self.microseconds) - INCLUDED).max(0)
     }

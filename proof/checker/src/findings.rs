@@ -6,10 +6,12 @@ use hdrhistogram::Histogram;
 use meridian_world::ObjectId;
 
 use crate::{
-    Percentiles, Promise, Report, Timelines,
+    MissedShare, Percentiles, Promise, Report, Run, Timelines,
+    misses::WorstMisses,
     normal::Pause,
     overload::Worst,
-    spans::{MS, NEVER, SECOND, Time, seconds},
+    spans::{MS, NEVER, SECOND, Time, seconds, time},
+    troubles::Troubles,
 };
 
 /// For each promise, the earliest violations are described. Later ones tend to be their echoes.
@@ -21,6 +23,12 @@ pub(crate) struct Findings {
     /// The id, version and fingerprint of each sighting of a version whose state is in doubt.
     pub doubtful_sightings: BTreeSet<(ObjectId, u64, u32)>,
     pub grazing_misses: u64,
+    pub skewed_misses: u64,
+    /// The deadlines that were checked in normal operation, for enters and leaves and for states.
+    pub visibility_deadlines: u64,
+    pub state_deadlines: u64,
+    pub worst_misses: WorstMisses,
+    troubles: Troubles,
     pub sight_lag: Lags,
     pub teleport_lag: Lags,
     pub login: Lags,
@@ -71,6 +79,7 @@ impl Findings {
 
     pub fn paused(&mut self, pause: Option<Pause>) {
         self.longest_pause = self.longest_pause.max(pause);
+        pause.into_iter().for_each(|pause| self.troubles.note(pause.trouble()));
     }
 
     pub fn merged(mut self, other: Self) -> Self {
@@ -84,6 +93,11 @@ impl Findings {
         }
         self.doubtful_sightings.extend(other.doubtful_sightings);
         self.grazing_misses += other.grazing_misses;
+        self.skewed_misses += other.skewed_misses;
+        self.visibility_deadlines += other.visibility_deadlines;
+        self.state_deadlines += other.state_deadlines;
+        other.worst_misses.into_misses().for_each(|miss| self.worst_misses.offer(miss));
+        self.troubles.add(other.troubles);
         self.sight_lag.add(other.sight_lag);
         self.teleport_lag.add(other.teleport_lag);
         self.login.add(other.login);
@@ -105,7 +119,7 @@ impl Findings {
         self
     }
 
-    pub fn into_report(mut self) -> Report {
+    pub fn into_report(mut self, run: &Run) -> Report {
         let sightings = std::mem::take(&mut self.doubtful_sightings);
         for (&(id, version, _), next) in sightings.iter().zip(sightings.iter().skip(1)) {
             if (id, version) == (next.0, next.1) {
@@ -118,6 +132,11 @@ impl Findings {
             NEVER => format!("at the end: {text}"),
             at => format!("at {}: {text}", seconds(at)),
         };
+        let share = |misses: u64, deadlines: u64| misses as f64 / deadlines.max(1) as f64;
+        let trouble_ms = |at: Time| {
+            let later = run.faults.iter().map(|it| time(it.at)).filter(|next| *next > at);
+            self.troubles.length(at, later.min().unwrap_or(NEVER)) as f64 / MS as f64
+        };
         Report {
             violations: Promise::ALL.into_iter().map(|promise| (promise, count(promise))).collect(),
             examples: (self.violations.iter())
@@ -127,6 +146,15 @@ impl Findings {
                 .map(|(promise, found)| (*promise, found.by_second.clone()))
                 .collect(),
             grazing_misses: self.grazing_misses,
+            skewed_misses: self.skewed_misses,
+            missed_share: MissedShare {
+                visibility: share(
+                    count(Promise::Late) + count(Promise::Leaked),
+                    self.visibility_deadlines,
+                ),
+                states: share(count(Promise::Stale), self.state_deadlines),
+            },
+            fault_trouble_ms: run.faults.iter().map(|fault| trouble_ms(time(fault.at))).collect(),
             sight_lag_ms: self.sight_lag.percentiles(),
             teleport_lag_ms: self.teleport_lag.percentiles(),
             login_ms: self.login.percentiles(),
@@ -146,6 +174,7 @@ impl Findings {
             timed_handoffs: self.timed_handoffs,
             untraced_objects: self.untraced_objects,
             timelines: self.timelines,
+            worst_misses: self.worst_misses.into_misses().collect(),
         }
     }
 }

@@ -11,6 +11,7 @@ mod findings;
 mod fingerprint;
 mod history;
 mod line;
+mod misses;
 mod normal;
 mod overload;
 mod recorder;
@@ -19,6 +20,7 @@ mod rule;
 mod run;
 mod spans;
 mod timeline;
+mod troubles;
 mod truth;
 mod witness;
 
@@ -34,6 +36,7 @@ use crate::{
 };
 pub use crate::{
     history::{History, HistoryError},
+    misses::{Miss, MissedChange, MissedShare},
     overload::OverloadReport,
     recorder::{ChangeLog, Recorder, SightLog},
     report::{Percentiles, Promise, Report},
@@ -56,7 +59,7 @@ pub fn check(history: &History) -> Result<Report, HistoryError> {
         .with_max_len(1)
         .map(|log| witness::check(log, &truth, &terms))
         .try_reduce(Findings::default, |left, right| Ok(left.merged(right)))?;
-    Ok(of_writers.merged(of_witnesses).into_report())
+    Ok(of_writers.merged(of_witnesses).into_report(run))
 }
 
 /// What every check is judged by.

@@ -31,6 +31,11 @@ impl Pause {
         Self { length: trouble.end - since, from: trouble.start, until: trouble.end, between }
     }
 
+    /// From when until when something was overdue.
+    pub fn trouble(self) -> Span {
+        self.from..self.until
+    }
+
     pub fn length_ms(self) -> f64 {
         self.length as f64 / MS as f64
     }

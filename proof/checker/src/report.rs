@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use crate::{OverloadReport, Timelines};
+use crate::{Miss, MissedShare, OverloadReport, Timelines};
 
 /// A promise that can be broken. The first eight hold whatever fails; the rest in normal operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -99,6 +99,10 @@ pub struct Report {
     pub violations_by_second: BTreeMap<Promise, BTreeMap<i64, u64>>,
     /// Short misses that are misses only if changes are paired by their scheduled times.
     pub grazing_misses: u64,
+    /// Those violations of `late` and `leaked` that come only of a writer being over 120 ms away.
+    pub skewed_misses: u64,
+    /// The missed deadlines, out of all that were checked.
+    pub missed_share: MissedShare,
     /// From a lasting change in a pair's visibility until the set agrees.
     pub sight_lag_ms: Percentiles,
     /// From a witness's move of over 100 m until the last of its set agrees.
@@ -119,6 +123,8 @@ pub struct Report {
     pub longest_pause_ms: f64,
     /// Who waited that long, and when.
     pub longest_pause: Option<String>,
+    /// For each fault, the time until the first half second in which nothing was overdue.
+    pub fault_trouble_ms: Vec<f64>,
     /// How it fared during deliberate overload, and after.
     #[serde(flatten)]
     pub overload: OverloadReport,
@@ -139,6 +145,9 @@ pub struct Report {
     /// The lags again, over time.
     #[serde(skip)]
     pub timelines: Timelines,
+    /// The worst few missed deadlines of each second.
+    #[serde(skip)]
+    pub worst_misses: Vec<Miss>,
 }
 
 impl Report {
@@ -150,6 +159,25 @@ impl Report {
     /// The promises that were not.
     pub fn broken(&self) -> impl Iterator<Item = Promise> {
         self.violations.iter().filter(|(_, count)| **count > 0).map(|(promise, _)| *promise)
+    }
+
+    fn write_violations(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (promise, examples) in &self.examples {
+            writeln!(
+                f,
+                "\nBROKEN: {}, {} times",
+                <&str>::from(*promise),
+                self.violations[promise]
+            )?;
+            let seconds = Vec::from_iter(&self.violations_by_second[promise]);
+            for bout in seconds.chunk_by(|one, next| one.0 + 1 == *next.0) {
+                let count: u64 = bout.iter().map(|(_, count)| *count).sum();
+                let (from_s, until_s) = (bout[0].0, bout[bout.len() - 1].0 + 1);
+                writeln!(f, "  {count} began from {from_s} s to {until_s} s")?;
+            }
+            examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        Ok(())
     }
 }
 
@@ -174,11 +202,21 @@ impl fmt::Display for Report {
             }
         }
         writeln!(f, "\nGrazing misses: {}", self.grazing_misses)?;
+        if self.missed_share != MissedShare::default() {
+            let MissedShare { visibility, states } = self.missed_share;
+            writeln!(
+                f,
+                "Missed: {visibility:.1e} of enters and leaves, and {states:.1e} of states. Skewed misses: {}",
+                self.skewed_misses
+            )?;
+        }
         if self.events_checked > 0 {
             writeln!(f, "Events: {} sent, {} dropped", self.events_checked, self.events_dropped)?;
         }
         if let Some(pause) = &self.longest_pause {
             writeln!(f, "Longest pause after a fault: {:.0} ms ({pause})", self.longest_pause_ms)?;
+            let each = Vec::from_iter(self.fault_trouble_ms.iter().map(|ms| format!("{ms:.0}")));
+            writeln!(f, "Each fault's own trouble: {} ms", each.join(", "))?;
         }
         let OverloadReport { recovery_ms, nearest_pause_ms, nearest_age_ms, .. } = self.overload;
         if let Some(pause) = &self.overload.nearest_pause {
@@ -198,21 +236,7 @@ impl fmt::Display for Report {
                 self.untraced_objects
             )?;
         }
-        for (promise, examples) in &self.examples {
-            writeln!(
-                f,
-                "\nBROKEN: {}, {} times",
-                <&str>::from(*promise),
-                self.violations[promise]
-            )?;
-            let seconds = Vec::from_iter(&self.violations_by_second[promise]);
-            for bout in seconds.chunk_by(|one, next| one.0 + 1 == *next.0) {
-                let count: u64 = bout.iter().map(|(_, count)| *count).sum();
-                let (from_s, until_s) = (bout[0].0, bout[bout.len() - 1].0 + 1);
-                writeln!(f, "  {count} began from {from_s} s to {until_s} s")?;
-            }
-            examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
-        }
+        self.write_violations(f)?;
         if self.is_clean() {
             writeln!(f, "No promise was broken.")?;
         }

@@ -6,10 +6,10 @@ use std::{
     sync::OnceLock,
 };
 
-use crate::{original, settings::SLOW_TIME};
+use crate::{original, settings::SLOW_TIME, work};
 
 const CLOCK_REALTIME: c_int = 0;
-const CLOCK_MONOTONIC: c_int = 1;
+pub const CLOCK_MONOTONIC: c_int = 1;
 const TIMER_ABSTIME: c_int = 1;
 const SYS_FUTEX: c_long = if cfg!(target_arch = "x86_64") { 202 } else { 98 };
 const FUTEX_WAIT: c_long = 0;
@@ -80,6 +80,7 @@ static PACE: OnceLock<Pace> = OnceLock::new();
 #[unsafe(link_section = ".init_array")]
 static READ_PACE: extern "C" fn() = {
     extern "C" fn read_pace() {
+        work::read_setting();
         let setting = env::var(SLOW_TIME).unwrap_or_default();
         let numbers: Vec<i128> = setting.split(' ').flat_map(str::parse).collect();
         if let [factor @ (1..), monotonic_start_ns, realtime_start_ns] = numbers[..] {
@@ -98,11 +99,30 @@ fn lengthened_ms(ms: c_int) -> c_int {
     ms.saturating_mul(pace().factor as c_int)
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn clock_gettime(clock: c_int, time: &mut Timespec) -> c_int {
+fn read_real_clock(clock: c_int, time: &mut Timespec) -> c_int {
     type Function = extern "C" fn(c_int, &mut Timespec) -> c_int;
     // SAFETY: that is the function's type in C.
-    let error = unsafe { original!(c"clock_gettime", Function) }(clock, time);
+    unsafe { original!(c"clock_gettime", Function)(clock, time) }
+}
+
+/// What a clock really reads.
+pub fn real_ns(clock: c_int) -> i64 {
+    let mut time = Timespec { seconds: 0, parts: 0 };
+    read_real_clock(clock, &mut time);
+    time.seconds * 1_000_000_000 + time.parts
+}
+
+pub fn sleep_real_ns(ns: i64) {
+    type Function = extern "C" fn(c_int, c_int, &Timespec, Option<&mut Timespec>) -> c_int;
+    let length = Timespec { seconds: 0, parts: 0 }.map(|_| ns.into());
+    // SAFETY: that is the function's type in C, whose last argument may be null.
+    unsafe { original!(c"clock_nanosleep", Function)(CLOCK_MONOTONIC, 0, &length, None) };
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn clock_gettime(clock: c_int, time: &mut Timespec) -> c_int {
+    work::pay();
+    let error = read_real_clock(clock, time);
     if error == 0 {
         *time = pace().slow_reading(clock, *time);
     }
@@ -202,6 +222,9 @@ unsafe extern "C" fn syscall(
     sixth: c_long,
 ) -> c_long {
     type Function = unsafe extern "C" fn(c_long, ...) -> c_long;
+    if number == SYS_FUTEX {
+        work::pay();
+    }
     let clock =
         if operation & FUTEX_CLOCK_REALTIME == 0 { CLOCK_MONOTONIC } else { CLOCK_REALTIME };
     // SAFETY: that is the function's type in C. The fourth argument of these two kinds of wait is a

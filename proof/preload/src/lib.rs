@@ -1,6 +1,7 @@
-//! Stands between a process and the C library, through `LD_PRELOAD`, to slow its clocks or its disk.
+//! Stands between a process and the C library, through `LD_PRELOAD`, to slow its clocks, its
+//! threads or its disk.
 //!
-//! So the bench can do both to an unchanged `meridian`, and without root. It is for 64-bit Linux
+//! So the bench can do all that to an unchanged `meridian`, and without root. It is for 64-bit Linux
 //! with glibc, and covers only the calls that Rust's standard library and `mio` make.
 
 #![allow(unsafe_code, reason = "replacing C functions can't be done without it")]
@@ -8,6 +9,7 @@
 mod clocks;
 mod disk;
 mod settings;
+mod work;
 
 /// The C library's own function of this name and type, which one of ours has hidden.
 macro_rules! original {

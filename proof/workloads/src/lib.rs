@@ -14,6 +14,7 @@ mod schedule;
 mod script;
 mod statistics;
 mod terms;
+mod wobble;
 
 pub use actions::{Act, Action};
 pub use builtin::{Recipe, RecipeError, Workload};
@@ -25,3 +26,4 @@ pub use schedule::Schedule;
 pub use script::{Key, Kind, Script, Step, Track};
 pub use statistics::Statistics;
 pub use terms::Terms;
+pub use wobble::Wobble;

@@ -142,3 +142,15 @@ fn the_surge_keeps_to_its_window() {
             .map(changes_in_second);
     assert!(first.min(last) > 3 * before.max(after), "{before} {first} {last} {after}");
 }
+
+#[test]
+fn fans_can_log_in_at_a_steady_rate_during_the_timed_part() {
+    let fan_logins_per_s = 50.try_into().ok();
+    for workload in [Workload::Concert, Workload::CrowdSeveral] {
+        let recipe = Recipe { fans: Some(200), fan_logins_per_s, ..small(workload) };
+        let changes = Schedule::new(&recipe.generate().unwrap(), |_| true).map(|(_, timed)| timed);
+        let logins = changes.filter(|it| it.t_ms > 0 && matches!(it.change.edit, Edit::Login(..)));
+        assert!(logins.map(|timed| timed.t_ms).eq((10_000..14_000).step_by(20)));
+    }
+    assert!(Recipe { fan_logins_per_s, ..small(Workload::City) }.generate().is_err());
+}

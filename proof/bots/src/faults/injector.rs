@@ -19,6 +19,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use super::{
     FaultPlan, Injected,
+    hiccups::Hiccups,
     operator::Operator,
     plan::{Harm, Step, Target},
     proxy::{Proxy, Way},
@@ -59,6 +60,7 @@ pub struct FaultInjector {
     outages: Vec<Outage>,
     quotas: Vec<Quota>,
     throttles: Vec<Throttle>,
+    hiccups: Option<Hiccups>,
     operator: Operator,
     worked_at: Moment,
     /// When to start the directory again.
@@ -83,6 +85,7 @@ impl FaultInjector {
             outages: Vec::new(),
             quotas: Vec::new(),
             throttles: Vec::new(),
+            hiccups: None,
             operator: Operator::default(),
             worked_at: Moment::default(),
             directory_back: None,
@@ -95,8 +98,11 @@ impl FaultInjector {
         }
     }
 
-    pub fn schedule(&mut self, plan: &FaultPlan, timed: &Range<Moment>) {
+    pub fn schedule(&mut self, plan: &FaultPlan, timed: &Range<Moment>, cluster: &LocalCluster) {
         self.domains = plan.domains;
+        self.hiccups =
+            plan.hiccups.then(|| Hiccups::start(self.clock, timed.clone(), self.rng.random()));
+        self.aim_hiccups(cluster);
         let steps = plan.steps_within(timed.end - timed.start).into_iter();
         self.steps = steps.map(|(at, step)| (timed.start + at, step)).collect();
     }
@@ -122,6 +128,7 @@ impl FaultInjector {
         self.map = Some(map.clone());
         // A throttle would wake a server that is paused next, and miss one that is restarted.
         self.throttles.clear();
+        self.hiccups.iter().for_each(|hiccups| hiccups.aim_at([]));
         self.quotas.retain(|quota| quota.until.is_none_or(|until| until > now));
         if self.directory_back.take_if(|back| *back <= now).is_some() {
             cluster.directory().restart_all()?;
@@ -165,6 +172,7 @@ impl FaultInjector {
         }
         self.throttles = self.quotas.iter().map(|quota| self.enforce(quota, cluster)).collect();
         self.operator.work(cluster)?;
+        self.aim_hiccups(cluster);
         self.worked_at = self.clock.now();
         if let Some(proxy) = &self.proxy {
             proxy.cut(self.outages.iter().flat_map(|outage| &outage.ways).copied().collect());
@@ -174,6 +182,18 @@ impl FaultInjector {
         let without_clients = self.outages.iter().filter(|outage| outage.step.clients);
         orders.push(Order::CutOff(without_clients.map(|it| urls[it.server].clone()).collect()));
         Ok(orders)
+    }
+
+    /// The end of a hiccup would wake a server that another fault has stopped.
+    fn aim_hiccups(&self, cluster: &LocalCluster) {
+        let Some(hiccups) = &self.hiccups else { return };
+        let is_well = |server: usize| {
+            self.outages.iter().all(|it| it.server != server)
+                && self.quotas.iter().all(|it| !it.servers.contains(&server))
+        };
+        let running =
+            cluster.pids().into_iter().enumerate().filter_map(|(it, pid)| Some((it, pid?)));
+        hiccups.aim_at(running.filter(|&(server, _)| is_well(server)));
     }
 
     fn aim(&mut self, target: &Target, urls: &[String], map: &Map, pulse: &Pulse) -> Vec<usize> {
@@ -287,6 +307,7 @@ impl FaultInjector {
             bail!("the run ended before the plan's operations did, at {chore}");
         }
         self.end_excuse(self.clock.now());
+        self.injected.hiccups = self.hiccups.map(Hiccups::finish).unwrap_or_default();
         Ok(self.injected)
     }
 }

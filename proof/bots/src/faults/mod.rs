@@ -1,5 +1,6 @@
 //! Faults: those that a plan injects into a local cluster, and those that someone else did.
 
+mod hiccups;
 mod injector;
 mod operator;
 mod plan;
@@ -16,7 +17,7 @@ use anyhow::{Context, Result};
 use meridian_checker::{Excuse, Fault, Scope};
 use meridian_world::Moment;
 
-pub use self::{injector::FaultInjector, plan::FaultPlan};
+pub use self::{hiccups::Hiccup, injector::FaultInjector, plan::FaultPlan};
 use crate::clock::Clock;
 
 /// What was done to a cluster, as the checker must be told.
@@ -24,6 +25,8 @@ use crate::clock::Clock;
 pub struct Injected {
     pub faults: Vec<Fault>,
     pub excuses: Vec<Excuse>,
+    /// The checker is not told of these.
+    pub hiccups: Vec<Hiccup>,
 }
 
 impl Injected {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 15] = [
+const BUILT_IN: [(&str, &str); 16] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -25,6 +25,7 @@ const BUILT_IN: [(&str, &str); 15] = [
     ("slow", include_str!("../../plans/slow.toml")),
     ("slow-disk", include_str!("../../plans/slow-disk.toml")),
     ("kill-domain", include_str!("../../plans/kill-domain.toml")),
+    ("hiccups", include_str!("../../plans/hiccups.toml")),
     ("reconnect", include_str!("../../plans/reconnect.toml")),
 ];
 /// The proxy needs threads for every pair of servers.
@@ -40,6 +41,9 @@ pub struct FaultPlan {
     pub(crate) etcd_members: Option<NonZeroUsize>,
     /// Deals the servers out to so many failure domains. Without this, each has its own.
     pub(crate) domains: Option<NonZeroUsize>,
+    /// Stops one server after another for a moment, all through the timed part.
+    #[serde(default)]
+    pub(crate) hiccups: bool,
     steps: Vec<Spanned<Step>>,
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, mem, ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
 use meridian_checker::Recorder;
-use meridian_workloads::{Act, Kind, Right, Schedule, Timed};
+use meridian_workloads::{Act, Kind, Right, Schedule};
 use meridian_world::{Change, HashMap, Moment, Version};
 use rand::seq::SliceRandom;
 
@@ -108,8 +108,9 @@ impl<E: Eyes> BotGroup<E> {
             None => self.set_up(now),
             Some(start) => {
                 let now_ms = (now - start).as_millis() as u32;
-                while let Some((track, Timed { t_ms, change })) = self.schedule.pop_due(now_ms) {
-                    self.submit(track, after(start, t_ms), change);
+                while let Some((track, mut timed)) = self.schedule.pop_due(now_ms) {
+                    self.share.wobble.disturb(&mut timed, &self.share.script.world.land);
+                    self.submit(track, after(start, timed.t_ms), timed.change);
                 }
             }
         }

@@ -191,10 +191,6 @@ impl Work for Metering {
     }
 
     fn finish(self) -> Totals {
-        Totals {
-            usage: self.meter.usage(),
-            busiest_thread: self.meter.busiest_thread(),
-            ..Totals::default()
-        }
+        Totals { usage: self.meter.usage(), threads: self.meter.threads(), ..Totals::default() }
     }
 }

@@ -130,6 +130,7 @@ impl Truth {
                          (id, mut changes): (_, Vec<_>)| {
             let mut track =
                 chain::trace(id, &mut changes, (quits, self), stored, terms, &mut found);
+            track.round_trip = changes.iter().map(|it| it.round_trip).max().unwrap_or_default();
             track.inherited_excuses = self.excuses_above(&track, terms);
             answers::check(&track, &changes, (quits, self), terms, &mut found);
             tracks.push(track);

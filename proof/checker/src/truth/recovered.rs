@@ -96,7 +96,7 @@ pub fn check_recovered<'a>(
             findings.broke(Promise::Diverged, NEVER, describe);
         }
     }
-    Ok(findings.into_report())
+    Ok(findings.into_report(&history.run))
 }
 
 fn check_answers(id: ObjectId, changes: &[Submission], forced_at: Time, findings: &mut Findings) {

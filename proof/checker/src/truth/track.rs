@@ -14,7 +14,7 @@ use super::{
     skips::Skips,
 };
 use crate::{
-    distance::Allowance,
+    distance::{Allowance, RoundTrip},
     rule::{Rule, distance_squared},
     spans::{NEVER, Span, Spans, Time, seconds},
 };
@@ -182,6 +182,8 @@ pub(crate) struct Track {
     /// For each version, when a writer first heard of a later one.
     pub replaced: Vec<Time>,
     pub losses: Vec<Loss>,
+    /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
+    pub round_trip: RoundTrip,
     /// Each parent that a change named, and when the object may have hung from it or tried to.
     pub parents: Vec<(ObjectId, Span)>,
     /// When it is excused for the sake of an ancestor.
@@ -212,6 +214,7 @@ impl Track {
             events: Events::default(),
             replaced: Vec::new(),
             losses: Vec::new(),
+            round_trip: RoundTrip::default(),
             parents: Vec::new(),
             inherited_excuses: Spans::default(),
             in_world: None,

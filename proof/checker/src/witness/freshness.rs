@@ -2,7 +2,7 @@
 
 use super::{Witness, crowd::Crowd, pair::Pair};
 use crate::{
-    Promise,
+    MissedChange, Promise,
     findings::Findings,
     normal::Pause,
     overload::Worst,
@@ -43,10 +43,11 @@ impl Witness<'_> {
             }
 
             // Holding on to a deleted object is a leak, and is counted as that.
-            let Some(start) = newer.next().map(|version| pair.versions.start(version)) else {
-                continue;
-            };
+            let Some(version) = newer.next() else { continue };
+            let start = pair.versions.start(version);
             let due = start.owed + self.sights.round_trip.excess() / 2;
+            let is_checked = next.is_some() && self.is_in_force(due + DEADLINE, &excused);
+            findings.state_deadlines += u64::from(is_checked);
             if until <= due + DEADLINE {
                 continue;
             }
@@ -68,6 +69,9 @@ impl Witness<'_> {
                     let story = pair.describe(at);
                     format!("version {held} was kept {age_ms} ms past its time, until {until}; {crowded}{story}")
                 });
+                findings.state_deadlines += u64::from(!is_checked);
+                let change = MissedChange::of(pair.versions, version, &self.terms.run.world.land);
+                findings.worst_misses.offer(self.miss(Promise::Stale, pair, at..until, change));
             }
         }
     }

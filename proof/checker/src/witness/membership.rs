@@ -4,9 +4,10 @@ use super::{
     Arrivals, Witness,
     pair::{Pair, Verdict},
     sights::Seen,
+    skew::is_skewed,
 };
 use crate::{
-    Promise,
+    Miss, MissedChange, Promise,
     findings::Findings,
     rule::distance_squared,
     spans::{DEADLINE, MS, Span, Spans, Time, seconds},
@@ -43,9 +44,17 @@ impl Witness<'_> {
             };
             let start = pair.start(span.start);
             let owed_from = owed_from.max(start.owed + pair.deadline);
+            let mut violations = 0;
             for miss in misses.iter().filter(|miss| miss.end > owed_from) {
-                self.judge(pair, miss.start.max(owed_from)..miss.end, verdict, &excused, findings);
+                let miss = miss.start.max(owed_from)..miss.end;
+                violations += self.judge(pair, miss, &(span.clone(), verdict), &excused, findings);
             }
+            // What has been out of sight from the start never had to leave.
+            let is_owed = verdict == Verdict::Visible
+                || before == Verdict::Visible && verdict == Verdict::Hidden;
+            let is_checked =
+                is_owed && owed_from < span.end && self.is_in_force(owed_from, &excused);
+            findings.visibility_deadlines += violations.max(is_checked.into());
 
             let is_lasting = span.end - start.counted >= DEADLINE;
             let wait = misses.first().filter(|miss| is_lasting && miss.start == span.start);
@@ -68,14 +77,16 @@ impl Witness<'_> {
     }
 
     /// `miss` is a time in which the set disagreed with a verdict of over 250 ms' standing.
+    /// Returns how many violations that makes.
     fn judge(
         &self,
         pair: &Pair,
         miss: Span,
-        verdict: Verdict,
+        stretch: &(Span, Verdict),
         excused: &Spans,
         findings: &mut Findings,
-    ) {
+    ) -> u64 {
+        let (verdict, mut violations) = (stretch.1, 0);
         let offence = |miss: &Span| {
             // A distant login may not count as scheduled yet. Until it does, it is not the truth.
             let start = pair.start(miss.start);
@@ -106,7 +117,18 @@ impl Witness<'_> {
                 let (overdue_ms, until) = ((miss.end - miss.start) / MS, seconds(miss.end));
                 format!("{what} the set for {overdue_ms} ms, until {until}; {}", pair.describe(at))
             });
+            violations += 1;
+            let is_grazing = pair.first_beyond_doubt(&part, verdict).is_none();
+            findings.skewed_misses +=
+                u64::from(is_grazing && is_skewed(pair, &part, verdict, self.truth));
+            let (ids, land) = (tracks.map(|track| track.id), &self.terms.run.world.land);
+            if let Some(change) = MissedChange::last_of(&ids, stretch.0.start, self.truth, land) {
+                findings
+                    .worst_misses
+                    .offer(Miss { is_grazing, ..self.miss(promise, pair, part, change) });
+            }
         }
+        violations
     }
 
     fn teleports_at(&self, at: Time) -> bool {

@@ -7,6 +7,7 @@ mod hearing;
 mod membership;
 mod pair;
 mod sights;
+mod skew;
 
 use std::collections::BTreeMap;
 
@@ -16,9 +17,10 @@ use self::{
     sights::{Seen, Sights},
 };
 use crate::{
-    HistoryError, Promise, Terms,
+    HistoryError, Miss, MissedChange, Promise, Terms,
     findings::Findings,
     history::Log,
+    misses::moment,
     spans::{NEVER, SECOND, Span, Spans, Time, time},
     truth::{End, Track, Truth},
 };
@@ -36,11 +38,11 @@ pub(crate) fn check(log: &Log, truth: &Truth, terms: &Terms) -> Result<Findings,
     // Once another login has its avatar, a session is no viewer. All it is owed is to be closed.
     let ends = [sights.stopped_at, viewer.takeover_of(sights.login_at)].into_iter().flatten();
     let span = start..ends.fold(end, Time::min).max(start);
-    let witness = Witness { viewer, sights: &sights, span, terms };
+    let witness = Witness { viewer, sights: &sights, span, truth, terms };
     if sights.stopped_at.is_none() {
-        witness.check_convergence(truth, &mut findings);
+        witness.check_convergence(&mut findings);
     }
-    witness.check_timing(truth, &mut findings);
+    witness.check_timing(&mut findings);
     Ok(findings)
 }
 
@@ -49,6 +51,7 @@ struct Witness<'a> {
     sights: &'a Sights<'a>,
     /// The time that is looked at.
     span: Span,
+    truth: &'a Truth,
     terms: &'a Terms<'a>,
 }
 
@@ -59,13 +62,13 @@ impl Witness<'_> {
         Pair { viewer, object: object.in_world(), versions: object, rule, deadline }
     }
 
-    fn check_convergence(&self, truth: &Truth, findings: &mut Findings) {
+    fn check_convergence(&self, findings: &mut Findings) {
         let eye = match self.viewer.in_world().end {
             End::Stored { state, .. } => Some(state),
             End::Absent => None,
             End::Unknown => return,
         };
-        for object in &truth.tracks {
+        for object in &self.truth.tracks {
             let held = self.sights.of(object.id).and_then(Seen::held);
             let (due, may_expire) = match object.in_world().end {
                 End::Stored { version, state, may_expire, may_be_released } => {
@@ -92,9 +95,9 @@ impl Witness<'_> {
         }
     }
 
-    fn check_timing(&self, truth: &Truth, findings: &mut Findings) {
+    fn check_timing(&self, findings: &mut Findings) {
         let rule = self.terms.rule;
-        let pairs: Vec<Pair> = (truth.tracks.iter())
+        let pairs: Vec<Pair> = (self.truth.tracks.iter())
             .filter(|object| {
                 object.in_world().may_be_seen_by(self.viewer.in_world(), &rule)
                     || self.sights.of(object.id).is_some()
@@ -129,6 +132,25 @@ impl Witness<'_> {
     /// Such a viewer has no budget, so no crowd slows its updates or drops its events.
     fn is_subscriber(&self) -> bool {
         self.viewer.settings.areas().next().is_some()
+    }
+
+    /// Describes the miss of a deadline for `change`, which left the set wrong while `overdue`.
+    fn miss(&self, promise: Promise, pair: &Pair, overdue: Span, change: MissedChange) -> Miss {
+        Miss {
+            promise,
+            viewer: self.viewer.id,
+            viewer_round_trip: self.sights.round_trip.duration(),
+            object: pair.object.id,
+            overdue_from: moment(overdue.start),
+            until: moment(overdue.end),
+            is_grazing: false,
+            change,
+        }
+    }
+
+    /// Whether a deadline at this time is in force.
+    fn is_in_force(&self, deadline: Time, excused: &Spans) -> bool {
+        deadline >= time(self.terms.run.timed_from) && !excused.touches(deadline..deadline + 1)
     }
 
     /// The part of `span` that follows the warm-up.

@@ -36,7 +36,7 @@ pub(super) struct Pair<'a> {
 
 impl Pair<'_> {
     #[inline]
-    fn verdict(&self, eye: &State, state: &State) -> Verdict {
+    pub fn verdict(&self, eye: &State, state: &State) -> Verdict {
         match state.presence {
             _ if !eye.is_present() => Verdict::Either,
             Presence::Doubtful => Verdict::Either,

@@ -5,6 +5,7 @@ mod events;
 mod flicker;
 mod format;
 mod layers;
+mod misses;
 mod recovered;
 mod safety;
 mod story;

@@ -114,6 +114,15 @@ pub fn add_spot(site: &mut Site, fans: u32) {
     }
 }
 
+/// Has the last `fans` tracks log in one after another, from the start of the timed part.
+pub fn log_in_gradually(site: &mut Site, fans: u32, per_s: u32) {
+    let first = site.last_track() + 1 - fans as usize;
+    for fan in 0..fans {
+        let wait_ms = (u64::from(fan) * 1000 / u64::from(per_s)) as u32;
+        site.delay_spawn(first + fan as usize, WARMUP_MS + wait_ms);
+    }
+}
+
 fn add_fan(site: &mut Site, body: Body, fence: Fence) {
     let gait = milling(site, fence);
     let path = Path::wandering(site, body, gait);

@@ -12,7 +12,7 @@ mod rooms;
 mod site;
 mod subscribers;
 
-use std::{fmt, ops::Range};
+use std::{fmt, num::NonZeroU32, ops::Range};
 
 use clap::ValueEnum;
 use meridian_world::{Threshold, World};
@@ -61,6 +61,13 @@ pub enum Workload {
     CrowdSeveral,
 }
 
+impl Workload {
+    fn has_fans(self) -> bool {
+        use Workload::*;
+        !matches!(self, City | Storm | Border | Churn | Fleet | FleetLoose | Surge)
+    }
+}
+
 impl fmt::Display for Workload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(self.to_possible_value().expect("no workload is skipped").get_name())
@@ -87,6 +94,9 @@ pub struct Recipe {
     /// The avatars in a concert or crowd, whatever the scale [default: 20,000 times the scale]
     #[arg(long, value_name = "N")]
     pub fans: Option<u32>,
+    /// Log so many of those fans in each second of the timed part, and none before it.
+    #[arg(long, value_name = "N")]
+    pub fan_logins_per_s: Option<NonZeroU32>,
     /// How many avatars each chat once a second. In a concert or crowd they are fans.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub chatters: u32,
@@ -116,6 +126,7 @@ impl Recipe {
             seed: 1,
             seconds: None,
             fans: None,
+            fan_logins_per_s: None,
             chatters: 0,
             subscribers: false,
             own_threshold: None,
@@ -158,6 +169,10 @@ impl Recipe {
         require((2..=32).contains(&self.side()), "--side runs from 2 to 32")?;
         require(self.scale > 0.0 && self.scale <= 100.0, "--scale is above 0, and at most 100")?;
         require((1..=86_400_000).contains(&self.timed_ms()), "--seconds runs from 1 to 86,400")?;
+        require(
+            self.fan_logins_per_s.is_none() || self.workload.has_fans(),
+            "--fan-logins-per-s needs a concert or a crowd",
+        )?;
         require(self.fans.is_none_or(|fans| fans <= 1_000_000), "--fans is at most 1,000,000")
     }
 
@@ -179,6 +194,9 @@ impl Recipe {
             Workload::CrowdStacked => crowd::add_stacked(site, fans),
             Workload::CrowdSpot => crowd::add_spot(site, fans),
             Workload::CrowdSeveral => crowd::add_several(site, fans),
+        }
+        if let Some(per_s) = self.fan_logins_per_s {
+            crowd::log_in_gradually(site, fans, per_s.get());
         }
         let is_fleet = matches!(self.workload, Workload::Fleet | Workload::FleetLoose);
         if is_fleet && self.riders > 0 {

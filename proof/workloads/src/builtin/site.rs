@@ -11,7 +11,7 @@ use rand::{
 use rand_distr::StandardNormal;
 
 use super::{REGION_M, path::Path};
-use crate::{Action, Kind, Track};
+use crate::{Action, Key, Kind, Track};
 
 /// A point on the ground, in metres.
 pub type Spot = [f64; 2];
@@ -111,6 +111,14 @@ impl Site {
         let mut actions = [&self.tracks[position].actions[..], &more].concat();
         actions.sort_by_key(Action::order);
         self.tracks[position].actions = actions.into();
+    }
+
+    /// Has the track at this position spawn only at `t_ms`, where it would have been by then.
+    pub fn delay_spawn(&mut self, position: usize, t_ms: u32) {
+        let track = &mut self.tracks[position];
+        let Some(place) = track.place_at(t_ms) else { return };
+        let later = track.keys.iter().copied().filter(|key| key.t_ms > t_ms);
+        track.keys = [Key { t_ms, place, ..track.keys[0] }].into_iter().chain(later).collect();
     }
 
     pub fn into_tracks(self) -> Vec<Track> {
