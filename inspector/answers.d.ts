@@ -32,6 +32,8 @@ export interface Pulse {
   helping: number[];
   is_overloaded: boolean;
   handoffs: [from: number, to: number, count: number][];
+  /** The slowest few of the last minute. */
+  slow_steps: { at_ms: number; length_ms: number; text: string }[];
 }
 
 export interface Description {

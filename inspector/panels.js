@@ -51,6 +51,19 @@ export function servers({ servers, answering, regions }) {
   });
 }
 
+/** The slowest of the last minute, on all servers. @param {Cluster} cluster */
+export function slowSteps({ answering }) {
+  const steps = answering.flatMap((server) =>
+    (server.pulse?.slow_steps ?? []).map((step) => ({ server, ...step })),
+  );
+  if (steps.length === 0) return [hint("None took over 20 ms in the last minute.")];
+  steps.sort((a, b) => b.length_ms - a.length_ms);
+  return steps.slice(0, 3).map(({ server, at_ms, text }) => {
+    const at = new Date(at_ms).toLocaleTimeString("en-GB");
+    return element("li", faint(at), element("span", named(server), `: ${text}`));
+  });
+}
+
 /** @param {Cluster} cluster */
 export function events({ events }) {
   return events.map(({ at, tone, text }) =>

@@ -296,3 +296,10 @@ cure applied everywhere. The narrower cures pass the same seeds, so the extra wi
 A camera can't be attached. The checker took that refusal for one without cause if it couldn't trace the camera's versions (seed 2000000001221). de1db69 believed it of any object whose version is in doubt.
 
 **Second reader: too wide, by a little.** Now it is believed only of an id that has logged in as a camera. The seed passes.
+
+## Two more plots on the bench's page
+
+`check_faults` in `crates/cli/tests/bench.rs` required exactly three plots on the page, each with every fault marked. The page now also plots each server's load and views, so the test
+requires exactly five, each with every fault marked, and a line for each server in the last two. Its plans, workloads and other assertions are the same.
+
+**Not yet read by a second person.**

@@ -10,14 +10,15 @@ use std::{
 
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{Query, State},
     http::{StatusCode, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
     routing::get,
 };
 use meridian_directory::Profile;
 use meridian_placement::{Map, Standing};
-use meridian_world::ServerId;
+use meridian_trace::SlowStep;
+use meridian_world::{Moment, ServerId};
 use serde_json::json;
 use tokio::sync::watch;
 
@@ -59,6 +60,8 @@ impl Admin {
             .route("/metrics", get(metrics))
             .route("/ready", get(ready))
             .route("/status", get(status))
+            .route("/slow-steps", get(slow_steps))
+            .route("/trace", get(trace))
             .route("/map", get(map))
             .with_state(Context { profile: Arc::new(profile), latest })
             .merge(more);
@@ -130,6 +133,27 @@ async fn status(State(context): State<Context>) -> Response {
     context.show(|Snapshot { id, vitals, .. }| {
         Json(json!({"id": id, "profile": context.profile, "health": vitals.health}))
     })
+}
+
+/// For people: one line for each, the newest last.
+async fn slow_steps(State(context): State<Context>) -> Response {
+    context.show(|Snapshot { vitals, .. }| {
+        let mut steps = vitals.tracer.slow_steps(Duration::MAX);
+        steps.sort_by_key(|step| step.due);
+        let line = |step: &SlowStep| format!("{:.3} {step}\n", step.due.0 as f64 / 1e6);
+        String::from_iter(steps.iter().map(line))
+    })
+}
+
+#[derive(serde::Deserialize)]
+struct Since {
+    #[serde(default)]
+    since: Moment,
+}
+
+/// For programs that follow a change from server to server.
+async fn trace(State(context): State<Context>, Query(Since { since }): Query<Since>) -> Response {
+    context.show(|Snapshot { vitals, .. }| Json(vitals.tracer.read(since)))
 }
 
 async fn map(State(context): State<Context>) -> Response {

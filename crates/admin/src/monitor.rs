@@ -6,7 +6,7 @@ use meridian_directory::{Affected, Health, Owned};
 use meridian_node::{FrontCounters, HostCounters};
 use meridian_placement::{Map, Standing};
 use meridian_replication::{Counters, Role, Status};
-use meridian_server::{Rounds, Server};
+use meridian_server::{Rounds, Server, Tracer};
 use meridian_world::{HashMap, RegionId, ServerId};
 
 use crate::recovery;
@@ -35,6 +35,7 @@ pub struct Vitals {
     pub(crate) host: HostCounters,
     pub(crate) replication: Counters,
     pub(crate) rounds: Rounds,
+    pub(crate) tracer: Tracer,
     pub(crate) handoffs_in_flight: usize,
     pub(crate) regions_unheard: usize,
     pub(crate) regions_under_replicated: usize,
@@ -109,6 +110,7 @@ impl Monitor {
             host,
             replication,
             rounds: server.rounds(),
+            tracer: server.probe().tracer().clone(),
             handoffs_in_flight,
             regions_unheard,
             regions_under_replicated: unsettled.count(),

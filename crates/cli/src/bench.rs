@@ -82,9 +82,12 @@ pub struct Args {
     /// Write the figures to this file too.
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
-    /// Write a page of HTML that plots lag over time, with the faults marked.
+    /// Write a page of HTML that plots lag and load over time, and explains the worst misses.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Keep every server's metrics, read each second, in this new folder.
+    #[arg(long, value_name = "DIR")]
+    metrics: Option<PathBuf>,
     #[command(flatten)]
     local: Local,
     #[command(flatten)]
@@ -191,6 +194,7 @@ pub fn run(args: Args) -> Result<()> {
         overload_ms,
         idle: Duration::from_secs(args.idle_seconds.into()),
         history: history.path.clone(),
+        metrics: args.metrics.as_deref().map(empty_folder).transpose()?,
     };
     eprintln!("{}, seed {seed}", script.world.name);
     let mut line = ProgressLine::new()?;
@@ -249,10 +253,13 @@ impl Args {
 
     fn joined_target(&self) -> Result<TargetCluster> {
         let Elsewhere { join, fault_log, token_key, trust, .. } = &self.elsewhere;
-        let (mut urls, mut map) = (join.clone(), None);
+        let (mut urls, mut admin_urls, mut map) = (join.clone(), Vec::new(), None);
         if urls.is_empty() {
-            let members = &map.insert(Box::new(self.directory.open()?.ledger()?.map())).members;
-            urls.extend(members.values().map(|member| member.client_url.clone()));
+            let ledger = self.directory.open()?.ledger()?;
+            for (id, member) in &map.insert(Box::new(ledger.map())).members {
+                urls.push(member.client_url.clone());
+                admin_urls.push(ledger.listings[id].profile.admin_url.clone());
+            }
         }
         let scheme = if trust.is_some() { "wss://" } else { "ws://" };
         ensure!(
@@ -260,7 +267,13 @@ impl Args {
             "--join takes URLs such as ws://127.0.0.1:7400, or with --trust wss://"
         );
         let credentials = Credentials::read(token_key.as_deref(), trust.as_deref())?;
-        Ok(TargetCluster::Joined { urls, map, fault_log: fault_log.clone(), credentials })
+        Ok(TargetCluster::Joined {
+            urls,
+            admin_urls,
+            map,
+            fault_log: fault_log.clone(),
+            credentials,
+        })
     }
 
     fn target(&self, folder: &Path) -> Result<TargetCluster> {
@@ -298,11 +311,15 @@ impl Folder {
             let folder = temporary().context("can't make a temporary folder")?;
             return Ok(Self { path: folder.path().to_owned(), _temporary: Some(folder) });
         };
-        let entries = fs::create_dir_all(path).and_then(|()| fs::read_dir(path));
-        let mut entries = entries.with_context(|| format!("can't use {}", path.display()))?;
-        ensure!(entries.next().is_none(), "{} is not empty; name a new folder", path.display());
-        Ok(Self { path: path.to_owned(), _temporary: None })
+        Ok(Self { path: empty_folder(path)?, _temporary: None })
     }
+}
+
+fn empty_folder(path: &Path) -> Result<PathBuf> {
+    let entries = fs::create_dir_all(path).and_then(|()| fs::read_dir(path));
+    let mut entries = entries.with_context(|| format!("can't use {}", path.display()))?;
+    ensure!(entries.next().is_none(), "{} is not empty; name a new folder", path.display());
+    Ok(path.to_owned())
 }
 
 /// /tmp is often in memory, where an fsync costs nothing and the figures would flatter.

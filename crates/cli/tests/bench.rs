@@ -70,9 +70,10 @@ fn check_faults(folder: &Path, plan: &str, seconds: u32, faults: u64) {
     assert_eq!(check_in(folder, &(words + " --report run.html"))["faults_injected"], faults);
     let page = fs::read_to_string(folder.join("run.html")).unwrap();
     let plots: Vec<_> = page.split("<svg").skip(1).collect();
-    assert_eq!(plots.len(), 3);
+    assert_eq!(plots.len(), 5);
     assert!(plots.iter().all(|plot| plot.matches("class='fault'").count() as u64 == faults));
     assert!(!plots[2].contains("points=''"), "no ack is plotted");
+    assert!(plots[3..].iter().all(|plot| plot.matches("<title>server ").count() == 4));
 }
 
 fn check_plan(name: &str, seconds: u32, faults: u64) {
@@ -166,6 +167,38 @@ fn hiccups_wobble_and_slow_servers_of_another_binary_are_survived_and_excuse_not
     // Every move of the script has the avatar at the same y and z.
     let history = logs(&folder.path().join("run"));
     assert!(history.matches(" 50000 1000 1800 ").count() < 10, "{history}");
+}
+
+#[test]
+fn a_miss_is_traced_to_a_stall_that_nobody_told_the_bench_of() {
+    let folder = tempdir().unwrap();
+    write_script(folder.path(), MOVES);
+    let world = Script::read(folder.path()).unwrap().world;
+    let mut cluster =
+        LocalCluster::start(ClusterPlan::new(MERIDIAN, folder.path(), world, 1)).unwrap();
+    let words = format!(
+        "--script . --meters 1 --metrics kept --join --directory {}",
+        cluster.directory().address()
+    );
+    let figures = thread::scope(|scope| {
+        let bench = scope.spawn(|| check_in(folder.path(), &words));
+        while !bench.is_finished() {
+            cluster.pause(0);
+            thread::sleep(Duration::from_millis(500));
+            cluster.resume(0);
+            thread::sleep(Duration::from_millis(700));
+        }
+        bench.join().unwrap()
+    });
+    let is_traced = |miss: &Value| {
+        let stages_ms =
+            miss["stages"].as_object().into_iter().flatten().filter_map(|it| it.1.as_f64());
+        (stages_ms.sum::<f64>() - miss["took_ms"].as_f64().unwrap()).abs() < 1.0
+            && miss["delays"].to_string().contains("server 0: its front was stalled")
+    };
+    assert!(figures["misses"].as_array().unwrap().iter().any(is_traced), "{}", figures["misses"]);
+    let metrics = fs::read_to_string(folder.path().join("kept/server-0.txt")).unwrap();
+    assert!(metrics.contains("meridian_ready 1"));
 }
 
 #[test]

@@ -79,6 +79,11 @@ impl Delivery {
         Self { subscription, stream, number: 0, rewinds: 0, revision, is_partial: false, pages }
     }
 
+    /// How far it brings each region's feed.
+    pub fn stamps(&self) -> impl Iterator<Item = (RegionId, Stamp)> {
+        self.pages.iter().map(|page| (page.region, page.stamp))
+    }
+
     /// The size of its events.
     pub fn bytes(&self) -> usize {
         self.pages.iter().flat_map(|page| &page.parts).map(Bytes::len).sum()

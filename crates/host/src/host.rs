@@ -14,6 +14,7 @@ use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
 use meridian_region::{Region, SnapshotPart};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
+use meridian_trace::{Commit, Recent};
 use meridian_world::{
     HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, Workers, limits, timing,
 };
@@ -76,6 +77,8 @@ pub struct Host {
     reachable: Vec<ServerId>,
     to_front: VecDeque<ToFront>,
     commits: VecDeque<Event>,
+    /// A shell that takes none loses the oldest.
+    commit_times: Recent<Commit, 256>,
     has_waiting: bool,
     take_snapshot: Box<TakeSnapshot>,
     /// The size of the entries applied since the last timeout.
@@ -146,6 +149,7 @@ impl Host {
             reachable: Vec::new(),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
+            commit_times: Recent::default(),
             has_waiting: false,
             take_snapshot: Box::new(Region::snapshot),
             applied_bytes: 0,
@@ -173,6 +177,11 @@ impl Host {
         self.take_snapshot = Box::new(move |region| {
             region.snapshot_with(|parts| workers.run(parts, SnapshotPart::encode))
         });
+    }
+
+    /// When the next of the entries that were lately committed here was proposed and committed.
+    pub fn poll_commit_time(&mut self) -> Option<Commit> {
+        self.commit_times.pop()
     }
 
     /// The next thing that happened to a replica, if the host [keeps](Config::keeps_commits) those.

@@ -96,6 +96,12 @@ pub struct ToFront {
 }
 
 impl ToFront {
+    /// If this is a delivery: how far it brings each region's feed.
+    pub fn feed_stamps(&self) -> Option<impl Iterator<Item = (RegionId, Stamp)>> {
+        let News::Message(_, _, ForFront::Feed(delivery)) = &self.news else { return None };
+        Some(delivery.stamps())
+    }
+
     /// If this is a delivery of a feed: its publisher, and the size of its events.
     pub fn feed_bytes(&self) -> Option<(ServerId, usize)> {
         let News::Message(from, _, ForFront::Feed(delivery)) = &self.news else { return None };

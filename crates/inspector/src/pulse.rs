@@ -1,10 +1,17 @@
 //! How one server stands, and what it knows of the rest.
 
+use std::{cmp::Reverse, time::Duration};
+
 use meridian_node::Host;
+use meridian_trace::SlowStep;
 use meridian_world::{Land, RegionId};
 use serde_json::{Value, json};
 
 use crate::{Shared, Subject};
+
+/// The page is told of the slowest few steps in this much of the past.
+const LATELY: Duration = Duration::from_secs(60);
+const SLOWEST: usize = 5;
 
 pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<Value> {
     let land = world.land;
@@ -26,7 +33,17 @@ pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<V
         "helping": helping,
         "is_overloaded": counters.overload != meridian_node::OverloadLevel::None,
         "handoffs": handoffs,
+        "slow_steps": slowest(probe.tracer().slow_steps(LATELY)),
     }))
+}
+
+fn slowest(mut steps: Vec<SlowStep>) -> Vec<Value> {
+    steps.sort_by_key(|step| Reverse(step.length()));
+    let describe = |step: &SlowStep| {
+        let length_ms = step.length().as_millis();
+        json!({"at_ms": step.due.0 / 1000, "length_ms": length_ms, "text": step.to_string()})
+    };
+    steps.iter().take(SLOWEST).map(describe).collect()
 }
 
 /// For each border of each region that is owned here: from where, to where, and how many so far.

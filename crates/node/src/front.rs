@@ -17,6 +17,7 @@ use meridian_host::{ForFront, ForHost, Instruction, News, Peers, ToFront, ToHost
 use meridian_mesh::{Health, Load, beat_interval};
 use meridian_placement::Map;
 use meridian_session::{Outlet, Sessions};
+use meridian_trace::Task;
 use meridian_view_server::ViewServer;
 use meridian_world::{Moment, RegionId, ServerId, Stamp, Timings, Workers};
 
@@ -166,6 +167,16 @@ impl<O: Outlet> Front<O> {
 
     /// Takes in the feeds, and sends the frames that are due to their viewers.
     pub fn step(&mut self, real_now: Moment, workers: &impl Workers) {
+        self.step_in_parts(real_now, workers, |_| {});
+    }
+
+    /// The same, for a shell that times each part of a step. `done` is told as each one ends.
+    pub fn step_in_parts(
+        &mut self,
+        real_now: Moment,
+        workers: &impl Workers,
+        mut done: impl FnMut(Task),
+    ) {
         let now = self.parts.timeouts.advance(real_now);
         let load = self.measure_load(now);
         let Parts { views, balancer, clock, overload, .. } = &mut self.parts;
@@ -173,6 +184,7 @@ impl<O: Outlet> Front<O> {
         views.view_mut().set_overload(overload.is_overloaded().then_some(slowdown));
         views.note_step(now, *clock, balancer.health());
         views.take_feeds(now);
+        done(Task::Feeds);
         let grants = Vec::from_iter(views.mirror().grants());
         self.tell_feeds(grants);
         self.forward(real_now);
@@ -180,7 +192,9 @@ impl<O: Outlet> Front<O> {
         let missed = self.keep_time(real_now);
         self.review_cluster(now, load);
         self.parts.make_rounds(now, (self.steps, STEPS_PER_REVIEW), missed);
+        done(Task::Reviewing);
         self.parts.write_frames(now, workers);
+        done(Task::Frames);
         if self.parts.look_up_missing_objects(now) {
             // A viewer's deadline is running, so they can't wait for the next step.
             self.forward(now);

@@ -13,15 +13,24 @@ use rustix::time::{ClockId, clock_gettime};
 ///
 /// Its seconds start with the wall clock's, so servers whose clocks agree take their steps and
 /// close their slots together, and one wake-up serves many packets. If not, it only costs time.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Clock {
     started: Instant,
     first: Moment,
+    /// What the wall clock read, or would have, when this one read 0.
+    origin_us: u64,
 }
 
 impl Clock {
     pub fn start() -> Self {
-        Self { started: Instant::now(), first: Moment(wall_clock().0 % 1_000_000) }
+        let (started, Stamp(wall_us)) = (Instant::now(), wall_clock());
+        let first = Moment(wall_us % 1_000_000);
+        Self { started, first, origin_us: wall_us - first.0 }
+    }
+
+    /// A reading of this clock as microseconds since 1970, by the wall clock when this one started.
+    pub fn since_1970(self, moment: Moment) -> Moment {
+        Moment(self.origin_us + moment.0)
     }
 
     pub fn now(self) -> Moment {

@@ -19,9 +19,11 @@ mod pool;
 mod probe;
 mod server;
 mod threads;
+mod tracer;
 
 pub use clients::Client;
 pub use meridian_socket::ServerTls;
 pub use probe::Probe;
 pub use server::{Config, Server};
 pub use threads::{Rounds, exit_on_failed_fsync};
+pub use tracer::Tracer;

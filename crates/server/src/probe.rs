@@ -4,16 +4,22 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 
 use meridian_node::{Front, Host};
 
-use crate::{Client, threads::Call};
+use crate::{Client, Tracer, threads::Call};
 
 /// Runs calls on a server's own threads. It doesn't keep the server alive.
 #[derive(Clone)]
 pub struct Probe {
     pub(crate) host_calls: SyncSender<Call<Host>>,
     pub(crate) front_calls: SyncSender<Call<Front<Client>>>,
+    pub(crate) tracer: Tracer,
 }
 
 impl Probe {
+    /// Its record of where its time went.
+    pub fn tracer(&self) -> &Tracer {
+        &self.tracer
+    }
+
     /// Waits for the host's thread to run `call`, which must be quick. `None` if it has stopped.
     pub fn with_host<T: Send + 'static>(
         &self,

@@ -125,8 +125,9 @@ impl Server {
             threads: config.threads,
             to_host,
             from_host,
+            feeds: Vec::new(),
         };
-        let probe = Probe { host_calls, front_calls };
+        let probe = Probe { host_calls, front_calls, tracer: shared.tracer.clone() };
         let mut server = Self { shared, threads: Vec::new(), probe, _folder: folder };
         let host_map = map.clone();
         server.spawn("disk", move |shared| disk.run(shared))?;

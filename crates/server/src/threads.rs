@@ -1,7 +1,7 @@
 //! The three loops that carry input to the logic, and its output away.
 
 use std::{
-    io, iter, panic,
+    io, iter, mem, panic,
     path::PathBuf,
     process,
     sync::{
@@ -9,7 +9,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{Receiver, SyncSender},
     },
-    thread::{self, Thread},
+    thread,
     time::Duration,
 };
 
@@ -17,7 +17,8 @@ use anyhow::{Context, Result};
 use meridian_node::{Front, Host, ToFront, ToHost};
 use meridian_placement::Map;
 use meridian_replication::{Disk, DiskError, Saved, Write};
-use meridian_world::{Moment, Timings, timing};
+use meridian_trace::{Step, Task, Thread};
+use meridian_world::{Moment, RegionId, Stamp, Timings, timing};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::{
@@ -26,6 +27,7 @@ use crate::{
     memory,
     peers::Peers,
     pool::Pool,
+    tracer::{Stopwatch, Tracer},
 };
 
 /// Beyond any link's token, and not the peer listener's.
@@ -57,18 +59,21 @@ pub struct Rounds {
 /// What all of a server's threads can see.
 pub struct Shared {
     pub clock: Clock,
+    pub tracer: Tracer,
     pub is_stopping: AtomicBool,
     pub is_ready: AtomicBool,
     rounds: Mutex<Rounds>,
     map: Mutex<Arc<Map>>,
     host: Waker,
-    host_thread: OnceLock<Thread>,
+    host_thread: OnceLock<thread::Thread>,
 }
 
 impl Shared {
     pub fn new(map: Arc<Map>, host: Waker) -> Self {
+        let clock = Clock::start();
         Self {
-            clock: Clock::start(),
+            clock,
+            tracer: Tracer::new(clock),
             is_stopping: AtomicBool::new(false),
             is_ready: AtomicBool::new(false),
             rounds: Mutex::default(),
@@ -118,11 +123,14 @@ pub struct DiskThread {
 impl DiskThread {
     /// Never retries: after a failed fsync the kernel may call lost pages clean.
     pub fn run(mut self, shared: &Shared) -> Result<()> {
+        let mut stopwatch = Stopwatch::new(&shared.tracer, Thread::Disk);
         for write in self.writes {
             let began = shared.clock.now();
+            stopwatch.start(began, began);
             let saved = self.disk.write(&[write]).context(CANNOT_SAVE)?;
             _ = self.saved.send(saved);
             shared.wake_host()?;
+            stopwatch.stop(Task::Saving);
             shared.end_round(began, |rounds| &mut rounds.save);
         }
         Ok(())
@@ -156,12 +164,14 @@ impl HostThread {
     pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
         shared.host_thread.get_or_init(thread::current);
         let (mut events, mut next_cpu_reading) = (Events::with_capacity(1024), Moment(0));
+        let mut stopwatch = Stopwatch::new(&shared.tracer, Thread::Host);
         while !shared.is_stopping.load(Relaxed) {
             let idle = self.host.next_timeout() - shared.clock.now();
             let timeout = if self.peers.has_unread() { Duration::ZERO } else { idle };
             wait(&mut self.poll, &mut events, timeout)?;
             events.iter().for_each(|event| self.peers.handle_event(event));
             let now = shared.clock.now();
+            stopwatch.start(self.host.next_timeout(), now);
             if shared.refresh(&mut map) {
                 self.peers.handle_map(&map);
                 self.host.handle_map(now, map.clone());
@@ -172,11 +182,16 @@ impl HostThread {
             }
             // Input comes before timeouts, so that a peer isn't blamed for this thread's own delay.
             self.take_input(now);
+            stopwatch.lap(Task::Receiving);
             if now >= self.host.next_timeout() {
                 self.host.handle_timeout(now, wall_clock());
             }
             self.calls.try_iter().for_each(|call| call(&mut self.host));
+            stopwatch.lap(Task::Proposing);
             self.give_output(now);
+            iter::from_fn(|| self.host.poll_commit_time())
+                .for_each(|it| shared.tracer.add_commit(it));
+            stopwatch.stop(Task::Applying);
             shared.end_round(now, |rounds| &mut rounds.host_turn);
             let has_work = self.host.next_timeout() <= now || self.peers.has_unread();
             if !(has_work || self.host.is_hurried()) {
@@ -225,12 +240,15 @@ pub struct FrontThread {
     pub to_host: SyncSender<Vec<ToHost>>,
     pub from_host: Receiver<Vec<ToFront>>,
     pub calls: Receiver<Call<Front<Client>>>,
+    /// How far the deliveries since the last step have brought each feed.
+    pub feeds: Vec<(RegionId, Stamp)>,
 }
 
 impl FrontThread {
     pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
         let pool = Pool::around(self.threads)?;
         let mut door_open_until = Moment(0);
+        let mut stopwatch = Stopwatch::new(&shared.tracer, Thread::Front);
         while !shared.is_stopping.load(Relaxed) {
             let idle = self.front.next_step() - shared.clock.now();
             let events =
@@ -245,14 +263,16 @@ impl FrontThread {
             self.give_output(shared)?;
             let now = shared.clock.now();
             if now >= self.front.next_step() && !(has_more && now < door_open_until) {
+                stopwatch.start(self.front.next_step(), now);
                 if shared.refresh(&mut map) {
                     self.peers.handle_map(&map);
                     self.front.handle_map(now, map.clone());
                 }
                 let worked_before = thread_time();
-                self.step(shared, &pool)?;
+                self.step(shared, &pool, &mut stopwatch)?;
                 shared.end_round(now, |rounds| &mut rounds.step);
                 self.calls.try_iter().for_each(|call| call(&mut self.front));
+                stopwatch.stop(Task::Reviewing);
                 let ended = shared.clock.now();
                 self.front.handle_step_time(ended - now, thread_time() - worked_before);
                 door_open_until = ended + (ended - now) / STEP_TIME_OVER_DOOR_TIME;
@@ -261,22 +281,33 @@ impl FrontThread {
         Ok(())
     }
 
-    fn step(&mut self, shared: &Shared, pool: &Pool) -> Result<()> {
+    fn step(&mut self, shared: &Shared, pool: &Pool, stopwatch: &mut Stopwatch) -> Result<()> {
         let began = shared.clock.now();
         self.hear_host(began);
         self.clients.serve_batch(began, &mut self.front, pool)?;
-        let now = shared.clock.now();
+        let now = stopwatch.lap(Task::Reading);
         self.hear_host(now);
         // First, so that changes are being committed while the feeds are read and frames written.
         self.front.forward(now);
         self.give_output(shared)?;
-        self.front.step(now, pool);
+        let (forwarded, feeds) = (stopwatch.lap(Task::Forwarding), mem::take(&mut self.feeds));
+        let mut step = Step { began, forwarded, fed: forwarded, feeds };
+        self.front.step_in_parts(now, pool, |task| {
+            let ended = stopwatch.lap(task);
+            if task == Task::Feeds {
+                step.fed = ended;
+            }
+        });
+        shared.tracer.add_step(step);
         shared.is_ready.store(self.front.is_ready(), Relaxed);
         self.give_output(shared)
     }
 
     fn hear_host(&mut self, now: Moment) {
-        self.from_host.try_iter().flatten().for_each(|news| self.front.handle_host(now, news));
+        for news in self.from_host.try_iter().flatten() {
+            self.feeds.extend(news.feed_stamps().into_iter().flatten());
+            self.front.handle_host(now, news);
+        }
     }
 
     fn give_output(&mut self, shared: &Shared) -> Result<()> {

@@ -1,6 +1,7 @@
 //! A whole run: start the servers, play, inject, check, and count.
 
 use std::{
+    mem,
     ops::Range,
     path::{Path, PathBuf},
     time::Duration,
@@ -18,11 +19,13 @@ use crate::{
     Witnesses,
     assignment::busiest_region,
     attackers::Attackers,
+    causes::Evidence,
     clock::{Clock, after},
     conductor::Conductor,
     crew::Crew,
     faults::{FaultInjector, Injected},
     figures::Observed,
+    scraper::Scraper,
 };
 
 /// Views are still following the script's last moves for this long after it has ended.
@@ -52,6 +55,15 @@ pub struct Bench {
     pub idle: Duration,
     /// An empty folder for the history.
     pub history: PathBuf,
+    /// An empty folder in which to keep every server's metrics.
+    pub metrics: Option<PathBuf>,
+}
+
+/// The servers of a run, once they are ready. Only a local cluster has the first two.
+struct Opened {
+    cluster: Option<LocalCluster>,
+    injector: Option<FaultInjector>,
+    urls: Vec<String>,
 }
 
 impl Bench {
@@ -74,29 +86,9 @@ impl Bench {
 
     fn record(&self, script: Script, watcher: Watcher) -> Result<(Run, Observed)> {
         let clock = Clock::start();
-        let (mut cluster, injector, urls) = match &self.target {
-            TargetCluster::Joined { urls, .. } => (None, None, urls.clone()),
-            TargetCluster::Local(local) => {
-                let (cluster, proxy) = local.open(&script.world)?;
-                let injector = FaultInjector::new(clock, proxy, busiest_region(&script), self.seed);
-                let urls = cluster.urls();
-                (Some(cluster), Some(injector), urls)
-            }
-        };
-        let map = self.target.map(cluster.as_ref())?;
-        let credentials = self.target.credentials(cluster.as_ref())?;
-        let mut conductor = Conductor {
-            cluster: cluster.as_mut(),
-            map,
-            credentials,
-            injector,
-            server_cores: self.target.server_cores(),
-            distances: self.distances,
-            stays: self.stays,
-            wobble: self.wobble,
-            ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
-        };
-
+        let Opened { mut cluster, injector, urls } = self.open(clock, &script)?;
+        let mut conductor = self.conductor(clock, cluster.as_mut(), watcher)?;
+        conductor.injector = injector;
         let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
         let witnesses = witnesses.choose(&script, self.seed);
         let set_up = conductor.set_up(&self.binary, &self.hiring, &script, &witnesses, &urls)?;
@@ -118,10 +110,11 @@ impl Bench {
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
         let (end, unsettled_changes) = conductor.settle(timed.end + self.idle)?;
 
-        let Conductor { crew, injector, meter, scraper, usage: usage_log, server_cores, .. } =
-            conductor;
+        let Conductor {
+            crew, map, injector, meter, scraper, usage: usage_log, server_cores, ..
+        } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
-        let (totals, clock_error_us) = crew.finish()?;
+        let (mut totals, clock_error_us) = crew.finish()?;
         let Injected { faults, mut excuses, hiccups } = self.injected(injector, &clock, start)?;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
@@ -130,7 +123,16 @@ impl Bench {
         let run = Run { clock_error_us, faults, excuses, ..Run::new(world, timed.start, end) };
         let usage =
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
-        let (metrics, idle) = (scraper.finish(), timed.end + LAST_MOVES..timed.end + self.idle);
+        let ((metrics, traces), idle) =
+            (scraper.finish(), timed.end + LAST_MOVES..timed.end + self.idle);
+        let evidence = Evidence {
+            urls: cluster.as_ref().map_or_else(|| urls.clone(), LocalCluster::urls),
+            map,
+            traces,
+            workers: totals.iter_mut().map(|it| mem::take(&mut it.whereabouts)).collect(),
+            hiccups,
+            is_one_machine: cluster.is_some() && self.hiring.listen.is_none(),
+        };
         let observed = Observed {
             servers: urls.len(),
             viewers,
@@ -139,7 +141,8 @@ impl Bench {
             threads: meter.threads(),
             totals,
             unsettled_changes,
-            hiccups,
+            evidence,
+            loads: metrics.loads(),
             attacks: attacks.unwrap_or_default(),
             metrics: metrics.summary(&timed),
             idle_metrics: (!idle.is_empty()).then(|| metrics.summary(&idle)).flatten(),
@@ -147,6 +150,39 @@ impl Bench {
             fault_costs: FaultCosts::new(&run, timed.end, &usage_log, &metrics),
         };
         Ok((run, observed))
+    }
+
+    fn open(&self, clock: Clock, script: &Script) -> Result<Opened> {
+        Ok(match &self.target {
+            TargetCluster::Joined { urls, .. } => {
+                Opened { cluster: None, injector: None, urls: urls.clone() }
+            }
+            TargetCluster::Local(local) => {
+                let (cluster, proxy) = local.open(&script.world)?;
+                let injector = FaultInjector::new(clock, proxy, busiest_region(script), self.seed);
+                Opened { urls: cluster.urls(), cluster: Some(cluster), injector: Some(injector) }
+            }
+        })
+    }
+
+    fn conductor<'a>(
+        &self,
+        clock: Clock,
+        cluster: Option<&'a mut LocalCluster>,
+        watcher: Watcher<'a>,
+    ) -> Result<Conductor<'a>> {
+        Ok(Conductor {
+            map: self.target.map(cluster.as_deref())?,
+            credentials: self.target.credentials(cluster.as_deref())?,
+            cluster,
+            scraper: Scraper::new(clock, self.metrics.clone()),
+            admin_urls: self.target.admin_urls(),
+            server_cores: self.target.server_cores(),
+            distances: self.distances,
+            stays: self.stays,
+            wobble: self.wobble,
+            ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
+        })
     }
 
     fn start_attackers(

@@ -17,7 +17,7 @@ use crate::{
     faults::FaultInjector,
     link::{Order, Phase, Pulse},
     meter::{Meter, Sample},
-    metrics::Scraper,
+    scraper::Scraper,
     usage_log::UsageLog,
 };
 
@@ -87,6 +87,8 @@ pub struct Conductor<'a> {
     pub injector: Option<FaultInjector>,
     pub meter: Meter,
     pub scraper: Scraper,
+    /// Those of servers that are not this process's children.
+    pub admin_urls: Vec<String>,
     pub usage: UsageLog,
     pub server_cores: ServerCores,
     pub distances: Distances,
@@ -106,7 +108,8 @@ impl<'a> Conductor<'a> {
             credentials: Credentials::default(),
             injector: None,
             meter: Meter::default(),
-            scraper: Scraper::default(),
+            scraper: Scraper::new(clock, None),
+            admin_urls: Vec::new(),
             usage: UsageLog::default(),
             server_cores: ServerCores::Shared,
             distances: Distances::default(),
@@ -258,6 +261,10 @@ impl<'a> Conductor<'a> {
     /// Does what is due, tells the watcher, and sleeps a little.
     fn turn_until(&mut self, stage: Stage, done: f64, latest: Moment) -> Result<Pulse> {
         let pulse = self.crew.pulse()?;
+        self.scraper.sample_if_due(|| match &self.cluster {
+            Some(cluster) => (0..cluster.len()).map(|server| cluster.admin_url(server)).collect(),
+            None => self.admin_urls.clone(),
+        });
         let mut next = latest.min(self.clock.now() + TURN);
         if let Some(cluster) = &mut self.cluster {
             cluster.check()?;
@@ -279,7 +286,6 @@ impl<'a> Conductor<'a> {
         let Some(cluster) = &self.cluster else { return Ok(()) };
         let (now, servers) = (self.clock.now(), Sample::of_cluster(cluster));
         self.usage.record(now, &servers, self.crew.pulse()?.tally.accepted);
-        self.scraper.sample_if_due(now, cluster);
         if stage == Stage::Timed {
             self.meter.record_servers(now, servers);
         }

@@ -7,9 +7,9 @@ use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
 use crate::{
-    AttackTally, Bench, FaultCosts, MirrorSizes, ServerCores, Tally, Usage,
+    AttackTally, Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage,
     attackers::AttackTallies,
-    faults::Hiccup,
+    causes::Evidence,
     link::Totals,
     metrics::Summary,
     slowdown,
@@ -21,6 +21,7 @@ use crate::{
 const MAX_LATENESS_MS: f64 = 20.0;
 /// Nor if any one worker was behind with its reading for more than this share of the timed part.
 const MAX_SHARE_BEHIND: f64 = 0.01;
+const PRINTED_MISSES: usize = 8;
 
 /// What was counted outside the history.
 pub(crate) struct Observed {
@@ -30,7 +31,8 @@ pub(crate) struct Observed {
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
-    pub hiccups: Vec<Hiccup>,
+    pub evidence: Evidence,
+    pub loads: Vec<Vec<LoadSample>>,
     pub attacks: AttackTallies,
     pub metrics: Option<Summary>,
     pub idle_metrics: Option<Summary>,
@@ -86,6 +88,8 @@ pub struct Figures {
     pub fault_costs: Option<FaultCosts>,
     pub unsettled_changes: u64,
     pub attacks: AttackTallies,
+    pub misses: Vec<Cause>,
+    pub server_loads: Vec<Vec<LoadSample>>,
     #[serde(flatten)]
     pub report: Report,
     #[serde(skip)]
@@ -129,7 +133,7 @@ impl Figures {
             faults: faults
                 .map(|it| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what))
                 .collect(),
-            hiccups: observed.hiccups.len(),
+            hiccups: observed.evidence.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
             server_cores_allowed: match observed.server_cores {
                 ServerCores::Count(count) => Some(count),
@@ -158,6 +162,8 @@ impl Figures {
             fault_costs: observed.fault_costs,
             unsettled_changes: observed.unsettled_changes,
             attacks: observed.attacks,
+            misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
+            server_loads: observed.loads,
             report,
             run: run.clone(),
         }
@@ -197,6 +203,15 @@ impl Figures {
             }),
         ];
         failures.into_iter().flatten().reduce(|first, next| format!("{first}; {next}"))
+    }
+
+    fn write_worst_misses(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut worst = Vec::from_iter(&self.misses);
+        worst.sort_by(|one, other| other.overdue_ms.total_cmp(&one.overdue_ms));
+        if !worst.is_empty() {
+            writeln!(f, "\nThe worst misses. --json and --report have those of every second.")?;
+        }
+        worst.iter().take(PRINTED_MISSES).try_for_each(|cause| write!(f, "  {cause}"))
     }
 
     fn write_servers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -317,7 +332,8 @@ impl fmt::Display for Figures {
         for (why, count) in &self.broken_sessions {
             writeln!(f, "  BROKEN   {count} sessions: {why}")?;
         }
-        write!(f, "\n{}", self.report)
+        write!(f, "\n{}", self.report)?;
+        self.write_worst_misses(f)
     }
 }
 

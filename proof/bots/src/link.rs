@@ -13,7 +13,8 @@ use meridian_world::Moment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Distances, Usage, passes::Passes, tally::Tally, thread_meter::ThreadUsage, worker::Backlog,
+    Distances, Usage, causes::Whereabouts, passes::Passes, tally::Tally, thread_meter::ThreadUsage,
+    worker::Backlog,
 };
 
 /// Both ends must be the same release, since these messages have no versions of their own.
@@ -41,7 +42,7 @@ pub enum Order {
 
 /// From a worker to the conductor.
 #[derive(Serialize, Deserialize)]
-pub enum Word {
+pub(crate) enum Word {
     Hello {
         greeting: String,
         is_meter: bool,
@@ -84,7 +85,7 @@ impl Share {
         Self {
             role,
             script,
-            urls: Vec::new(),
+            urls: self.urls.clone(),
             entries: Vec::new(),
             lanes: 1,
             part: None,
@@ -154,7 +155,7 @@ impl Pulse {
 
 /// What a worker counted over the timed part.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Totals {
+pub(crate) struct Totals {
     pub tally: Tally,
     pub busiest_viewer_bytes: u64,
     /// How many changes left how many microseconds behind their schedule.
@@ -167,6 +168,7 @@ pub struct Totals {
     /// What a meter measured.
     pub usage: Option<Usage>,
     pub threads: Vec<ThreadUsage>,
+    pub whereabouts: Whereabouts,
 }
 
 /// A connection that carries whole messages. It blocks.

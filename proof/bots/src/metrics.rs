@@ -1,18 +1,22 @@
-//! What the servers' own metrics say of a run: their mirrors, views and relayed frames.
+//! What the servers' own metrics say of a run: their loads, mirrors, views and relayed frames.
 
-use std::{
-    ops::Range,
-    thread::{self, JoinHandle},
-    time::Duration,
-};
+use std::ops::Range;
 
-use meridian_launcher::LocalCluster;
 use meridian_world::{HashMap, Moment};
 use serde::Serialize;
 
-const SAMPLE_EVERY: Duration = Duration::from_secs(1);
-/// A server that takes longer to answer, such as a paused one, is left out of that sample.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// How much one server had to do at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct LoadSample {
+    /// When, on the run's clock.
+    pub at_s: f64,
+    /// What a step took of the time that it had.
+    pub load_percent: u64,
+    /// The views that it computed.
+    pub views: u64,
+    /// The clients that were connected to it.
+    pub connections: u64,
+}
 
 /// The sizes of the servers' mirrors during the timed part, in objects.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -39,7 +43,10 @@ pub(crate) struct Summary {
 
 /// One server's metrics at one moment.
 #[derive(Clone, Copy, Debug, Default)]
-struct Reading {
+pub(crate) struct Reading {
+    load_percent: u64,
+    views: u64,
+    connections: u64,
     mirrored_objects: u64,
     frame_bytes: u64,
     relayed_frame_bytes: u64,
@@ -49,38 +56,24 @@ struct Reading {
 }
 
 /// Each server's reading, if it answered.
-type Sample = Vec<Option<Reading>>;
-
-/// Asks the servers on threads of its own, so that a slow answer can't hold up a fault plan.
-#[derive(Default)]
-pub struct Scraper {
-    samples: Vec<(Moment, JoinHandle<Sample>)>,
-}
-
-impl Scraper {
-    pub fn sample_if_due(&mut self, now: Moment, cluster: &LocalCluster) {
-        if self.samples.last().is_some_and(|(last, _)| now < *last + SAMPLE_EVERY) {
-            return;
-        }
-        let admin_urls: Vec<_> = (0..cluster.len()).map(|it| cluster.admin_url(it)).collect();
-        let sample = thread::spawn(move || {
-            let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE));
-            let agent: ureq::Agent = config.build().into();
-            admin_urls.iter().map(|url| scrape(&agent, url)).collect()
-        });
-        self.samples.push((now, sample));
-    }
-
-    pub fn finish(self) -> MetricsLog {
-        let samples = self.samples.into_iter().filter_map(|(at, it)| Some((at, it.join().ok()?)));
-        MetricsLog(samples.collect())
-    }
-}
+pub(crate) type Sample = Vec<Option<Reading>>;
 
 /// All the samples of a run, in order.
-pub(crate) struct MetricsLog(Vec<(Moment, Sample)>);
+pub(crate) struct MetricsLog(pub Vec<(Moment, Sample)>);
 
 impl MetricsLog {
+    /// For each server, all its samples in order.
+    pub fn loads(&self) -> Vec<Vec<LoadSample>> {
+        let of_server = |server: usize| {
+            let sample = |(at, sample): &(Moment, Sample)| {
+                let Reading { load_percent, views, connections, .. } = (*sample.get(server)?)?;
+                Some(LoadSample { at_s: at.0 as f64 / 1e6, load_percent, views, connections })
+            };
+            self.0.iter().filter_map(sample).collect()
+        };
+        (0..self.0.last().map_or(0, |(_, sample)| sample.len())).map(of_server).collect()
+    }
+
     /// From the last sample before `span` to the last in it. `None` if no server answered.
     pub fn summary(&self, span: &Range<Moment>) -> Option<Summary> {
         let [from, until] =
@@ -89,21 +82,26 @@ impl MetricsLog {
     }
 }
 
-fn scrape(agent: &ureq::Agent, admin_url: &str) -> Option<Reading> {
-    let mut response = agent.get(format!("{admin_url}/metrics")).call().ok()?;
-    let page = response.body_mut().read_to_string().ok()?;
-    let value = |name: &str| {
-        let mut pairs = page.lines().filter_map(|it| it.strip_prefix("meridian_")?.split_once(' '));
-        pairs.find(|(it, _)| *it == name)?.1.parse().ok()
-    };
-    Some(Reading {
-        mirrored_objects: value("objects_mirrored")?,
-        frame_bytes: value("frame_bytes_total")?,
-        relayed_frame_bytes: value("relayed_frame_bytes_total")?,
-        views_opened: value("views_opened_total")?,
-        views_displaced: value("views_displaced_total")?,
-        leaderships: value(r#"replication_events_total{event="leaderships"}"#)?,
-    })
+impl Reading {
+    /// From a page of metrics.
+    pub fn parse(page: &str) -> Option<Self> {
+        let value = |name: &str| {
+            let mut pairs =
+                page.lines().filter_map(|it| it.strip_prefix("meridian_")?.split_once(' '));
+            pairs.find(|(it, _)| *it == name)?.1.parse().ok()
+        };
+        Some(Self {
+            load_percent: value("load_percent")?,
+            views: value("viewers")?,
+            connections: value("connections")?,
+            mirrored_objects: value("objects_mirrored")?,
+            frame_bytes: value("frame_bytes_total")?,
+            relayed_frame_bytes: value("relayed_frame_bytes_total")?,
+            views_opened: value("views_opened_total")?,
+            views_displaced: value("views_displaced_total")?,
+            leaderships: value(r#"replication_events_total{event="leaderships"}"#)?,
+        })
+    }
 }
 
 fn summarize(samples: &[(Moment, Sample)]) -> Option<Summary> {

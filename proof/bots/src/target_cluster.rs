@@ -22,6 +22,8 @@ pub enum TargetCluster {
     Joined {
         /// Objects are driven through these servers, so name them all.
         urls: Vec<String>,
+        /// Their admin ports, in the same order, or none if those are unknown.
+        admin_urls: Vec<String>,
         /// With this, each object is driven through its owner. Otherwise, through any server.
         map: Option<Box<Map>>,
         /// Where faults that are injected from outside are logged. It is read after the run.
@@ -55,6 +57,13 @@ pub struct ClusterOptions {
 }
 
 impl TargetCluster {
+    pub(crate) fn admin_urls(&self) -> Vec<String> {
+        match self {
+            Self::Local(_) => Vec::new(),
+            Self::Joined { admin_urls, .. } => admin_urls.clone(),
+        }
+    }
+
     pub(crate) fn local(&self) -> Option<&ClusterOptions> {
         match self {
             Self::Local(local) => Some(local),

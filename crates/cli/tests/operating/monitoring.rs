@@ -33,6 +33,19 @@ fn await_sums(stage: &Stage, sums: &[(&str, f64)]) {
 }
 
 #[test]
+fn a_server_that_was_stopped_lists_that_among_its_slow_steps() {
+    let mut stage = Stage::new(1);
+    stage.cluster.pause(0);
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    stage.cluster.resume(0);
+    eventually("a stall of over a second", || {
+        let page = get(&stage, 0, "/slow-steps").unwrap();
+        let stalls = page.split("its front was stalled for ").skip(1);
+        stalls.filter_map(|it| it.split_once(' ')?.0.parse::<u32>().ok()).any(|ms| ms > 1000)
+    });
+}
+
+#[test]
 fn the_metrics_follow_work_refusals_and_the_loss_of_servers() {
     let mut stage = Stage::new(3);
     let healthy = [

@@ -5,6 +5,7 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
+use meridian_trace::Commit;
 use meridian_world::{Moment, ObjectId, RegionId, Version, timing};
 
 use super::Host;
@@ -165,9 +166,6 @@ impl Host {
         self.applied_bytes += entry.len();
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         let ownership = self.owned.get_mut(&id).expect("only an owner applies at once");
-        if let Some(then) = ownership.proposed_at.pop_front() {
-            self.counters.commit_time.record(self.timeouts.real_now() - then);
-        }
         let (before, was_open) = (region.stamp(), mem::replace(&mut ownership.is_open, true));
         let mut consequences = Consequences {
             edition: (was_open || ownership.was_handed_over).then(|| self.publisher.edition(id)),
@@ -185,6 +183,11 @@ impl Host {
             Some(reached) if was_open => self.publisher.publish(region, reached),
             Some(_) => self.publisher.carry_on(region, before),
             None => self.publisher.open(region),
+        }
+        if let Some(proposed) = ownership.proposed_at.pop_front() {
+            let (stamp, committed) = (region.stamp(), self.timeouts.real_now());
+            self.counters.commit_time.record(committed - proposed);
+            self.commit_times.push(committed, Commit { region: id, stamp, proposed, committed });
         }
         answers.iter().for_each(|(_, _, answers)| ownership.count_work(answers));
         self.counters.entries += 1;

@@ -17,7 +17,7 @@ const EVERY: Duration = Duration::from_millis(200);
 const LENGTH: Duration = Duration::from_millis(20);
 
 /// One time that a server was stopped.
-#[derive(Clone, Debug, serde::Serialize)]
+#[derive(Clone, Debug)]
 pub struct Hiccup {
     pub server: usize,
     pub span: Range<Moment>,

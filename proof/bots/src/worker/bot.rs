@@ -44,8 +44,8 @@ pub struct Bot<E> {
     round_trip: Option<Duration>,
     number: u64,
     sights: Option<SightLog>,
-    /// The last server that welcomed it.
-    url: Option<String>,
+    /// Each server that has welcomed it, and when.
+    pub servers: Vec<(Moment, String)>,
     is_leaving: bool,
 }
 
@@ -75,7 +75,7 @@ impl<E: Eyes> Bot<E> {
             round_trip: share.distances.round_trip(id),
             number: number as u64,
             sights: None,
-            url: None,
+            servers: Vec::new(),
             is_leaving: false,
         }
     }
@@ -148,8 +148,9 @@ impl<E: Eyes> Bot<E> {
                     self.scan_next(books);
                 }
                 Event::Status(Status::Connected { url }) => {
-                    books.tally.moves += u64::from(self.url.as_ref().is_some_and(|it| *it != url));
-                    self.url = Some(url);
+                    books.tally.moves +=
+                        u64::from(self.servers.last().is_some_and(|it| it.1 != url));
+                    self.servers.push((now, url));
                 }
                 Event::Status(Status::TurnedAway { reason, .. }) => {
                     if let Some(log) = &mut books.changes {

@@ -17,6 +17,7 @@ use super::{
     network::Network,
 };
 use crate::{
+    causes::{Route, Whereabouts},
     clock::{Clock, after},
     link::{Order, Phase, Pulse, Role, Share, Totals},
     tally::Tally,
@@ -310,7 +311,14 @@ impl<E: Eyes> Work for BotGroup<E> {
 
     fn finish(self) -> Totals {
         let lateness = self.lateness_us.iter_recorded();
+        let route = |bot: &Bot<E>| Route { ids: Vec::new(), servers: bot.servers.clone() };
+        let mut routes = Vec::from_iter(self.bots.iter().map(route));
+        for (track, player) in self.share.script.tracks.iter().zip(&self.players) {
+            player.iter().for_each(|&bot| routes[bot].ids.push(track.id));
+        }
+        routes.iter_mut().for_each(|route| route.ids.sort_unstable());
         Totals {
+            whereabouts: Whereabouts { routes, ..Whereabouts::default() },
             tally: self.timed,
             busiest_viewer_bytes: self.bots.iter().map(|bot| bot.timed_bytes).max().unwrap_or(0),
             lateness_us: lateness.map(|it| (it.value_iterated_to(), it.count_at_value())).collect(),

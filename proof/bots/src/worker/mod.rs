@@ -10,7 +10,7 @@ mod network;
 use std::{
     fs,
     io::Read,
-    net::TcpStream,
+    net::{TcpStream, UdpSocket},
     ops::Range,
     path::Path,
     sync::mpsc::{self, TryRecvError},
@@ -26,6 +26,7 @@ use meridian_world::Moment;
 pub(crate) use self::backlog::{Backlog, MAX_UNREAD};
 use self::bot_group::BotGroup;
 use crate::{
+    causes::{HoldUp, Whereabouts},
     clock::{Clock, after},
     link::{GREETING, Link, Order, Phase, Pulse, Role, Share, Totals, Word},
     meter::{Meter, Sample},
@@ -109,10 +110,14 @@ fn play(share: Share, clock: Clock, history: Option<&Path>, link: &mut Link) -> 
 /// servers the cost of waking it, which across a real network they would not pay.
 fn run(mut work: impl Work, clock: Clock, link: &mut Link) -> Result<Totals> {
     let orders = listen(link.try_clone()?);
-    let mut next_pulse = Moment(0);
+    let (mut next_pulse, mut hold_ups) = (Moment(0), Vec::new());
     loop {
         match orders.try_recv() {
-            Ok(Order::Finish) => return Ok(work.finish()),
+            Ok(Order::Finish) => {
+                let mut totals = work.finish();
+                totals.whereabouts.hold_ups = hold_ups;
+                return Ok(totals);
+            }
             Ok(order) => work.obey(order),
             Err(TryRecvError::Empty) => {}
             Err(TryRecvError::Disconnected) => bail!("the conductor has gone"),
@@ -122,7 +127,13 @@ fn run(mut work: impl Work, clock: Clock, link: &mut Link) -> Result<Totals> {
             next_pulse = now + PULSE_EVERY;
             link.send(&Word::Pulse(work.pulse()?))?;
         }
-        thread::sleep(work.turn(now)? - clock.now());
+        let (due, ended) = (work.turn(now)?, clock.now());
+        thread::sleep(due - ended);
+        for (span, is_oversleep) in [(now..ended, false), (due.max(ended)..clock.now(), true)] {
+            if span.end - span.start >= HoldUp::LEAST {
+                hold_ups.push(HoldUp { span, is_oversleep });
+            }
+        }
     }
 }
 
@@ -160,12 +171,20 @@ struct Metering {
     timed_ms: Range<u32>,
     timed: Range<Moment>,
     meter: Meter,
+    next_sample: Moment,
+    urls: Vec<String>,
 }
 
 impl Metering {
     fn new(share: &Share) -> Self {
         let timed_ms = share.script.warmup_ms..share.script.duration_ms;
-        Self { timed_ms, timed: Range::default(), meter: Meter::default() }
+        Self {
+            timed_ms,
+            timed: Range::default(),
+            meter: Meter::default(),
+            next_sample: Moment(0),
+            urls: share.urls.clone(),
+        }
     }
 }
 
@@ -177,12 +196,14 @@ impl Work for Metering {
     }
 
     fn turn(&mut self, now: Moment) -> Result<Moment> {
-        if self.timed.contains(&now) {
+        if self.timed.contains(&now) && now >= self.next_sample {
+            self.next_sample = now + SAMPLE_EVERY;
             let servers = Sample::of_all_servers();
             self.meter.record_threads(now, &servers);
             self.meter.record(now, servers);
         }
-        Ok(now + SAMPLE_EVERY)
+        // It wakes far more often than it samples, so as to notice when its machine stalls.
+        Ok(now + HoldUp::LEAST / 2)
     }
 
     fn pulse(&self) -> Result<Pulse> {
@@ -191,6 +212,19 @@ impl Work for Metering {
     }
 
     fn finish(self) -> Totals {
-        Totals { usage: self.meter.usage(), threads: self.meter.threads(), ..Totals::default() }
+        let metered_urls = self.urls.into_iter().filter(|url| is_here(url)).collect();
+        let whereabouts = Whereabouts { metered_urls, ..Whereabouts::default() };
+        Totals {
+            usage: self.meter.usage(),
+            threads: self.meter.threads(),
+            whereabouts,
+            ..Totals::default()
+        }
     }
+}
+
+/// Whether `url` names this machine. Only its own addresses can be bound.
+fn is_here(url: &str) -> bool {
+    let host = url.split_once("://").and_then(|(_, address)| address.rsplit_once(':'));
+    host.is_some_and(|(host, _)| UdpSocket::bind(format!("{host}:0")).is_ok())
 }

@@ -1,0 +1,202 @@
+//! Why a deadline was missed: the way that the change took, and what held it up there.
+//!
+//! The checker names the change, the workers know which servers its writer and its viewer were
+//! connected to, and the servers' traces say when each of them took a step or committed an entry.
+//! All this comes after the verdict. It explains a miss, and never excuses one.
+
+mod stages;
+mod traces;
+mod whereabouts;
+
+use std::{cmp::Reverse, fmt, ops::Range, time::Duration};
+
+use meridian_checker::{Miss, Promise};
+use meridian_placement::Map;
+use meridian_world::{Moment, ObjectId};
+use serde::Serialize;
+
+pub use self::stages::Stages;
+pub(crate) use self::{
+    traces::Traces,
+    whereabouts::{HoldUp, Route, Whereabouts},
+};
+use crate::faults::Hiccup;
+
+/// Of one server's slow steps during a miss, so many are named.
+const SLOWEST: usize = 2;
+
+/// One missed deadline, explained. docs/benchmarking.md defines each key.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
+pub struct Cause {
+    pub promise: Promise,
+    pub viewer: ObjectId,
+    pub object: ObjectId,
+    pub changed: ObjectId,
+    pub scheduled_s: f64,
+    pub overdue_ms: f64,
+    pub took_ms: f64,
+    pub answered_ms: Option<f64>,
+    pub is_grazing: bool,
+    pub servers: Servers,
+    pub network_ms: f64,
+    pub stages: Option<Stages>,
+    pub delays: Vec<String>,
+}
+
+/// The servers that a change went through, as far as they are known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Servers {
+    /// The one that its writer was connected to.
+    pub writer: Option<usize>,
+    /// The one that owned its region.
+    pub owner: Option<usize>,
+    /// The one that the viewer was connected to.
+    pub viewer: Option<usize>,
+}
+
+/// All that is known of a run besides its history. Servers are numbered as in `urls`.
+#[derive(Default)]
+pub(crate) struct Evidence {
+    pub urls: Vec<String>,
+    pub map: Option<Map>,
+    pub traces: Traces,
+    pub workers: Vec<Whereabouts>,
+    pub hiccups: Vec<Hiccup>,
+    /// Whether the workers ran on the servers' own machine.
+    pub is_one_machine: bool,
+}
+
+impl Evidence {
+    pub fn explain(&self, miss: &Miss) -> Cause {
+        let (change, span) = (miss.change, miss.change.scheduled..miss.until);
+        let writer = self.connection(change.id, change.scheduled);
+        let viewer = self.connection(miss.viewer, miss.until);
+        let sent = writer.map_or(span.start, |(worker, _)| worker.free_from(span.start));
+        let mut servers =
+            Servers { writer: writer.map(|it| it.1), owner: None, viewer: viewer.map(|it| it.1) };
+        let followed = stages::follow(miss, sent, servers, &self.traces);
+        servers.owner = followed.map(|(owner, _)| owner).or_else(|| self.planned_owner(miss));
+
+        let mut on_the_way =
+            Vec::from_iter([servers.writer, servers.owner, servers.viewer].into_iter().flatten());
+        on_the_way.sort_unstable();
+        on_the_way.dedup();
+        let mut delays =
+            Vec::from_iter(on_the_way.iter().flat_map(|&it| self.delays_of(it, &span)));
+        delays.extend(self.stall_beside(&on_the_way, &span));
+        for (whose, connection) in [("writer", writer), ("viewer", viewer)] {
+            let longest = connection.and_then(|(worker, _)| longest(worker.hold_ups.iter(), &span));
+            delays.extend(
+                longest.map(|it| format!("the {whose}'s bots were held up for {:.0} ms", ms(it))),
+            );
+        }
+        Cause {
+            promise: miss.promise,
+            viewer: miss.viewer,
+            object: miss.object,
+            changed: change.id,
+            scheduled_s: span.start.0 as f64 / 1e6,
+            overdue_ms: ms(miss.overdue()),
+            took_ms: ms(span.end - span.start),
+            answered_ms: change.answered.map(|at| ms(at - span.start)),
+            is_grazing: miss.is_grazing,
+            servers,
+            network_ms: ms((change.round_trip + miss.viewer_round_trip) / 2),
+            stages: followed.map(|(_, stages)| stages),
+            delays,
+        }
+    }
+
+    /// The worker that played `id`, and the server that it was last connected to for that by `at`.
+    fn connection(&self, id: ObjectId, at: Moment) -> Option<(&Whereabouts, usize)> {
+        let (worker, url) = self.workers.iter().find_map(|it| Some((it, it.server_of(id, at)?)))?;
+        Some((worker, self.urls.iter().position(|it| it == url)?))
+    }
+
+    /// For servers that keep no trace.
+    fn planned_owner(&self, miss: &Miss) -> Option<usize> {
+        let map = self.map.as_ref()?;
+        let owner = map.members.get(map.servers_of(miss.change.region).first()?)?;
+        self.urls.iter().position(|url| *url == owner.client_url)
+    }
+
+    fn delays_of(&self, server: usize, span: &Range<Moment>) -> Vec<String> {
+        let trace = self.traces.of(server).into_iter();
+        let steps =
+            trace.flat_map(|it| &it.slow_steps).filter(|it| overlaps(&(it.due..it.ended), span));
+        let mut steps = Vec::from_iter(steps);
+        steps.sort_by_key(|step| Reverse(step.length()));
+        let steps = steps.iter().take(SLOWEST).map(|step| format!("server {server}: {step}"));
+        let hiccups =
+            self.hiccups.iter().filter(|it| it.server == server && overlaps(&it.span, span));
+        let stop = |it: &Hiccup| {
+            format!(
+                "server {server}: the bench stopped it for {:.0} ms",
+                ms(it.span.end - it.span.start)
+            )
+        };
+        steps.chain(hiccups.map(stop)).collect()
+    }
+
+    /// What a separate process, on the machine of one of these servers, saw of that machine.
+    fn stall_beside(&self, servers: &[usize], span: &Range<Moment>) -> Option<String> {
+        let is_beside = |worker: &&Whereabouts| {
+            let is_metered = |&it: &usize| worker.metered_urls.contains(&self.urls[it]);
+            self.is_one_machine || servers.iter().any(is_metered)
+        };
+        let hold_ups = self.workers.iter().filter(is_beside).flat_map(|it| &it.hold_ups);
+        let stall = longest(hold_ups.filter(|it| it.is_oversleep), span)?;
+        Some(format!("another process on the machine woke {:.0} ms late", ms(stall)))
+    }
+}
+
+fn longest<'a>(
+    hold_ups: impl Iterator<Item = &'a HoldUp>,
+    span: &Range<Moment>,
+) -> Option<Duration> {
+    hold_ups.filter(|it| overlaps(&it.span, span)).map(|it| it.span.end - it.span.start).max()
+}
+
+fn overlaps(one: &Range<Moment>, other: &Range<Moment>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
+fn ms(span: Duration) -> f64 {
+    span.as_micros() as f64 / 1000.0
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { viewer, object, changed, scheduled_s, overdue_ms, took_ms, network_ms, .. } =
+            self;
+        let promise: &str = self.promise.into();
+        writeln!(f, "{promise} by {overdue_ms:.0} ms: object {object} for viewer {viewer}")?;
+        let name = |server: Option<usize>| server.map_or("?".to_owned(), |it| it.to_string());
+        let [writer, owner, viewer] =
+            [self.servers.writer, self.servers.owner, self.servers.viewer].map(name);
+        writeln!(
+            f,
+            "    a change to {changed} at {scheduled_s:.3} s went in at server {writer}, was committed by \
+             {owner}, and came out at {viewer}"
+        )?;
+        write!(f, "    {took_ms:.0} ms: {network_ms:.0} on the network, ")?;
+        match (self.stages, self.answered_ms) {
+            (Some(stages), _) => writeln!(f, "{stages}")?,
+            (None, Some(answered_ms)) => {
+                writeln!(f, "the rest untraced; answered after {answered_ms:.0}")?
+            }
+            (None, None) => writeln!(f, "the rest untraced; never answered")?,
+        }
+        if self.is_grazing {
+            writeln!(
+                f,
+                "    the two stayed at the edge of sight, where the order of their changes decides"
+            )?;
+        }
+        self.delays.iter().try_for_each(|delay| writeln!(f, "    {delay}"))
+    }
+}
+
+#[cfg(test)]
+mod tests;

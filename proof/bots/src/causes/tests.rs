@@ -1,0 +1,106 @@
+//! A change is written at server 0, committed by 1 and shown by 2, with one delay or another.
+
+use meridian_checker::MissedChange;
+use meridian_trace::{Commit, SlowStep, Step, Task, Thread, Trace};
+use meridian_world::{RegionId, Stamp};
+
+use super::*;
+
+const REGION: RegionId = RegionId(3);
+/// The servers' clocks are this far ahead of the run's.
+const LEAD_MS: u64 = 7_000_000;
+
+fn at(ms: u64) -> Moment {
+    Moment(ms * 1000)
+}
+
+/// Steps every 20 ms, and entries every 10 that take 5 to commit and `feed_ms` more to arrive.
+/// The server does nothing while it is `stopped`.
+fn trace(is_owner: bool, stopped: Range<u64>, feed_ms: u64) -> Trace {
+    let (times, own) = ((500..2000).filter(|ms| !stopped.contains(ms)), |ms| at(ms + LEAD_MS));
+    let step = |ms| {
+        let feeds = vec![(REGION, Stamp(ms - 5 - feed_ms))];
+        Step { began: own(ms), forwarded: own(ms + 1), fed: own(ms + 2), feeds }
+    };
+    let commit =
+        |ms| Commit { region: REGION, stamp: Stamp(ms), proposed: own(ms), committed: own(ms + 5) };
+    let (due, ended, task_us) =
+        (own(stopped.start), own(stopped.end), 1000 * stopped.clone().count() as u64);
+    let stall =
+        SlowStep { thread: Thread::Front, due, ended, cpu_us: 0, task: Task::Starting, task_us };
+    Trace {
+        now: own(2000),
+        slow_steps: Vec::from_iter((!stopped.is_empty()).then_some(stall)),
+        steps: times.clone().filter(|ms| ms % 20 == 0).map(step).collect(),
+        commits: times.filter(|ms| is_owner && ms % 10 == 4).map(commit).collect(),
+    }
+}
+
+/// The change is scheduled at 1,000 ms and seen at 1,400, with 30 ms of network at each end.
+fn explain(traces: Vec<Trace>, answered_ms: u64) -> Cause {
+    let route =
+        |id, url: &str| Route { ids: vec![ObjectId(id)], servers: vec![(at(0), url.into())] };
+    let workers =
+        vec![Whereabouts { routes: vec![route(7, "a"), route(8, "c")], ..Default::default() }];
+    let mut evidence =
+        Evidence { urls: ["a", "b", "c"].map(String::from).into(), workers, ..Default::default() };
+    (0..).zip(traces).for_each(|(server, it)| evidence.traces.add(server, it, at(1999)..at(2001)));
+    evidence.traces = evidence.traces.finish();
+    let (id, round_trip) = (ObjectId(7), Duration::from_millis(60));
+    let answered = Some(at(answered_ms));
+    evidence.explain(&Miss {
+        promise: Promise::Stale,
+        viewer: ObjectId(8),
+        viewer_round_trip: round_trip,
+        object: id,
+        overdue_from: at(1250),
+        until: at(1400),
+        is_grazing: false,
+        change: MissedChange { id, scheduled: at(1000), answered, region: REGION, round_trip },
+    })
+}
+
+#[track_caller]
+fn check(traces: [Trace; 3], answered_ms: u64, stages_ms: [f64; 4], delay: Option<&str>) {
+    let cause = explain(traces.into(), answered_ms);
+    let Stages { unread_ms, committing_ms, feed_ms, turn_ms } = cause.stages.unwrap();
+    assert_eq!([unread_ms, committing_ms, feed_ms, turn_ms], stages_ms);
+    assert_eq!(cause.servers, Servers { writer: Some(0), owner: Some(1), viewer: Some(2) });
+    assert_eq!(cause.delays.first().and_then(|it| it.split(" of ").next()), delay);
+}
+
+#[test]
+fn the_time_goes_to_the_stage_in_which_the_change_waited() {
+    let (front, owner) = (|| trace(false, 0..0, 0), || trace(true, 0..0, 0));
+    check([front(), owner(), front()], 1100, [11.0, 8.0, 13.0, 308.0], None);
+    let stalled = Some("server 0: its front was stalled for 200 ms");
+    check(
+        [trace(false, 1010..1210, 0), owner(), front()],
+        1280,
+        [191.0, 8.0, 13.0, 128.0],
+        stalled,
+    );
+    let stalled = Some("server 1: its front was stalled for 200 ms");
+    check([front(), trace(true, 1010..1210, 0), front()], 1280, [11.0, 178.0, 3.0, 148.0], stalled);
+    check([front(), owner(), trace(false, 0..0, 200)], 1100, [11.0, 8.0, 213.0, 108.0], None);
+}
+
+#[test]
+fn a_late_answer_shows_that_the_change_missed_the_first_entries() {
+    let traces = [false, true, false].map(|is_owner| trace(is_owner, 0..0, 0));
+    check(traces, 1390, [11.0, 188.0, 13.0, 128.0], None);
+}
+
+#[test]
+fn servers_that_keep_no_trace_are_still_named() {
+    let cause = explain(Vec::new(), 1100);
+    assert_eq!(
+        (cause.servers.writer, cause.servers.viewer, cause.stages),
+        (Some(0), Some(2), None)
+    );
+    assert!(
+        cause
+            .to_string()
+            .contains("400 ms: 60 on the network, the rest untraced; answered after 100")
+    );
+}

@@ -1,0 +1,94 @@
+//! Reading every server's metrics and trace through a run, from its admin port.
+
+use std::{
+    fs::File,
+    io::Write,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use meridian_world::Moment;
+
+use crate::{
+    causes::Traces,
+    clock::Clock,
+    metrics::{MetricsLog, Reading, Sample},
+};
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// A server that takes longer to answer, such as a paused one, is left out of that sample.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// Asks the servers on threads of its own, so that a slow answer can't hold up a fault plan.
+pub struct Scraper {
+    shared: Arc<Shared>,
+    samples: Vec<(Moment, JoinHandle<Sample>)>,
+}
+
+struct Shared {
+    clock: Clock,
+    folder: Option<PathBuf>,
+    traces: Mutex<Traces>,
+}
+
+impl Scraper {
+    /// With a `folder`, every page of metrics is kept there, in one file for each server.
+    pub fn new(clock: Clock, folder: Option<PathBuf>) -> Self {
+        Self {
+            shared: Arc::new(Shared { clock, folder, traces: Mutex::default() }),
+            samples: Vec::new(),
+        }
+    }
+
+    pub fn sample_if_due(&mut self, admin_urls: impl FnOnce() -> Vec<String>) {
+        let now = self.shared.clock.now();
+        if self.samples.last().is_some_and(|(last, _)| now < *last + SAMPLE_EVERY) {
+            return;
+        }
+        let (shared, admin_urls) = (self.shared.clone(), admin_urls());
+        let sample = move || {
+            let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE));
+            let agent: ureq::Agent = config.build().into();
+            let get = |url: String| agent.get(url).call().ok()?.body_mut().read_to_string().ok();
+            (0..)
+                .zip(&admin_urls)
+                .map(|(server, url)| shared.scrape(server, |path| get(format!("{url}{path}"))))
+                .collect()
+        };
+        self.samples.push((now, thread::spawn(sample)));
+    }
+
+    pub fn finish(self) -> (MetricsLog, Traces) {
+        let samples = self.samples.into_iter().filter_map(|(at, it)| Some((at, it.join().ok()?)));
+        let metrics = MetricsLog(samples.collect());
+        (metrics, std::mem::take(&mut *self.shared.traces()).finish())
+    }
+}
+
+impl Shared {
+    fn scrape(&self, server: usize, get: impl Fn(&str) -> Option<String>) -> Option<Reading> {
+        let page = get("/metrics")?;
+        let (since, asked) = (self.traces().read_up_to(server), self.clock.now());
+        if let Some(text) = get(&format!("/trace?since={}", since.0)) {
+            let waited = asked..self.clock.now();
+            // An older release has no trace, and a newer one may have another.
+            if let Ok(piece) = serde_json::from_str(&text) {
+                self.traces().add(server, piece, waited);
+            }
+        }
+        if let Some(path) = self.folder.as_ref().map(|it| it.join(format!("server-{server}.txt"))) {
+            let text = format!("# at {:.3} s\n{page}", asked.0 as f64 / 1e6);
+            let file = File::options().create(true).append(true).open(&path);
+            if let Err(error) = file.and_then(|mut file| file.write_all(text.as_bytes())) {
+                tracing::warn!("can't keep metrics in {}: {error}", path.display());
+            }
+        }
+        Reading::parse(&page)
+    }
+
+    fn traces(&self) -> MutexGuard<'_, Traces> {
+        self.traces.lock().expect("no holder panics")
+    }
+}
