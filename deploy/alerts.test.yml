@@ -75,3 +75,13 @@ tests:
           - { labels: '{alertname="Overloaded",instance="a"}', value: 1 }
           - { labels: '{alertname="FrontBusy",instance="a"}', value: 1 }
           - { labels: '{alertname="ViewersThrottled"}', value: 1 }
+
+  - name: a region meets two records for one id
+    interval: 15s
+    input_series:
+      - { series: 'meridian_duplicate_records{job="meridian",instance="a"}', values: 0 1x8 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="DuplicateRecords"}', value: 1 }

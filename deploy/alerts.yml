@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no feed from {{ $value }} regions"
 
+      - alert: DuplicateRecords
+        expr: meridian_duplicate_records > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Regions on {{ $labels.instance }} have met two records for {{ $value }} ids"
+
       - alert: ChangesRefused
         expr: sum by (job) (rate(meridian_refusals_total{code=~"UNAVAILABLE|FORGOTTEN"}[1m])) > 0
         labels: { severity: page }

@@ -39,15 +39,15 @@ pub struct Grant {
     pub camera: bool,
 }
 
-/// What a player must be able to see, for one of its changes to be allowed.
+/// What a player's view must be asked before one of its changes goes to its region. The view's
+/// answer also says which layers the player may see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Needed {
-    /// An object that it must see.
+    /// The object to ask about.
     pub object: ObjectId,
-    /// A layer that it must be allowed to see.
-    pub layer: Layer,
-    /// The answer otherwise. It is the same for an object that is hidden as for one that isn't there.
-    pub refusal: Refusal,
+    /// The answer to the change if the player doesn't see that object, unless only the layers are
+    /// needed. It is the same for an object that is hidden as for one that isn't there.
+    pub refusal: Option<Refusal>,
 }
 
 impl Grant {
@@ -78,7 +78,8 @@ impl Grant {
         self.role != Role::Player
     }
 
-    /// Judges a change from a session that views from `avatar`.
+    /// Judges what a token can tell of a change, from a session that views from `avatar`. The
+    /// change's region judges its effects, on that object and on any other.
     pub fn permit(
         &self,
         change: &Change,
@@ -132,24 +133,23 @@ impl Grant {
         if is_within_caps && has_room { Ok(()) } else { Err(Refusal::OverLimit) }
     }
 
-    /// What a player's view must confirm before a change that [`Self::permit`] allows is made.
-    pub fn needed_sight(&self, change: &Change) -> Option<Needed> {
+    /// What to ask a player's view before a change that [`Self::permit`] allows is sent on.
+    /// `has_layers` is false if the player is known to see no private layer.
+    pub fn needed_sight(&self, change: &Change, has_layers: bool) -> Option<Needed> {
         let avatar = self.avatar.filter(|_| self.role == Role::Player)?;
+        let parent = change.edit.parent();
         if avatar == change.id {
-            let object = change.edit.parent().filter(|&it| !self.owns(it) && it.is_legal())?;
+            let object = parent.filter(|&it| !self.owns(it) && it.is_legal())?;
             let is_boarding = matches!(change.edit, Edit::Update(_));
-            let needed = Needed { object, layer: Layer::PUBLIC, refusal: Refusal::UnknownParent };
-            return is_boarding.then_some(needed);
+            return is_boarding.then_some(Needed { object, refusal: Some(Refusal::UnknownParent) });
         }
         if let Some(ControlChange::Claim(_)) = change.edit.control() {
-            return Some(Needed {
-                object: change.id,
-                layer: Layer::PUBLIC,
-                refusal: Refusal::NotInControl,
-            });
+            return Some(Needed { object: change.id, refusal: Some(Refusal::NotInControl) });
         }
-        let layer = change.edit.layer().filter(|layer| layer.is_private())?;
-        Some(Needed { object: avatar, layer, refusal: Refusal::Forbidden })
+        // Any parent may be on a private layer. A region that has the avatar knows what it may see.
+        let needs_layers = change.edit.layer().is_some_and(Layer::is_private)
+            || (has_layers && parent.is_some_and(|it| it != avatar));
+        needs_layers.then_some(Needed { object: avatar, refusal: None })
     }
 
     /// Gives a player's login the layers of its token, in place of any that it names itself.

@@ -52,6 +52,7 @@ impl Page<'_> {
         self.gauge("map_revision", "The map that it follows", map.revision as usize)?;
         self.gauge("planned_copies", "The fewest copies that the map gives any region", map.copies())?;
         self.gauge("servers_unreachable", "Members that it can't reach by any path", unreachable)?;
+        self.gauge("duplicate_records", "Second records of an id that its regions have set aside", vitals.health.owned.iter().map(|it| it.duplicates).sum())?;
         self.counter("unsound_messages", "Messages from peers dropped as nonsense", vitals.host.unsound_messages)?;
         self.counter("feed_deliveries_forwarded", "Deliveries of other servers' feeds that it passed on", vitals.host.forwarded_deliveries)?;
         self.counter("feed_rewinds", "Times that a mirror asked it for deliveries again", vitals.host.feed_rewinds)?;

@@ -41,6 +41,14 @@ pub struct Vitals {
     pub(crate) regions_under_replicated: usize,
 }
 
+/// How a region that is owned here, and open, stands.
+#[derive(Clone, Copy)]
+struct Condition {
+    epoch: u64,
+    is_reconciling: bool,
+    duplicates: usize,
+}
+
 impl Monitor {
     /// A monitor of the server `me`.
     pub fn new(me: ServerId) -> Self {
@@ -49,15 +57,17 @@ impl Monitor {
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
     pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Vitals> {
-        let (replicas, work, counts, (epochs, kept, affected)) =
+        let (replicas, work, counts, (conditions, kept, affected)) =
             server.probe().with_host(|host| {
                 let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
                 let counts = (host.counters(), host.replicas().counters(), in_flight);
                 let work = HashMap::from_iter(host.work_by_region());
-                let epochs = HashMap::from_iter(host.owned_regions().map(|region| {
-                    (region.id(), (region.epoch(), region.awaited_regions().next().is_some()))
+                let conditions = HashMap::from_iter(host.owned_regions().map(|region| {
+                    let is_reconciling = region.awaited_regions().next().is_some();
+                    let (epoch, duplicates) = (region.epoch(), region.duplicates().count());
+                    (region.id(), Condition { epoch, is_reconciling, duplicates })
                 }));
-                let recovered = (epochs, recovery::kept_copies(host), recovery::affected(host));
+                let recovered = (conditions, recovery::kept_copies(host), recovery::affected(host));
                 (Vec::from_iter(host.replicas().status()), work, counts, recovered)
             })?;
         let (host, replication, handoffs_in_flight) = counts;
@@ -73,7 +83,7 @@ impl Monitor {
                 )
             })?;
 
-        let owned = self.owned(&replicas, work, &epochs);
+        let owned = self.owned(&replicas, work, &conditions);
         let is_placed_here = |region| map.servers_of(region).contains(&self.me);
         let votes =
             replicas.iter().filter(|it| it.role != Role::Learner && is_placed_here(it.region));
@@ -118,12 +128,12 @@ impl Monitor {
     }
 
     /// The regions that are owned here, given the `work` done for each so far and, for those that
-    /// are open, each one's epoch and whether it is in a census.
+    /// are open, each one's condition.
     fn owned(
         &mut self,
         replicas: &[Status],
         work: HashMap<RegionId, u64>,
-        epochs: &HashMap<RegionId, (u64, bool)>,
+        conditions: &HashMap<RegionId, Condition>,
     ) -> Vec<Owned> {
         let span_s =
             std::mem::replace(&mut self.examined_at, Instant::now()).elapsed().as_secs_f64();
@@ -133,13 +143,14 @@ impl Monitor {
             let done = self.work.get(&region)?;
             let load = earlier.get(&region).and_then(|earlier| done.checked_sub(*earlier));
             let load = load.map(|work| (work as f64 / span_s) as u64);
-            let (epoch, is_reconciling) = epochs.get(&region).copied().unzip();
+            let condition = conditions.get(&region);
             Some(Owned {
                 region,
                 voters,
                 load,
-                epoch,
-                is_reconciling: is_reconciling == Some(true),
+                epoch: condition.map(|it| it.epoch),
+                is_reconciling: condition.is_some_and(|it| it.is_reconciling),
+                duplicates: condition.map_or(0, |it| it.duplicates),
             })
         });
         owned.collect()

@@ -95,4 +95,7 @@ pub struct Owned {
     /// Whether it has yet to hear from every other region since the last of those.
     #[serde(default)]
     pub is_reconciling: bool,
+    /// For how many ids it has met a second record, and set one aside. Any at all means a bug.
+    #[serde(default)]
+    pub duplicates: usize,
 }

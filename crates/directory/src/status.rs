@@ -66,6 +66,9 @@ pub struct RegionStatus {
     /// The same.
     #[serde(default)]
     pub is_reconciling: bool,
+    /// The same.
+    #[serde(default)]
+    pub duplicates: usize,
 }
 
 /// What draining servers have yet to hand over.
@@ -199,6 +202,9 @@ impl Status {
         list("stopped, with no owner", |region| region.owner.is_none());
         list("short of a copy", |r| r.owner.is_some() && r.voters.len() < r.placement.len());
         list("waiting to hear from all others after a forced recovery", |r| r.is_reconciling);
+        list("that have met two records for one id, which their owners' logs show", |r| {
+            r.duplicates > 0
+        });
         problems
     }
 }
@@ -217,6 +223,7 @@ impl RegionStatus {
                 voters: Servers::new(),
                 epoch: None,
                 is_reconciling: false,
+                duplicates: 0,
             })
             .collect();
         for (&id, health) in &live {
@@ -224,6 +231,7 @@ impl RegionStatus {
                 if let Some(region) = regions.get_mut(owned.region.index()) {
                     region.owner = Some(id);
                     (region.epoch, region.is_reconciling) = (owned.epoch, owned.is_reconciling);
+                    region.duplicates = owned.duplicates;
                     region.voters = owned.voters.clone();
                     region.voters.retain(|voter| live.contains_key(voter));
                 }

@@ -13,7 +13,7 @@ use meridian_feed::{
 };
 use meridian_region::{
     Admission, Answer, Batch, Command, Effects, Entry, Found, Operation, Region, Request,
-    Transition, WriterId,
+    Submission, Transition, WriterId,
 };
 use meridian_world::*;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -179,16 +179,7 @@ impl Run {
 
     fn submit(&mut self, at: usize, change: Change) {
         let sequence = self.clock.0 + 1;
-        let operation = Operation::Change {
-            change,
-            sequence,
-            retry_depth: 0,
-            age_ms: 0,
-            as_avatar: false,
-            pace: None,
-            veto: None,
-            group: None,
-        };
+        let operation = Operation::Change(Submission::new(change, sequence));
         let requests = vec![Request::new(WriterId(1), operation)];
         let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: self.clock, requests };
         self.commit(at, &Command::Serve(batch).encode());

@@ -333,7 +333,7 @@ impl Gateway {
             return self.ready.entry(region).or_default().extend(keys);
         }
         let may_have_happened =
-            |it: &Pending| it.is_in_doubt && matches!(it.operation, Operation::Change { .. });
+            |it: &Pending| it.is_in_doubt && matches!(it.operation, Operation::Change(_));
         for key in keys {
             if self.drop_if_forsaken(now, key) {
                 continue;
@@ -541,8 +541,8 @@ impl Gateway {
 /// Most moves stay in their region, so an update's new place is a good guess at the old one.
 fn guess(land: &Land, id: ObjectId, pending: &Pending) -> RegionId {
     let place = match &pending.operation {
-        Operation::Change { change, .. } if matches!(change.edit, Edit::Update(_)) => {
-            change.edit.place()
+        Operation::Change(it) if matches!(it.change.edit, Edit::Update(_)) => {
+            it.change.edit.place()
         }
         _ => None,
     };

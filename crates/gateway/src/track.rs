@@ -56,10 +56,8 @@ impl Pending {
     /// The parent that it names, and what is known of where that is.
     #[inline]
     pub(crate) fn parent(&mut self) -> Option<(ObjectId, &mut Lead)> {
-        let Operation::Change { change, group: Some(group), .. } = &mut self.operation else {
-            return None;
-        };
-        Some((change.edit.parent()?, &mut group.lead))
+        let Operation::Change(it) = &mut self.operation else { return None };
+        Some((it.change.edit.parent()?, &mut it.lead))
     }
 }
 
@@ -142,10 +140,10 @@ impl Track {
         requests.extend(self.queue[..count].iter_mut().map(|pending| {
             pending.was_sent = true;
             let mut operation = pending.operation.clone();
-            if let Operation::Change { sequence, retry_depth, age_ms, .. } = &mut operation {
+            if let Operation::Change(it) = &mut operation {
                 oldest_retry = oldest_retry.min(pending.first_number());
-                *retry_depth = *sequence - oldest_retry;
-                *age_ms = Batch::age_ms(clock, pending.born);
+                it.retry_depth = it.sequence - oldest_retry;
+                it.age_ms = Batch::age_ms(clock, pending.born);
             }
             Request { writer: writer.id, operation, replaced: pending.replaced.clone() }
         }));
@@ -193,7 +191,7 @@ impl Track {
         clients: &mut impl Clients,
     ) {
         let sequence =
-            matches!(pending.operation, Operation::Change { .. }).then(|| pending.first_number());
+            matches!(pending.operation, Operation::Change(_)).then(|| pending.first_number());
         let ordinal = clients.reply(writer.connection, pending, answer);
         if let Some(sequence) = sequence {
             self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));
@@ -210,7 +208,7 @@ impl Track {
 
 #[cfg(test)]
 mod tests {
-    use meridian_region::WriterId;
+    use meridian_region::{Submission, WriterId};
     use meridian_world::{Change, Edit, ServerId};
 
     use super::*;
@@ -237,16 +235,8 @@ mod tests {
     }
 
     fn deletion(sequence: u64) -> Pending {
-        let operation = Operation::Change {
-            change: Change { id: ObjectId(1), edit: Edit::Delete, expected: None },
-            sequence,
-            retry_depth: 0,
-            age_ms: 0,
-            as_avatar: false,
-            pace: None,
-            veto: None,
-            group: None,
-        };
+        let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
+        let operation = Operation::Change(Submission::new(change, sequence));
         Pending::new(operation, sequence, false)
     }
 
@@ -265,7 +255,7 @@ mod tests {
             writer.answers_read = answers_read;
             let mut requests = Vec::new();
             track.fill(&mut requests, 1, writer, Stamp(0));
-            let Operation::Change { retry_depth, .. } = requests[0].operation else {
+            let Operation::Change(Submission { retry_depth, .. }) = requests[0].operation else {
                 unreachable!()
             };
             assert_eq!(9 - retry_depth, oldest_retry);

@@ -131,7 +131,7 @@ impl Writers {
     pub fn has_earlier_change(&self, key: TrackKey, other: ObjectId) -> bool {
         let (writer, track) = &self.tracks[key.0 as usize];
         let Some(theirs) = self.writers[*writer].find(Subject::Object(other)) else { return false };
-        let is_change = |it: &&Pending| matches!(it.operation, Operation::Change { .. });
+        let is_change = |it: &&Pending| matches!(it.operation, Operation::Change(_));
         let first = |track: &Track| track.queue.iter().find(is_change).map(|it| it.number);
         first(&self[theirs]).is_some_and(|number| Some(number) < first(track))
     }

@@ -6,7 +6,9 @@ use meridian_feed::Edition;
 use meridian_region::{
     Admission, Affected, Answer, Command, Effects, Region, SWEEPS_PER_GRACE, Transition,
 };
-use meridian_world::{Bounds, Emitted, Moment, ObjectId, RegionId, ServerId, World, limits};
+use meridian_world::{
+    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, World, limits,
+};
 
 use crate::{HostCounters, courier::Courier};
 
@@ -157,6 +159,10 @@ impl Effects for Consequences<'_> {
         }
     }
 
+    fn set_aside(&mut self, id: ObjectId, object: Option<&Object>) {
+        log_duplicate(id, object);
+    }
+
     fn received(&mut self, source: RegionId, admission: Admission) {
         self.counters.repeated_shipments += u64::from(admission == Admission::Repeat);
         self.counters.early_shipments += u64::from(admission == Admission::Gap);
@@ -164,4 +170,13 @@ impl Effects for Consequences<'_> {
             self.sources.push(source);
         }
     }
+}
+
+/// The log is where an operator finds the second record, so it has all of it.
+pub(crate) fn log_duplicate(id: ObjectId, set_aside: Option<&Object>) {
+    tracing::error!(
+        %id,
+        ?set_aside,
+        "a region has met two records for one id, which is a bug; it serves one and keeps the other, which is shown here"
+    );
 }

@@ -6,29 +6,50 @@
 //!
 //! 1. Handoffs are admitted only within one epoch. A region that enters a new one starts all its
 //!    channels afresh, so from then on no record is on its way from the old one.
-//! 2. It tells each home which of that home's records it holds. It sends the home every record
-//!    that it can't be sure is the only one: those that were in its outbox and, if it is the
-//!    recovered region, all that it had. Nobody can read or change those *doubtful* records.
-//! 3. A home that has heard from every region drops the doubtful records of each id that some region
-//!    holds. Of the others it restores the newest, at a version above any that may
-//!    have been lost. An id with no record at all is gone.
+//! 2. It sets apart every record that it can't be sure is the only one: those that were in its
+//!    outbox and, if it is the recovered region, all that it had. Nobody can read or change those
+//!    [doubtful](crate::doubtful) records. It tells each home which of that home's records it holds,
+//!    and *offers* the doubtful ones.
+//! 3. A home that has heard from every region gives its verdict. It chooses the newest offer for each
+//!    id that no region holds. An id with no record at all is gone.
+//! 4. A region that has all its verdicts restores the chosen records, at a version above any that
+//!    may have been lost, and drops the others.
 //!
-//! Records that are held by regions that lost nothing are served throughout.
+//! Records that are held by regions that lost nothing are served throughout. This module is a home's part.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_world::{Land, ObjectId, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::record::Record;
+use crate::format2;
 
-/// A record of which there may be another, newer copy.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Doubtful {
-    pub record: Box<Record>,
-    /// It comes from a region that lost some of its past, and not merely from an outbox.
-    pub is_from_old_copy: bool,
+/// What a home is told of one doubtful record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub id: ObjectId,
+    /// Which of its region's doubtful groups it is in.
+    pub group: u32,
+    pub progress: Version,
+    pub origin: Origin,
+    /// It holds an object, and not just a deletion.
+    pub is_live: bool,
 }
+
+/// Where a doubtful record was found. Of two that are equally new, the later kind is preferred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// The outbox of a region that lost nothing.
+    Outbox,
+    /// The outbox of a recovered region.
+    RecoveredOutbox,
+    /// The table of a recovered region. The record had arrived there, so it may have more receipts
+    /// than the copy in an outbox, and be in a group that the copy is not in.
+    RecoveredTable,
+}
+
+/// The offers of one region that a home has chosen: each id, and its [`Offer::group`].
+pub(crate) type Verdict = Vec<(ObjectId, u32)>;
 
 /// What a census did to the ids of one home.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +77,7 @@ pub(crate) enum News {
     Settled,
 }
 
-/// One region's part in the censuses.
+/// One region's part in the censuses, as a home.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Census {
     /// The newest lineage known of each region that was ever recovered by force. Each region
@@ -67,13 +88,24 @@ pub(crate) struct Census {
     news: News,
     /// As of the epoch that the region is in.
     version_floor: Version,
-    /// The regions that this home has yet to hear from in this epoch.
-    awaited: BTreeSet<RegionId>,
-    /// The newest doubtful record so far of each of this home's ids.
-    doubtful: BTreeMap<ObjectId, Doubtful>,
+    /// Present until this epoch's census has ended.
+    count: Option<Count>,
     /// This home has lost some of its past, and no census has ended since.
     is_incomplete: bool,
     affected: Affected,
+}
+
+/// A census that is under way.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Count {
+    /// The other regions that this home has yet to hear from.
+    awaited: BTreeSet<RegionId>,
+    /// The regions that have made offers, and so wait for a verdict.
+    offerers: BTreeSet<RegionId>,
+    /// The newest offer so far for each id, and who made it.
+    best: BTreeMap<ObjectId, (Offer, RegionId)>,
+    /// The ids for which a recovered region has offered anything.
+    of_recovered: BTreeSet<ObjectId>,
 }
 
 impl Census {
@@ -114,16 +146,17 @@ impl Census {
         is_due
     }
 
-    /// Starts to wait for all other regions. Doubtful records from an unfinished census stay.
+    /// Starts to wait for all other regions. Each will make its offers afresh.
     pub fn begin(&mut self, me: RegionId, land: &Land, has_lost_its_past: bool) {
-        self.awaited = land.regions().filter(|&region| region != me).collect();
+        let awaited = land.regions().filter(|&region| region != me).collect();
+        self.count = Some(Count { awaited, ..Count::default() });
         self.is_incomplete |= has_lost_its_past;
         self.news = News::None;
         self.version_floor = Version(self.lineages.values().max().map_or(0, |it| it >> 32 << 32));
     }
 
     pub fn awaited(&self) -> &BTreeSet<RegionId> {
-        &self.awaited
+        self.count.as_ref().map_or(const { &BTreeSet::new() }, |count| &count.awaited)
     }
 
     /// Whether ids may be in use that this home doesn't know of.
@@ -131,21 +164,26 @@ impl Census {
         self.is_incomplete
     }
 
-    pub fn collect(&mut self, id: ObjectId, new: Doubtful) {
-        // Of two at one version, the one that had arrived may have more receipts.
-        let rank = |it: &Doubtful| (it.record.progress(), it.is_from_old_copy);
-        let old = self.doubtful.remove(&id);
-        let is_from_old_copy = old.iter().chain([&new]).any(|it| it.is_from_old_copy);
-        let newest = old.filter(|old| rank(old) >= rank(&new)).unwrap_or(new);
-        self.doubtful.insert(id, Doubtful { is_from_old_copy, ..newest });
+    /// Takes a region's offers. That is the last that the census needs from it.
+    pub fn hear(&mut self, region: RegionId, offers: Vec<Offer>) {
+        let Some(count) = &mut self.count else { return };
+        count.awaited.remove(&region);
+        for offer in offers {
+            count.offerers.insert(region);
+            count.of_recovered.extend((offer.origin != Origin::Outbox).then_some(offer.id));
+            // Every home ranks two copies of one group alike, so a group is chosen whole.
+            let rank = |(it, region): (Offer, RegionId)| (it.progress, it.origin, region, it.group);
+            let best = count.best.entry(offer.id).or_insert((offer, region));
+            *best = std::cmp::max_by_key(*best, (offer, region), |it| rank(*it));
+        }
     }
 
-    /// Notes that `region` has said all it has to, and returns whether it was the last.
-    pub fn hear_all_from(&mut self, region: RegionId) -> bool {
-        self.awaited.remove(&region) && self.awaited.is_empty()
+    /// Whether a census is under way, and has heard from all.
+    pub fn is_due_to_end(&self) -> bool {
+        self.count.as_ref().is_some_and(|count| count.awaited.is_empty())
     }
 
-    /// Ends the census, and returns the records to restore.
+    /// Ends the census, and returns the verdict for each region that made offers.
     ///
     /// `unclaimed` are the ids that the home knows to be in use, and that no region holds.
     /// `is_held` says whether one does.
@@ -153,23 +191,22 @@ impl Census {
         &mut self,
         mut unclaimed: BTreeSet<ObjectId>,
         is_held: impl Fn(ObjectId) -> bool,
-    ) -> Vec<(ObjectId, Record)> {
+    ) -> BTreeMap<RegionId, Verdict> {
+        let Count { offerers, best, of_recovered, .. } = self.count.take().unwrap_or_default();
+        let mut verdicts = BTreeMap::from_iter(offerers.into_iter().map(|it| (it, Verdict::new())));
         let was_incomplete = std::mem::take(&mut self.is_incomplete);
-        let (mut affected, mut restored) = (Affected::default(), Vec::new());
-        let floor = self.version_floor();
-        for (id, Doubtful { mut record, is_from_old_copy }) in std::mem::take(&mut self.doubtful) {
+        let mut affected = Affected::default();
+        for (id, (offer, region)) in best {
             // A home that lost nothing, and knows nothing of the id, has collected it as deleted.
             if unclaimed.remove(&id) || (was_incomplete && !is_held(id)) {
-                affected.restored.extend(record.body.is_some().then_some(id));
-                // Viewers may hold later versions, with other contents.
-                record.version = leap(record.version, floor);
-                restored.push((id, *record));
-            } else if is_from_old_copy && record.body.is_some() {
+                affected.restored.extend(offer.is_live.then_some(id));
+                verdicts.entry(region).or_default().push((id, offer.group));
+            } else if of_recovered.contains(&id) && offer.is_live {
                 affected.superseded.push(id);
             }
         }
         self.affected = Affected { gone: unclaimed.into_iter().collect(), ..affected };
-        restored
+        verdicts
     }
 
     /// The outcome of the last census that ended here.
@@ -178,7 +215,17 @@ impl Census {
     }
 }
 
-/// Takes `version` up to the high bits of a census's `floor`. The low bits go on counting.
-pub(crate) fn leap(version: Version, floor: Version) -> Version {
-    Version(floor.0 | u64::from(version.0 as u32)).max(version)
+impl From<format2::Census> for Census {
+    /// Leaves out its doubtful records.
+    fn from(old: format2::Census) -> Self {
+        let format2::Census { lineages, newest_epoch, version_floor, is_incomplete, .. } = old;
+        let news = match old.news {
+            format2::News::None => News::None,
+            format2::News::Fresh => News::Fresh,
+            format2::News::Settled => News::Settled,
+        };
+        let count = Some(Count { awaited: old.awaited, ..Count::default() });
+        let (count, affected) = (count.filter(|it| !it.awaited.is_empty()), old.affected);
+        Self { lineages, newest_epoch, news, version_floor, count, is_incomplete, affected }
+    }
 }

@@ -1,7 +1,7 @@
 //! What applying an entry means for the rest of the cluster.
 
 use meridian_world::{
-    Bounds, Data, Emitted, Layer, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
+    Bounds, Data, Emitted, Layer, Object, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,9 @@ pub trait Effects {
     fn received(&mut self, source: RegionId, admission: Admission);
     /// This home has heard from every region since a forced recovery, and has settled its ids.
     fn census_ended(&mut self, _affected: &Affected) {}
+    /// A record came for an id that had one here already, which must never happen. One of the two
+    /// goes on, and the other, which held `object`, has been set aside.
+    fn set_aside(&mut self, _id: ObjectId, _object: Option<&Object>) {}
 }
 
 /// The effects of a replica that is not the owner.

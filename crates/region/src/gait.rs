@@ -1,14 +1,15 @@
-//! Holding a player's avatar to a speed.
+//! Holding a player to a speed.
 //!
 //! It is done here, and not at the gateway, since only the record sees every move: a gateway
-//! would forget at each reconnect, and two gateways could give one change two answers.
+//! would forget at each reconnect, and two gateways could give one change two answers. Only an
+//! avatar has teleports, so they are counted once for each player, however many objects it has.
 
 use std::num::NonZeroU32;
 
 use meridian_world::{Place, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::format1;
+use crate::format2;
 
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
@@ -30,44 +31,39 @@ pub struct Pace {
     pub teleport_burst: NonZeroU32,
 }
 
-/// What an avatar has used of its caps. It outlives a logout, or that would be a free teleport.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// What an object has used of its caps. It outlives a logout, or that would be a free teleport.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Gait {
-    pub place: Place,
-    /// When it would have got here, at full speed.
+    /// Where the object was when it was last deleted.
+    pub last_place: Option<Place>,
+    /// When it would have got where it is, at full speed.
     walked_until: Stamp,
     /// When it earned the last teleport that it has used.
     teleported_at: Stamp,
 }
 
 impl Gait {
-    pub fn new(place: Place) -> Self {
-        Self { place, walked_until: Stamp(0), teleported_at: Stamp(0) }
+    /// Or a clock that once ran ahead would pin the object until the others caught up.
+    pub fn rewind_to(&mut self, now: Stamp) {
+        self.walked_until = self.walked_until.min(now);
+        self.teleported_at = self.teleported_at.min(now);
     }
 
-    /// Walks to `to` if there has been time, or else teleports if that is allowed again. The way
-    /// counts as `swing_mm` longer than it is.
-    pub fn try_move(&mut self, to: Place, swing_mm: u64, pace: Pace) -> bool {
-        let now = pace.at.0;
-        // Or a clock that once ran ahead would pin the avatar until the others caught up.
-        self.walked_until = self.walked_until.min(pace.at);
-        self.teleported_at = self.teleported_at.min(pace.at);
-
-        let set_out = self.walked_until.0.max(now.saturating_sub(SAVED_UP_US));
-        let distance_mm = self.place.distance_squared(to).isqrt() + swing_mm;
+    /// What it is after walking so far, if there has been time for that.
+    pub fn walk(self, distance_mm: u64, pace: Pace) -> Option<Self> {
+        let set_out = self.walked_until.0.max(pace.at.0.saturating_sub(SAVED_UP_US));
         let walk_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
+        let walked_until = Stamp(set_out.saturating_add(walk_us));
+        (walked_until <= pace.at).then_some(Self { walked_until, ..self })
+    }
+
+    /// What it is after a teleport, if one has been earned.
+    pub fn teleport(self, pace: Pace) -> Option<Self> {
         let gap_us = u64::from(pace.teleport_gap_s) * 1_000_000;
-        if walk_us <= now - set_out {
-            self.walked_until = Stamp(set_out + walk_us);
-        } else if now - self.teleported_at.0 >= gap_us {
-            let spare_us = gap_us.saturating_mul(u64::from(pace.teleport_burst.get() - 1));
-            self.teleported_at =
-                Stamp((self.teleported_at.0 + gap_us).max(now.saturating_sub(spare_us)));
-        } else {
-            return false;
-        }
-        self.place = to;
-        true
+        let earned = Stamp(self.teleported_at.0.saturating_add(gap_us));
+        let spare_us = gap_us.saturating_mul(u64::from(pace.teleport_burst.get() - 1));
+        let teleported_at = earned.max(Stamp(pace.at.0.saturating_sub(spare_us)));
+        (earned <= pace.at).then_some(Self { teleported_at, ..self })
     }
 }
 
@@ -79,9 +75,9 @@ pub(crate) fn swing_mm(from: Rotation, to: Rotation, radius_mm: u32) -> u64 {
     lever_mm * turn.into_iter().map(u64::from).sum::<u64>() / ANGLES_A_RADIAN
 }
 
-impl From<format1::Gait> for Gait {
-    fn from(format1::Gait { place, walked_until, teleported_at }: format1::Gait) -> Self {
-        Self { place, walked_until, teleported_at }
+impl From<format2::Gait> for Gait {
+    fn from(format2::Gait { place, walked_until, teleported_at }: format2::Gait) -> Self {
+        Self { last_place: Some(place), walked_until, teleported_at }
     }
 }
 
@@ -96,15 +92,15 @@ mod tests {
 
     fn check_with_burst(burst: u32, moves: &[(u64, u32, bool)]) {
         let [speed_mm_per_s, teleport_burst] = [10_000, burst].map(|n| n.try_into().unwrap());
-        let mut gait = Gait::new(Place::new(0, 0, 0));
+        let (mut gait, mut from_m) = (Gait::default(), 0);
         for &(second, x_m, is_allowed) in moves {
             let at = Stamp((1000 + second) * 1_000_000);
             let pace = Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
-            assert_eq!(
-                gait.try_move(Place::new(x_m * 1000, 0, 0), 0, pace),
-                is_allowed,
-                "{second} s"
-            );
+            gait.rewind_to(at);
+            let next =
+                gait.walk(u64::from(x_m.abs_diff(from_m)) * 1000, pace).or(gait.teleport(pace));
+            assert_eq!(next.is_some(), is_allowed, "{second} s");
+            (gait, from_m) = next.map_or((gait, from_m), |next| (next, x_m));
         }
     }
 

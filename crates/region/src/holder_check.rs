@@ -5,8 +5,16 @@
 //! pointers to the avatar, and comes back only if there is no such avatar. So a lost check, or a
 //! stopped region, makes control last longer and never ends it.
 
+use std::collections::BTreeMap;
+
 use meridian_world::{ObjectId, RegionId, Tenure, Version};
 use serde::{Deserialize, Serialize};
+
+use crate::{
+    Command, Effects,
+    commit::{Before, Commit},
+    record::Record,
+};
 
 /// The usual way is through the id's home and one pointer that is out of date.
 const HOPS: u8 = 8;
@@ -23,36 +31,61 @@ pub struct HolderCheck {
 }
 
 impl HolderCheck {
-    pub(crate) fn new(avatar: ObjectId, held: Vec<(ObjectId, Version)>, origin: RegionId) -> Self {
-        Self { avatar, held, origin, is_gone: false, hops_left: HOPS }
-    }
-
-    /// The avatar that it is on its way to, unless that has been found to be gone.
-    pub(crate) fn sought(&self) -> Option<ObjectId> {
-        (!self.is_gone).then_some(self.avatar)
+    /// Starts a check on each holder of one of this region's objects.
+    pub(crate) fn start_all(commit: &mut Commit<impl Effects>) {
+        let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+        for (id, record) in commit.forest.iter() {
+            if let Some(Tenure { avatar, term }) = record.tenure() {
+                by_holder.entry(avatar).or_default().push((id, term));
+            }
+        }
+        for (avatar, mut held) in by_holder {
+            // Replicas' tables differ in order, and what they publish must not.
+            held.sort_unstable();
+            Self { avatar, held, origin: commit.here, is_gone: false, hops_left: HOPS }
+                .step(commit);
+        }
     }
 
     pub(crate) fn origin(&self) -> RegionId {
         self.origin
     }
 
-    /// Each object, and the tenure that is to end if the avatar is gone.
-    pub(crate) fn tenures(&self) -> impl Iterator<Item = (ObjectId, Tenure)> {
-        self.held.iter().map(|&(id, term)| (id, Tenure { avatar: self.avatar, term }))
+    /// Does whatever of the check can be done in this region.
+    pub(crate) fn step(self, commit: &mut Commit<impl Effects>) {
+        if self.is_gone {
+            return self.end_tenures(commit);
+        } else if let Some(next) = commit.whereto(self.avatar) {
+            return self.pass_on(next, commit.effects);
+        } else if commit.forest.get(self.avatar).is_some_and(Record::is_avatar) {
+            return;
+        }
+        let answer = Self { is_gone: true, hops_left: HOPS, ..self };
+        match answer.origin {
+            origin if origin == commit.here => answer.end_tenures(commit),
+            origin => answer.pass_on(origin, commit.effects),
+        }
     }
 
-    /// The same check in the next region, unless it has been through too many.
-    pub(crate) fn passed_on(self) -> Option<Self> {
-        Some(Self { hops_left: self.hops_left.checked_sub(1)?, ..self })
+    fn end_tenures(self, commit: &mut Commit<impl Effects>) {
+        for &(id, term) in &self.held {
+            let tenure = Tenure { avatar: self.avatar, term };
+            if let Some(next) = commit.whereto(id) {
+                Self { held: vec![(id, term)], ..self }.pass_on(next, commit.effects);
+            } else if commit.forest.get(id).and_then(Record::tenure) == Some(tenure) {
+                let before = Before::of(commit.forest, id);
+                if commit.forest.comes_off_for(id, None) {
+                    commit.forest.detach(id, &commit.land);
+                }
+                commit.forest[id].end_tenure(tenure);
+                commit.publish_groups(before);
+            }
+        }
     }
 
-    /// The part of it that is about one object, which has moved on.
-    pub(crate) fn only(&self, id: ObjectId, Tenure { term, .. }: Tenure) -> Self {
-        Self { held: vec![(id, term)], ..*self }
-    }
-
-    /// The same check on its way back, since the avatar is gone.
-    pub(crate) fn turned_back(self) -> Self {
-        Self { is_gone: true, hops_left: HOPS, ..self }
+    fn pass_on(self, next: RegionId, effects: &mut impl Effects) {
+        if let Some(hops_left) = self.hops_left.checked_sub(1) {
+            effects.passed_on(next, Command::CheckHolder(Self { hops_left, ..self }));
+        }
     }
 }

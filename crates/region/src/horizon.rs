@@ -32,7 +32,7 @@ impl Horizon {
         self.stamp
     }
 
-    /// No id whose record was collected here, or lost in a forced recovery, had a higher version.
+    /// No id whose record was collected here had a higher version.
     pub fn version(&self) -> Version {
         self.version
     }

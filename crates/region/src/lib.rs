@@ -1,49 +1,78 @@
 //! One region's state machine. Every replica applies the same entries and ends up the same.
 //!
 //! Each id that is in use has one *record*, which lives in exactly one region: the one under the
-//! object, or the id's home from its deletion until the retry limit has passed. A change is made wherever the record
-//! is, and if the record then belongs elsewhere it is handed off. So creation, login, crossing a
-//! border and deletion are one mechanism, and the receipts that recognise a retry are always where
-//! the retry will arrive.
+//! object, or the id's home from its deletion until the retry limit has passed. A change is made
+//! wherever the record is, and if the record then belongs elsewhere it is handed off. So creation,
+//! login, crossing a border and deletion are one mechanism, and the receipts that recognise a retry
+//! are always where the retry will arrive.
 //!
-//! This crate knows nothing of Raft, servers' sockets or viewers.
+//! To follow one change, read these modules in order:
+//!
+//! 1. `serving` finds the record, and recognises a retry.
+//! 2. `attaching` brings two groups together, if the change names a parent in another region.
+//! 3. `plan` works out what the change would do, and alters nothing.
+//! 4. `permit` allows the plan or refuses it, by `rights` if a player asks. Only a permit makes a change.
+//! 5. `commit` publishes what was done, and hands off whatever now belongs elsewhere.
+//!
+//! The state has two main parts. The `forest` has the records that are here, and the `exchange` has
+//! all dealings with other regions. This crate knows nothing of Raft, servers' sockets or viewers.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod answer;
+mod arrival;
+mod attaching;
+#[cfg(feature = "planted-bugs")]
+mod bug;
 mod census;
 mod command;
+mod commit;
+mod doubtful;
 mod effects;
 mod encoding;
+mod exchange;
+mod expiry;
+mod forest;
 mod format;
 mod format1;
+mod format2;
 mod gait;
 mod group;
 mod handoff;
 mod holder_check;
 mod horizon;
 mod merged;
+mod outbox;
 mod packing;
+mod permit;
 mod placement;
+mod plan;
 mod receipts;
 mod recent_events;
 mod record;
 mod region;
+mod request;
 mod revocations;
+mod rights;
+mod serving;
+mod snapshot;
 mod whereabouts;
 
+pub use answer::{Answer, Contents, Found};
+#[cfg(feature = "planted-bugs")]
+pub use bug::Bug;
 pub use census::Affected;
-pub use command::{
-    Answer, Batch, Command, Contents, Entry, Found, GroupTerms, Lead, Operation, PlayerLimits,
-    Request, WriterId,
-};
+pub use command::{Batch, Command, Entry};
 pub use effects::{Departure, Effects, InGroup, Transition, Unheard};
 pub use encoding::append;
+pub use expiry::{Attendance, SWEEPS_PER_GRACE};
 pub use gait::Pace;
-pub use handoff::{Admission, Shipment};
+pub use handoff::Shipment;
 pub use holder_check::HolderCheck;
 pub use horizon::{COLLECTION_INTERVAL, RETRY_LIMIT};
 pub use merged::{Merged, Replaced};
+pub use outbox::Admission;
 pub use receipts::MAX_PLAYER_RECEIPTS;
-#[cfg(feature = "planted-bugs")]
-pub use region::Bug;
-pub use region::{Region, SWEEPS_PER_GRACE, SnapshotPart};
+pub use region::Region;
+pub use request::{Lead, Operation, Player, Request, Submission, WriterId};
+pub use snapshot::SnapshotPart;

@@ -4,12 +4,12 @@
 //! that one, and of the others only their numbers. The region makes one change that takes all their
 //! versions, and each still gets its own answer.
 
-use std::{borrow::Cow, num::NonZeroU32};
+use std::num::NonZeroU32;
 
 use meridian_world::{Change, Edit, Outcome, Patch, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Operation, Request};
+use crate::{Answer, Operation, Submission};
 
 /// The most moves that one stands for, which bounds the size of its receipt.
 const MAX_REPLACED: usize = 1023;
@@ -72,15 +72,10 @@ impl Replaced {
         [self.first].into_iter().chain(rest)
     }
 
-    /// Has `request` no longer stand for the first `count` of them.
-    pub(crate) fn drop_first(request: &mut Cow<Request>, count: usize) {
-        if count > 0 {
-            let replaced = &mut request.to_mut().replaced;
-            *replaced = replaced.take().and_then(|all| {
-                let first = all.sequences().nth(count)?;
-                Some(Box::new(Self { first, gaps: all.gaps[count..].to_vec(), last: all.last }))
-            });
-        }
+    /// All but the first `count` of them, if that leaves any.
+    pub(crate) fn skip(&self, count: usize) -> Option<Box<Self>> {
+        let first = self.sequences().nth(count)?;
+        Some(Box::new(Self { first, gaps: self.gaps[count..].to_vec(), last: self.last }))
     }
 
     /// Whether these are few enough, and all below `sequence`.
@@ -91,42 +86,29 @@ impl Replaced {
 
 /// The sequence number of `queued`, if `next` may stand for it.
 fn replaceable(queued: &Operation, next: &Operation) -> Option<u64> {
-    let ((sequence, old, old_terms), (_, new, new_terms)) =
-        (plain_move(queued)?, plain_move(next)?);
-    let sets_all = (old.size_mm.is_none() || new.size_mm.is_some())
-        && (old.rotation.is_none() || new.rotation.is_some());
-    let (_, speed_mm_per_s) = new_terms;
-    let is_a_stride = speed_mm_per_s.is_none_or(|speed| {
+    let ((old, old_patch), (new, new_patch)) = (plain_move(queued)?, plain_move(next)?);
+    let sets_all = (old_patch.size_mm.is_none() || new_patch.size_mm.is_some())
+        && (old_patch.rotation.is_none() || new_patch.rotation.is_some());
+    let speed = |it: &Submission| Some(it.player.as_ref()?.pace?.speed_mm_per_s);
+    let is_a_stride = speed(new).is_none_or(|speed| {
         let longest_mm = u64::from(speed.get()) * STRIDE_MS / 1000;
-        old.place
-            .zip(new.place)
-            .is_some_and(|(from, to)| from.distance_squared(to) <= longest_mm.pow(2))
+        let way = old_patch.place.zip(new_patch.place);
+        way.is_some_and(|(from, to)| from.distance_squared(to) <= longest_mm.pow(2))
     });
-    (old_terms == new_terms && sets_all && is_a_stride).then_some(sequence)
+    let is_alike = (old.as_avatar, speed(old)) == (new.as_avatar, speed(new));
+    (is_alike && sets_all && is_a_stride).then_some(old.sequence)
 }
 
-/// Whether it is made as the writer's own avatar, and the cap on its speed.
-type Terms = (bool, Option<NonZeroU32>);
-
 /// An update of the place, and perhaps the rest of the pose, with no conditions.
-fn plain_move(operation: &Operation) -> Option<(u64, &Patch, Terms)> {
-    let Operation::Change {
-        change: Change { edit: Edit::Update(patch), expected: None, id: _ },
-        sequence,
-        as_avatar,
-        pace,
-        veto: None,
-        group: None,
-        retry_depth: _,
-        age_ms: _,
-    } = operation
-    else {
+fn plain_move(operation: &Operation) -> Option<(&Submission, &Patch)> {
+    let Operation::Change(submission @ Submission { change, veto: None, .. }) = operation else {
         return None;
     };
+    let Change { edit: Edit::Update(patch), expected: None, id: _ } = change else { return None };
     let Patch { place: Some(_), size_mm: _, rotation: _, data: None, extras: None } = patch else {
         return None;
     };
-    Some((*sequence, patch, (*as_avatar, pace.as_ref().map(|pace| pace.speed_mm_per_s))))
+    Some((submission, patch))
 }
 
 /// The answer to a move that stands for earlier ones.
@@ -142,10 +124,14 @@ pub struct Merged {
 
 impl Merged {
     /// Adds to a request's own `answer` those of the moves that it stood for: the ones that were
-    /// `recalled`, and then the ones that it has just made or been refused with.
+    /// `recalled`, and then the `rest`, which it has just made or been refused with.
     #[inline]
-    pub(crate) fn answer(recalled: Vec<Outcome>, request: &Request, answer: Answer) -> Answer {
-        let count = request.replaced.as_ref().map_or(0, |replaced| replaced.len() as u64);
+    pub(crate) fn answer(
+        recalled: Vec<Outcome>,
+        rest: Option<&Replaced>,
+        answer: Answer,
+    ) -> Answer {
+        let count = rest.map_or(0, |replaced| replaced.len() as u64);
         match answer {
             Answer::Changed(outcome, region) if count > 0 || !recalled.is_empty() => {
                 let mut earlier = recalled;

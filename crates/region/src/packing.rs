@@ -12,7 +12,7 @@ use serde::{
     ser::SerializeSeq,
 };
 
-use crate::{Operation, Replaced, Request, WriterId};
+use crate::{Lead, Operation, Replaced, Request, Submission, WriterId};
 
 /// A peer's word for how many requests follow is believed only this far.
 const MAX_RESERVED: usize = 8192;
@@ -42,16 +42,16 @@ struct Move {
 
 impl Move {
     fn of(operation: &Operation) -> Option<Self> {
-        let Operation::Change {
+        let Operation::Change(Submission {
             ref change,
             sequence,
             retry_depth,
             age_ms,
             as_avatar,
-            pace: None,
             veto: None,
-            group: None,
-        } = *operation
+            lead: Lead::Unknown,
+            player: None,
+        }) = *operation
         else {
             return None;
         };
@@ -71,16 +71,8 @@ impl Move {
         let edit =
             Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None, extras: None });
         let change = Change { id, edit, expected: None };
-        Operation::Change {
-            change,
-            sequence,
-            retry_depth,
-            age_ms,
-            as_avatar,
-            pace: None,
-            veto: None,
-            group: None,
-        }
+        let first = Submission::new(change, sequence);
+        Operation::Change(Submission { retry_depth, age_ms, as_avatar, ..first })
     }
 }
 
@@ -143,26 +135,22 @@ mod tests {
     use meridian_world::{Refusal, ServerId, Stamp, Version};
 
     use super::*;
-    use crate::{Batch, Command, Pace};
+    use crate::{Batch, Command, Pace, Player};
 
     #[test]
     fn whatever_is_more_than_a_plain_move_loses_nothing() {
         let moved = Patch { place: Some(Place::new(1, 2, 3)), ..Patch::default() };
         let [speed_mm_per_s, teleport_burst] = [6, 8].map(|n| n.try_into().unwrap());
         let pace = Pace { at: Stamp(5), speed_mm_per_s, teleport_gap_s: 7, teleport_burst };
-        let change = |patch: &Patch, expected, pace| Operation::Change {
-            change: Change { id: ObjectId(8), edit: Edit::Update(patch.clone()), expected },
-            sequence: 9,
-            retry_depth: 10,
-            age_ms: 11,
-            as_avatar: true,
-            pace,
-            veto: None,
-            group: None,
+        let change = |patch: &Patch, expected, pace: Option<Pace>| {
+            let change = Change { id: ObjectId(8), edit: Edit::Update(patch.clone()), expected };
+            let player = pace.map(|_| Player { pace, ..Player::default() }.into());
+            let first = Submission { as_avatar: true, player, ..Submission::new(change, 9) };
+            Operation::Change(Submission { retry_depth: 10, age_ms: 11, ..first })
         };
         let rotation = Some(Rotation { yaw: 12, pitch: 13, roll: 14 });
         let mut over_limit = change(&moved, None, None);
-        if let Operation::Change { veto, .. } = &mut over_limit {
+        if let Operation::Change(Submission { veto, .. }) = &mut over_limit {
             *veto = Some(Refusal::OverLimit);
         }
         let operations = [
@@ -172,7 +160,7 @@ mod tests {
             change(&Patch { data: Some(b"x"[..].into()), ..moved.clone() }, None, None),
             change(&Patch::default(), None, None),
             change(&moved, Some(Version(15)), None),
-            change(&moved, None, Some(pace.into())),
+            change(&moved, None, Some(pace)),
             Operation::Scan,
         ];
         let requests = operations.into_iter().zip([1, 1, 1, 2, 1, 1, 1, 3]);

@@ -1,11 +1,11 @@
-//! Works out where a change leaves an object that hangs, or is to hang, and whether it may.
+//! Works out where a change leaves an object that hangs, or is to hang, and whether it fits there.
 
 use meridian_world::{
     Attachment, Change, Edit, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM,
-    ObjectId, Offset, Place, Refusal, Rotation, Transform,
+    ObjectId, Offset, Place, Pose, Refusal, Rotation, Transform,
 };
 
-use crate::{PlayerLimits, group::Forest};
+use crate::forest::Forest;
 
 /// How an object hangs after a change.
 #[derive(Clone, Copy, Debug)]
@@ -14,29 +14,24 @@ pub(crate) struct Placement {
     /// Relative to the parent, if there is one.
     pub place: Place,
     pub rotation: Rotation,
-    /// Where that is in the world.
-    pub world: Place,
 }
 
 impl Placement {
-    /// That of any change but a deletion. The object must be in `forest`, and so must any parent.
-    pub fn of(change: &Change, forest: Forest, land: &Land) -> Result<Self, Refusal> {
-        let record = &forest.0[&change.id];
+    /// That of a creation, a login or an update. The object must be in `forest`, and so must any parent.
+    pub fn of(change: &Change, forest: &Forest, land: &Land) -> Result<Self, Refusal> {
+        let record = &forest[change.id];
         let Attachment { parent, offset } = change.edit.attachment();
-        let (parent, rotation) = match &change.edit {
-            Edit::Update(patch) => (parent.unwrap_or(record.parent()), patch.rotation),
-            Edit::Create(pose, _) | Edit::Login(pose, _) => (parent.flatten(), Some(pose.rotation)),
-            Edit::Delete | Edit::DeleteWithChildren | Edit::Emit(_) => {
-                unreachable!("it has no placement")
+        let (parent, rotation, layer) = match &change.edit {
+            Edit::Create(pose, data) | Edit::Login(pose, data) => {
+                (parent.flatten(), Some(pose.rotation), data.extras().layer)
             }
+            Edit::Update(patch) => {
+                (parent.unwrap_or(record.parent()), patch.rotation, record.layer())
+            }
+            _ => unreachable!("it has no placement"),
         };
-        // It would be seen, on its group's layer.
-        let layer = if let Edit::Update(_) = change.edit {
-            Some(record.layer())
-        } else {
-            change.edit.layer()
-        };
-        if parent.is_some() && layer == Some(Layer::CAMERA) {
+        // A camera would be seen, on its group's layer.
+        if parent.is_some() && layer == Layer::CAMERA {
             return Err(Refusal::WrongKind);
         }
         // A writer that is wrong about whether the object hangs would send it somewhere absurd.
@@ -51,17 +46,25 @@ impl Placement {
             _ => forest.transform(change.id).map(|it| kept(&it, above, land)).unwrap_or_default(),
         };
         let (place, rotation) = (place.unwrap_or(kept_place), rotation.unwrap_or(kept_rotation));
-        let world = above.map_or(place, |above| above.place_at(place.into(), land));
-        Ok(Self { parent, place, rotation, world })
+        let placement = Self { parent, place, rotation };
+        placement.check(change.id, forest).map(|()| placement)
     }
 
-    /// Checks that the object `id`, with all that hangs from it, may hang so.
-    pub fn check(
-        &self,
-        id: ObjectId,
-        forest: Forest,
-        player: Option<&PlayerLimits>,
-    ) -> Result<(), Refusal> {
+    /// Where that is in the world, and which way it faces there.
+    pub fn transform(self, forest: &Forest) -> Transform {
+        let pose = Pose { place: self.place, rotation: self.rotation, size_mm: 0 };
+        let above = self.parent.and_then(|parent| forest.transform(parent));
+        above.map_or_else(|| Transform::of_root(&pose), |above| above.of_child(&pose))
+    }
+
+    /// The same place and rotation in the world, with no parent.
+    pub fn detached(self, forest: &Forest, land: &Land) -> Self {
+        let (place, rotation) = kept(&self.transform(forest), None, land);
+        Self { parent: None, place, rotation }
+    }
+
+    /// Checks that the object `id`, with all that hangs from it, makes a legal group there.
+    fn check(self, id: ObjectId, forest: &Forest) -> Result<(), Refusal> {
         let Some(parent) = self.parent else { return Ok(()) };
         if forest.upward(parent).any(|it| it.id == id) {
             return Err(Refusal::Cycle);
@@ -71,37 +74,20 @@ impl Placement {
             root.depth + 1 + depth <= MAX_GROUP_DEPTH
                 && own_mm.saturating_add(root.path_mm + path_mm) <= MAX_GROUP_RADIUS_MM
         };
-        if !forest.downward(id).all(|it| fits(it.depth, it.path_mm)) {
-            return Err(Refusal::GroupTooLarge);
-        } else if forest.0[&id].parent() == Some(parent) {
-            return Ok(());
-        }
-        let count_with = |top: ObjectId| {
-            let is_under = forest.upward(id).any(|it| it.id == top);
-            forest.downward(top).count() + if is_under { 0 } else { forest.downward(id).count() }
-        };
-        if count_with(root.id) > MAX_GROUP_OBJECTS {
+        let is_new = forest[id].parent() != Some(parent);
+        if !forest.downward(id).all(|it| fits(it.depth, it.path_mm))
+            || (is_new && count_with(forest, root.id, id) > MAX_GROUP_OBJECTS)
+        {
             return Err(Refusal::GroupTooLarge);
         }
-        let Some(player) = player else { return Ok(()) };
-        let carrier = if forest.0[&id].is_avatar() {
-            if forest.upward(parent).any(|it| it.record.is_avatar()) {
-                // The other player would have no way to be rid of it.
-                return Err(Refusal::Forbidden);
-            }
-            // Only an avatar can bring a player's objects into somebody else's group.
-            forest.downward(id).count()
-        } else {
-            let own =
-                forest.upward(parent).filter(|it| it.record.is_avatar() || player.owns(it.id));
-            own.last().map_or(0, |it| count_with(it.id))
-        };
-        if player.most_carried.is_some_and(|most| carrier > 1 + most as usize) {
-            Err(Refusal::OverLimit)
-        } else {
-            Ok(())
-        }
+        Ok(())
     }
+}
+
+/// How many objects `top` and its descendants come to, once `newcomer` hangs somewhere under it.
+pub(crate) fn count_with(forest: &Forest, top: ObjectId, newcomer: ObjectId) -> usize {
+    let is_under = forest.upward(newcomer).any(|it| it.id == top);
+    forest.downward(top).count() + if is_under { 0 } else { forest.downward(newcomer).count() }
 }
 
 /// The place and rotation, under a new parent or none, that leave an object as it is in the world.

@@ -8,10 +8,11 @@ use meridian_world::{Outcome, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use self::table::{Key, Table};
-use crate::{Replaced, Request, WriterId, format1};
+use crate::{Replaced, WriterId, format1};
 
 /// Receipts travel with their object, so a player must not be able to make them weigh much. This is
-/// twice what one session of a player may leave unread.
+/// twice what one session of a player may leave unread. It holds for each record, and at a handoff
+/// for each object together with all that a player has hung on it.
 pub const MAX_PLAYER_RECEIPTS: usize = 2048;
 
 /// The outcomes of the changes to one object that their writers may yet retry.
@@ -51,13 +52,10 @@ impl Receipt {
         Self { writer, sequence, version, refusal, stamp, streak: 0, replaced: None }
     }
 
-    /// The receipt for `request`, and for all that it stands for.
+    /// The same receipt, for a move that stands for the `replaced` ones too.
     #[inline]
-    pub fn of(request: &Request, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
-        Self {
-            replaced: request.replaced.clone(),
-            ..Self::new(request.writer, sequence, outcome, stamp)
-        }
+    pub fn standing_for(self, replaced: Option<&Replaced>) -> Self {
+        Self { replaced: replaced.cloned().map(Box::new), ..self }
     }
 
     fn key(&self) -> Key {
@@ -171,6 +169,25 @@ impl Receipts {
     /// Whether they say no more than that changes from before `horizon` may be forgotten.
     pub fn are_covered_by(&self, horizon: Stamp) -> bool {
         self.kept.len() == 0 && self.forgotten.max(self.forgotten_of_players) <= horizon
+    }
+
+    /// How many of them are players'.
+    pub fn of_players(&self) -> usize {
+        self.player_receipts.into()
+    }
+
+    /// The stamps of those.
+    pub fn stamps_of_players(&self) -> impl Iterator<Item = Stamp> {
+        self.kept.iter().filter(|it| it.writer.is_player()).map(|it| it.stamp)
+    }
+
+    /// Drops players' receipts with stamps up to `limit`.
+    pub fn forget_players_until(&mut self, limit: Stamp) {
+        if let Some(newest) = self.stamps_of_players().filter(|&stamp| stamp <= limit).max() {
+            self.kept.retain(|it| !it.writer.is_player() || it.stamp > limit);
+            self.forgotten_of_players = self.forgotten_of_players.max(newest);
+            self.player_receipts = count_players(&self.kept);
+        }
     }
 
     /// Only the players that may write to this object lose by it.

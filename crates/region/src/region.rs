@@ -1,40 +1,21 @@
-//! The region itself: applying entries, and what its owner reads from it.
+//! The region itself: applying entries, taking snapshots, and what its owner reads from it.
 
-mod collection;
-mod groups;
-mod holders;
-mod recovery;
-mod snapshot;
-mod strays;
-
-use std::{borrow::Cow, collections::BTreeSet, hint::black_box};
-
-use meridian_world::{
-    Bounds, Edit, Emission, Emitted, HashMap, Land, Object, ObjectId, Outcome, Pose, Refusal,
-    RegionId, Stamp, Version,
-};
+use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
-use self::groups::Before;
-pub use self::snapshot::SnapshotPart;
 use crate::{
-    Answer, Batch, Command, Contents, Departure, Effects, Entry, Found, Merged, Operation,
-    Replaced, Request, Shipment, Transition,
-    census::{Census, News},
-    format::Stored,
-    format1,
-    handoff::{Handoff, Inbox, Outbox},
+    Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, SnapshotPart, Transition,
+    WriterId, append,
+    arrival::{Arrivals, Duplicates},
+    commit::Commit,
+    exchange::Exchange,
+    expiry,
+    forest::Forest,
+    format::{MARK, OldRegion, Stored},
+    format1, format2,
     horizon::Horizon,
-    receipts::Receipt,
-    record::Record,
-    whereabouts::{Hint, Whereabouts},
+    serving, snapshot,
 };
-
-/// An owner sweeps this often in each grace period. Counting sweeps rather than reading a clock
-/// means that an outage doesn't use the grace up.
-pub const SWEEPS_PER_GRACE: u8 = 4;
-
-const LOOKAHEAD: usize = 32;
 
 /// One replica's copy of one region.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -42,41 +23,16 @@ pub struct Region {
     id: RegionId,
     land: Land,
     stamp: Stamp,
-    records: HashMap<ObjectId, Record>,
-    outbox: Outbox,
-    inbox: Inbox,
-    whereabouts: Whereabouts,
+    forest: Forest,
+    exchange: Exchange,
     horizon: Horizon,
-    census: Census,
-    /// Objects that wait for their parent after a census, each after that parent.
-    strays: BTreeSet<(ObjectId, ObjectId)>,
+    duplicates: Duplicates,
     /// The real state, for as long as the log has had no entry in the current format.
     #[serde(skip)]
-    format1: Option<Box<format1::Region>>,
+    old: Option<OldRegion>,
     #[cfg(feature = "planted-bugs")]
     #[serde(skip)]
-    bug: Option<Bug>,
-}
-
-/// A mistake that the simulator and the models must be able to catch.
-#[cfg(feature = "planted-bugs")]
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Bug {
-    /// A handoff that comes twice is admitted twice.
-    AdmitTwice,
-    /// A login gets all its token's layers, even those that were revoked.
-    ForgetRevocations,
-    /// A change is made whichever term of control it names.
-    IgnoreTerms,
-    /// A pointer to an object that was carried away is no newer than the last.
-    UncountedGroupHandoffs,
-}
-
-/// Changes to one object that have been made, and that nobody has been told of yet.
-struct Unsettled {
-    id: ObjectId,
-    before: Option<Pose>,
-    sets_data: bool,
+    bug: Option<crate::Bug>,
 }
 
 impl Region {
@@ -86,14 +42,11 @@ impl Region {
             id,
             land,
             stamp: Stamp(0),
-            records: HashMap::default(),
-            outbox: Outbox::default(),
-            inbox: Inbox::default(),
-            whereabouts: Whereabouts::default(),
+            forest: Forest::default(),
+            exchange: Exchange::new(id, land),
             horizon: Horizon::default(),
-            census: Census::default(),
-            strays: BTreeSet::new(),
-            format1: None,
+            duplicates: Duplicates::default(),
+            old: None,
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -103,362 +56,118 @@ impl Region {
     pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
         let (proposed, commands) = Entry::open(entry);
         self.stamp = proposed.max(self.stamp.next());
-        let commands = match commands {
-            Stored::Current(commands) => commands,
-            Stored::Format1(commands) => {
-                let old = self.format1.as_mut().expect("formats only rise along a log");
-                return old.apply(proposed, commands);
+        match (commands, self.old.take()) {
+            (Stored::Current(commands), old) => {
+                old.into_iter().for_each(|old| self.upgrade(old));
+                Entry::commands(commands).for_each(|command| self.obey(command, effects));
+            }
+            (Stored::Format2(commands), Some(old)) => {
+                let mut old = old.into_format2();
+                old.apply(proposed, commands);
+                self.old = Some(OldRegion::Format2(old));
+            }
+            (Stored::Format1(commands), Some(OldRegion::Format1(mut old))) => {
+                old.apply(proposed, commands);
+                self.old = Some(OldRegion::Format1(old));
+            }
+            _ => panic!("formats only rise along a log"),
+        }
+    }
+
+    fn obey(&mut self, command: Command, effects: &mut impl Effects) {
+        let commit = &mut Commit {
+            here: self.id,
+            land: self.land,
+            stamp: self.stamp,
+            forest: &mut self.forest,
+            exchange: &mut self.exchange,
+            horizon: &mut self.horizon,
+            effects,
+            #[cfg(feature = "planted-bugs")]
+            bug: self.bug,
+        };
+        let duplicates = &mut self.duplicates;
+        match command {
+            Command::Serve(batch) => serving::serve(commit, batch),
+            Command::Pursue { batch, hops_left } => serving::pursue(commit, batch, hops_left),
+            Command::Admit(shipment) => Arrivals { commit, duplicates }.admit(shipment),
+            Command::Confirm { target, admitted } => commit.exchange.confirm(target, admitted),
+            Command::Report => commit.exchange.report(commit.forest),
+            Command::Recover { lineage } => commit.exchange.recover(lineage, commit.forest),
+            Command::Sweep => {
+                let avatars = commit.forest.iter().filter(|(_, it)| it.is_avatar());
+                let roll = avatars.map(|(id, _)| (id, crate::Attendance::Absent)).collect();
+                expiry::call_roll(commit, roll);
+                HolderCheck::start_all(commit);
+            }
+            Command::RollCall(roll) => {
+                expiry::call_roll(commit, roll);
+                HolderCheck::start_all(commit);
+            }
+            Command::CheckHolder(check) => check.step(commit),
+            // An old record of a deleted id may yet be offered, and only its deletion would overrule it.
+            Command::Collect if commit.exchange.census().is_incomplete() => {}
+            Command::Collect => {
+                commit.forest.collect(commit.horizon, commit.stamp);
+                commit.exchange.shrink();
+            }
+        }
+        Arrivals { commit, duplicates }.conclude_census();
+    }
+
+    fn upgrade(&mut self, old: OldRegion) {
+        (self.forest, self.exchange, self.horizon) = old.into_format2().upgrade();
+    }
+
+    /// The whole state, for [`Region::restore`].
+    pub fn snapshot(&self) -> Vec<u8> {
+        self.snapshot_with(|parts| parts.iter_mut().for_each(SnapshotPart::encode))
+    }
+
+    /// The same, where `share_out` sees to it that each part is encoded once.
+    pub fn snapshot_with(&self, share_out: impl FnOnce(&mut [SnapshotPart<'_>])) -> Vec<u8> {
+        if let Some(old) = &self.old {
+            return old.snapshot();
+        }
+        // The fields in order, as `Deserialize` expects them.
+        let mut bytes = MARK.to_vec();
+        append(&(self.id, self.land, self.stamp), &mut bytes);
+        snapshot::append_forest(&self.forest, &mut bytes, share_out);
+        append(&(&self.exchange, &self.horizon, &self.duplicates), &mut bytes);
+        bytes
+    }
+
+    /// Panics on anything else than a snapshot: broken storage must stop the process.
+    pub fn restore(snapshot: &[u8]) -> Self {
+        Self::decode(snapshot).expect("a snapshot holds a region, in a known format")
+    }
+
+    /// The region in a snapshot of any known format, if that is what `snapshot` is.
+    pub fn decode(snapshot: &[u8]) -> Option<Self> {
+        let (id, land, stamp, old) = match Stored::of(snapshot)? {
+            Stored::Current(state) => return postcard::from_bytes(state).ok(),
+            Stored::Format2(state) => {
+                let old: Box<format2::Region> = postcard::from_bytes(state).ok()?;
+                (old.id, old.land, old.stamp, OldRegion::Format2(old))
+            }
+            Stored::Format1(state) => {
+                let old: Box<format1::Region> = postcard::from_bytes(state).ok()?;
+                (old.id, old.land, old.stamp, OldRegion::Format1(old))
             }
         };
-        if let Some(old) = self.format1.take() {
-            self.upgrade(*old);
-        }
-        for command in Entry::commands(commands) {
-            match command {
-                Command::Serve(batch) => self.serve(batch, effects),
-                Command::Admit(shipment) => self.admit(shipment, effects),
-                Command::Confirm { target, admitted } => self.confirm(target, admitted),
-                Command::Report => self.report(effects),
-                Command::Sweep => self.sweep(effects),
-                Command::Collect => self.collect(),
-                Command::Pursue { batch, hops_left } => self.pursue(batch, hops_left, effects),
-                Command::Recover { lineage } => self.recover(lineage, effects),
-                Command::CheckHolder(check) => self.check_holder(check, effects),
-            }
-        }
+        Some(Self { stamp, old: Some(old), ..Self::new(id, land) })
     }
 
-    /// Changes to one object that follow each other in a batch are settled as one. So an object
-    /// that crosses borders faster than it can be handed off goes straight to where it ends up.
-    fn serve<E: Effects>(&mut self, batch: Batch, effects: &mut E) {
-        let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
-        let mut unsettled: Option<Unsettled> = None;
-        // A change that waits for its parent to be found, which none behind it may overtake.
-        let mut seeking = None;
-        for requests in batch.requests.chunks(LOOKAHEAD) {
-            self.warm(requests);
-            for request in requests {
-                if let Some(run) =
-                    unsettled.take_if(|run| Some(run.id) != request.operation.object())
-                {
-                    self.settle(run, effects);
-                }
-                if !E::HEARD && matches!(request.operation, Operation::Scan) {
-                    continue;
-                }
-                let (mut recalled, mut request) = (Vec::new(), Cow::Borrowed(request));
-                if request.replaced.is_some() {
-                    recalled = self.recall_replaced(&request, batch.sent);
-                    Replaced::drop_first(&mut request, recalled.len());
-                }
-                let (id, request) = (request.operation.object(), &*request);
-                let answer = match seeking.filter(|(child, _)| *child == (request.writer, id)) {
-                    Some((_, parent)) => Some(Answer::Seek(parent)),
-                    None => self.answer(request, batch.sent, &mut unsettled, effects),
-                };
-                let answer = answer.unwrap_or_else(|| {
-                    unsettled.take().into_iter().for_each(|run| self.settle(run, effects));
-                    let answer = self.serve_in_group(request, batch.sent, effects);
-                    if let Answer::Seek(parent) = answer {
-                        seeking = Some(((request.writer, id), parent));
-                    }
-                    answer
-                });
-                if E::HEARD {
-                    answers.push(Merged::answer(recalled, request, answer));
-                }
-            }
-        }
-        if let Some(run) = unsettled {
-            self.settle(run, effects);
-        }
-        effects.answered(batch.gateway, batch.number, answers);
+    /// All that a copy holds which a forced recovery has passed over.
+    pub fn into_contents(mut self) -> Contents {
+        self.old.take().into_iter().for_each(|old| self.upgrade(old));
+        self.exchange.contents_with(&self.forest)
     }
 
-    fn pursue(&mut self, batch: Batch, hops_left: u8, effects: &mut impl Effects) {
-        let missing = batch.quarry().filter(|id| !self.records.contains_key(id));
-        let next = missing.map(|id| self.next_stop(id));
-        match (next.filter(|&next| next != self.id), hops_left.checked_sub(1)) {
-            (Some(next), Some(hops_left)) => {
-                effects.passed_on(next, Command::Pursue { batch, hops_left })
-            }
-            _ => self.serve(batch, effects),
-        }
-    }
-
-    /// Each record is cold, and reading several in a row lets their cache misses overlap.
-    fn warm(&self, coming: &[Request]) {
-        for id in coming.iter().filter_map(|request| request.operation.object()) {
-            black_box(self.records.get(&id).map(|it| (it.version, it.pose(), it.receipts.len())));
-        }
-    }
-
-    /// The outcomes of those moves that `request` stands for which another copy has had made. They
-    /// are always the first few.
-    fn recall_replaced(&mut self, request: &Request, sent: Stamp) -> Vec<Outcome> {
-        let Operation::Change { ref change, age_ms, .. } = request.operation else {
-            return Vec::new();
-        };
-        let Some(Record { receipts, .. }) = self.records.get_mut(&change.id) else {
-            return Vec::new();
-        };
-        receipts.refuse_before(self.horizon.stamp());
-        let sequences = request.replaced.iter().flat_map(|replaced| replaced.sequences());
-        sequences
-            .map_while(|it| receipts.recall(request.writer, it, Batch::born(sent, age_ms)))
-            .collect()
-    }
-
-    /// Returns `None`, having done nothing, for a new change that concerns a group.
-    fn answer(
-        &mut self,
-        request: &Request,
-        sent: Stamp,
-        unsettled: &mut Option<Unsettled>,
-        effects: &mut impl Effects,
-    ) -> Option<Answer> {
-        let Request { writer, ref operation, .. } = *request;
-        let Some(id) = operation.object() else { return Some(self.scan()) };
-        let record = match self.records.get_mut(&id) {
-            None => match self.next_stop(id) {
-                next if next != self.id => return Some(Answer::Elsewhere(next)),
-                _ => None,
-            },
-            found => found,
-        };
-        let Operation::Change { ref change, sequence, retry_depth, age_ms, .. } = *operation else {
-            return Some(match (operation, record) {
-                (Operation::Touch(_), None) => Answer::Unmet,
-                (Operation::Touch(_), Some(record)) => match record.touch(writer) {
-                    Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
-                    result => {
-                        let place = self.forest().world_place(id, &self.land);
-                        Answer::Touched(result.and(place.ok_or(Refusal::UnknownId)))
-                    }
-                },
-                _ => Answer::Read(self.read(id).map(Box::new)),
-            });
-        };
-        let born = Batch::born(sent, age_ms);
-        let is_fenced = change.edit.extras_patch().is_some() || !change.edit.takes_a_version();
-        #[cfg(feature = "planted-bugs")]
-        let is_fenced = is_fenced && self.bug != Some(Bug::IgnoreTerms);
-        if is_fenced {
-            let asked = (writer, sequence, born);
-            if let Some(outcome) =
-                Record::fence(record.as_deref(), &change.edit, asked, self.horizon.stamp())
-            {
-                let residence = record.and_then(|record| record.residence(id, &self.land));
-                return Some(Answer::Changed(outcome, residence.unwrap_or(self.id)));
-            }
-        }
-        // Even a refusal needs a record, for its receipt: a late copy must be refused too.
-        let record = match record {
-            Some(record) => record,
-            None => self.records.entry(id).or_default(),
-        };
-        record.receipts.refuse_before(self.horizon.stamp());
-        let mut emission = None;
-        #[cfg(feature = "planted-bugs")]
-        if self.bug == Some(Bug::ForgetRevocations) && !record.is_avatar() {
-            record.forget_revocations();
-        }
-        let outcome = match record.receipts.recall(writer, sequence, born) {
-            Some(outcome) => outcome,
-            None if record.concerns_group(&change.edit) => return None,
-            None => {
-                let (before, sets_data) = (record.pose(), change.edit.sets_data());
-                let outcome = record.change(request, self.horizon.version(), None);
-                let receipt = Receipt::of(request, sequence, outcome, self.stamp);
-                record.receipts.keep(receipt, sequence.saturating_sub(retry_depth));
-                if let (Ok(_), Edit::Emit(accepted)) = (outcome, &change.edit) {
-                    emission = Some(accepted);
-                } else if outcome.is_ok() {
-                    let run = unsettled.get_or_insert(Unsettled { id, before, sets_data });
-                    run.sets_data |= sets_data;
-                }
-                outcome
-            }
-        };
-        let residence = record.residence(id, &self.land).unwrap_or(self.id);
-        emission.into_iter().for_each(|emission| self.emit(id, emission, effects));
-        Some(Answer::Changed(outcome, residence))
-    }
-
-    fn emit(&mut self, id: ObjectId, emission: &Emission, effects: &mut impl Effects) {
-        let Some(Found { world, bounds, .. }) = self.read(id) else { return };
-        let root = self.forest().root_of(id).record.body.as_ref();
-        let layer = root.map(|body| body.data.extras().layer).unwrap_or_default();
-        let (stamp, record) = (self.stamp, self.record(id));
-        let group = (!record.children().is_empty()).then_some(bounds);
-        let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
-        let order = record.events.next_order(stamp);
-        let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        effects.emitted(id, &event, record.events.all());
-        record.events.push(event);
-    }
-
-    fn read(&self, id: ObjectId) -> Option<Found> {
-        let (object, forest) = (self.records.get(&id)?.object(id)?, self.forest());
-        let (world, root) = (forest.world_pose(id, &self.land)?, forest.root_of(id).record);
-        Some(Found { object, world, bounds: root.bounds()?, layer: root.layer() })
-    }
-
-    /// A record that is known to be here.
-    fn record(&mut self, id: ObjectId) -> &mut Record {
-        self.records.get_mut(&id).expect("a group is all in one region")
-    }
-
-    /// Tells of changes just made, and hands the record off if it now belongs elsewhere.
-    fn settle(
-        &mut self,
-        Unsettled { id, before, sets_data }: Unsettled,
-        effects: &mut impl Effects,
-    ) {
-        let record = &self.records[&id];
-        if !record.children().is_empty() {
-            return self.settle_root((id, before, sets_data), effects);
-        }
-        let departure = self.departure_to(record.residence(id, &self.land).unwrap_or(self.id));
-        effects.changed(Transition { before, sets_data, ..record.arrival(id, departure) });
-        if let Some(Departure { target, .. }) = departure {
-            self.depart(id, target);
-        }
-    }
-
-    /// How the next handoff to `target` would depart, unless that is this region.
-    #[inline]
-    fn departure_to(&self, target: RegionId) -> Option<Departure> {
-        let (stamp, is_away) = (self.stamp, target != self.id);
-        is_away.then(|| Departure { target, sequence: self.outbox.next_sequence(target), stamp })
-    }
-
-    /// The one moment at which ownership moves.
-    fn depart(&mut self, id: ObjectId, target: RegionId) {
-        let mut record = Box::new(self.records.remove(&id).expect("only an owner hands off"));
-        record.events.trim(self.stamp);
-        self.note_departure(id, &record, target);
-        self.outbox.post(target, Handoff::Record { id, record, departed: self.stamp });
-    }
-
-    fn note_departure(&mut self, id: ObjectId, record: &Record, target: RegionId) {
-        let home = Some(self.land.home_of(id)).filter(|&home| home != self.id);
-        self.whereabouts.departed(id, Hint { region: target, version: record.progress() }, home);
-    }
-
-    fn admit(&mut self, shipment: Shipment, effects: &mut impl Effects) {
-        if !self.is_current(&shipment, effects) {
-            // Whichever of the two is behind will hear of the recovery that it has missed.
-            return;
-        }
-        #[cfg(feature = "planted-bugs")]
-        if self.bug == Some(Bug::AdmitTwice) {
-            self.inbox.rewind_to(&shipment);
-        }
-        let source = shipment.source;
-        let (admission, handoffs) = self.inbox.admit(shipment);
-        for handoff in handoffs {
-            match handoff {
-                Handoff::Record { id, record, .. } => self.take_ownership(id, *record, effects),
-                Handoff::Group { group, visit, .. } => self.admit_group(group, visit, effects),
-                Handoff::Hints(hints) => self.hear(hints),
-                Handoff::Doubtful(id, doubtful) => self.census.collect(id, doubtful),
-                Handoff::Claims(claims) => {
-                    self.hear(claims);
-                    if self.census.hear_all_from(source) {
-                        self.end_census(effects);
-                    }
-                }
-            }
-        }
-        effects.received(source, admission);
-    }
-
-    fn take_ownership(&mut self, id: ObjectId, record: Record, effects: &mut impl Effects) {
-        // Only a forced recovery in format 1 can have left two records. The newer one lives on.
-        let rival = self.records.get(&id);
-        if rival.is_some_and(|rival| rival.version > record.version || rival.is_in_group()) {
-            return;
-        }
-        let before = rival.and_then(Record::pose);
-        effects.changed(Transition { before, ..record.arrival(id, None) });
-        self.whereabouts.arrived(id);
-        let may_reunite = record.links.is_some() || !self.strays.is_empty();
-        self.records.insert(id, record);
-        if may_reunite {
-            self.reunite(id, effects);
-        }
-    }
-
-    fn confirm(&mut self, target: RegionId, admitted: u64) {
-        for handoff in self.outbox.confirm(target, admitted) {
-            if let Handoff::Hints(hints) = handoff {
-                hints.into_iter().for_each(|(id, hint)| self.whereabouts.reported(id, hint));
-            }
-        }
-    }
-
-    fn report(&mut self, effects: &mut impl Effects) {
-        if self.census.count_report() {
-            self.enter_newest_epoch(false, effects);
-        }
-        for home in self.homes_to_report_to().collect::<Vec<_>>() {
-            let hints = self.whereabouts.take_report(home);
-            if !hints.is_empty() {
-                self.outbox.post(home, Handoff::Hints(hints));
-            }
-        }
-    }
-
-    /// One report at a time goes to each home, so a home that is down costs bounded memory.
-    fn homes_to_report_to(&self) -> impl Iterator<Item = RegionId> {
-        self.whereabouts.homes_to_tell().filter(|&home| !self.outbox.has_hints_for(home))
-    }
-
-    fn sweep(&mut self, effects: &mut impl Effects) {
-        let silences =
-            self.records.iter_mut().filter_map(|(id, r)| Some((*id, r.count_silence()?)));
-        let mut vanished: Vec<_> = silences.filter(|(_, n)| *n > SWEEPS_PER_GRACE).collect();
-        // Replicas' tables differ in order, and their outboxes must not.
-        vanished.sort_unstable();
-        for (id, _) in vanished {
-            // One that hung from another of them may have been handed off, and goes at a later sweep.
-            let Some(record) = self.records.get_mut(&id) else { continue };
-            if record.is_in_group() {
-                let mut before = Before::default();
-                before.note(self.forest(), id, false);
-                self.delete_tree(id, &|_| false);
-                self.publish(before, None, effects);
-            } else {
-                let before = record.pose();
-                record.delete();
-                self.settle(Unsettled { id, before, sets_data: false }, effects);
-            }
-        }
-        self.check_holders(effects);
-    }
-
-    fn scan(&self) -> Answer {
-        match self.census.is_incomplete() {
-            true => Answer::Unavailable,
-            false => Answer::Scanned(Box::new(self.contents())),
-        }
-    }
-
-    fn contents(&self) -> Contents {
-        let mut contents = Contents::default();
-        for Transition { id, version, after, departure, .. } in self.owned().chain(self.departed())
-        {
-            let Some((pose, data)) = after else { continue };
-            let list =
-                if departure.is_some() { &mut contents.departed } else { &mut contents.owned };
-            list.push(Object { id, version, pose, data: data.clone() });
-            contents.avatars.extend(data.extras().is_avatar.then_some(id));
-        }
-        let revoked = self.records.iter().filter_map(|(id, it)| Some((*id, it.revoked()?.clone())));
-        contents.revoked.extend(revoked);
-        contents.away.extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.id));
-        contents
+    /// Plants a bug.
+    #[cfg(feature = "planted-bugs")]
+    pub fn plant(&mut self, bug: crate::Bug) {
+        self.bug = Some(bug);
     }
 }
 
@@ -476,35 +185,44 @@ impl Region {
 
     /// Every object that the region owns, as if it had just arrived. Parents precede their children.
     pub fn owned(&self) -> impl Iterator<Item = Transition<'_>> {
-        let loose = self.records.iter().filter(|(_, record)| !record.is_in_group());
-        let roots = self.records.iter().filter(|(_, record)| record.is_root());
-        let groups = roots.flat_map(|(id, _)| self.forest().arrivals(*id, None, self.land));
-        loose.map(|(id, record)| record.arrival(*id, None)).chain(groups)
+        self.forest.all_arrivals(self.land)
     }
 
     /// Each of those that has no parent, with its group's bounds.
     pub fn roots(&self) -> impl Iterator<Item = (ObjectId, Bounds)> {
-        let roots = self.records.iter().filter(|(_, record)| record.parent().is_none());
-        roots.filter_map(|(id, record)| Some((*id, record.bounds()?)))
+        let roots = self.forest.iter().filter(|(_, record)| record.parent().is_none());
+        roots.filter_map(|(id, record)| Some((id, record.bounds()?)))
     }
 
     /// One of those, and all that hangs from it.
     pub fn owned_under(&self, root: ObjectId) -> impl Iterator<Item = Transition<'_>> {
-        let record = self.records.get(&root);
+        let record = self.forest.get(root);
         let loose = record.filter(|it| !it.is_in_group()).map(|it| it.arrival(root, None));
         let group = record.filter(|it| it.is_root());
-        let group = group.map(|_| self.forest().arrivals(root, None, self.land));
+        let group = group.map(|_| self.forest.arrivals(root, None, self.land));
         loose.into_iter().chain(group.into_iter().flatten())
     }
 
     /// Every object in the outbox, as it was when it departed.
     pub fn departed(&self) -> impl Iterator<Item = Transition<'_>> {
-        self.outbox.objects(self.land)
+        self.exchange.outbox().objects(self.land)
     }
 
     /// Where a record that isn't here was last known to go, and at which version.
     pub fn trail(&self, id: ObjectId) -> Option<(RegionId, Version)> {
-        self.whereabouts.hint(id).map(|hint| (hint.region, hint.version))
+        let hint = self.exchange.whereabouts().hint(id).filter(|hint| hint.region != self.id);
+        hint.map(|hint| (hint.region, hint.version))
+    }
+
+    /// How many records it has, and pointers to records that are elsewhere.
+    pub fn id_count(&self) -> usize {
+        let count = || self.forest.iter().len() + self.exchange.whereabouts().len();
+        self.old.as_ref().map_or_else(count, OldRegion::id_count)
+    }
+
+    /// The ids for which this region has met a second record, each with the object that it set aside.
+    pub fn duplicates(&self) -> impl Iterator<Item = (ObjectId, Option<Object>)> {
+        self.duplicates.iter()
     }
 
     /// The regions for which handoffs are waiting, each with how many it has confirmed so far.
@@ -514,32 +232,57 @@ impl Region {
 
     /// Those from `first` on.
     pub fn targets_from(&self, first: RegionId) -> impl Iterator<Item = (RegionId, u64)> {
-        self.outbox.targets_from(first).map(|target| (target, self.outbox.confirmed(target)))
+        let outbox = self.exchange.outbox();
+        outbox.targets_from(first).map(|target| (target, outbox.confirmed(target)))
     }
 
     /// The handoffs waiting for `target`, from number `from` on.
     pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
-        self.outbox.ship((self.id, self.lineage()), target, from)
+        self.exchange.ship(target, from)
     }
 
     /// The number of the next handoff to admit from `source`.
     pub fn admitted(&self, source: RegionId) -> u64 {
-        self.inbox.admitted(source)
+        self.exchange.inbox().admitted(source)
     }
 
     /// Whether a [`Command::Report`] would do anything.
     pub fn wants_report(&self) -> bool {
-        self.homes_to_report_to().next().is_some() || self.census.news() != News::None
+        self.exchange.wants_report()
     }
 
-    /// Whether a [`Command::Sweep`] would do anything.
+    /// The avatars that the region has not heard from since the last roll call, with their sessions.
+    pub fn silent_avatars(&self) -> Vec<(ObjectId, WriterId)> {
+        expiry::silent_avatars(&self.forest)
+    }
+
+    /// Whether a [`Command::RollCall`] would do anything.
     pub fn wants_sweep(&self) -> bool {
-        self.records.values().any(|record| record.is_avatar() || record.tenure().is_some())
+        self.forest.iter().any(|(_, record)| record.is_avatar() || record.tenure().is_some())
     }
 
-    /// Plants a bug.
-    #[cfg(feature = "planted-bugs")]
-    pub fn plant(&mut self, bug: Bug) {
-        self.bug = Some(bug);
+    /// The lineage in which this region was last recovered by force, or 0.
+    pub fn lineage(&self) -> u64 {
+        self.old.as_ref().map_or(self.exchange.lineage(), OldRegion::lineage)
+    }
+
+    /// Rises with each forced recovery, of any region, once this one has acted on it.
+    pub fn epoch(&self) -> u64 {
+        self.exchange.inbox().epoch()
+    }
+
+    /// How many of this region's messages in a census have yet to be confirmed.
+    pub fn unconfirmed_claims(&self) -> usize {
+        self.exchange.outbox().census_notes()
+    }
+
+    /// The regions that this one must still hear from, since the last forced recovery.
+    pub fn awaited_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.exchange.awaited_regions()
+    }
+
+    /// What the last census that has ended here did to the ids whose home this is.
+    pub fn affected(&self) -> &Affected {
+        self.exchange.census().affected()
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A region remembers where each record went until the id's home has been told. A home remembers
 //! for good. So the pointers from a home always lead to the record, and ordinary moves never wait
-//! for the home.
+//! for the home. An id is unused only if its home has neither its record nor a pointer, and nothing
+//! but the record's return or a census removes a home's pointer.
 
 use std::collections::{BTreeMap, BTreeSet};
 

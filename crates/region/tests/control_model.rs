@@ -146,8 +146,8 @@ fn give(holder: ObjectId, to: RegionId) -> Edit {
 fn after(edits: impl IntoIterator<Item = Edit>) -> Vec<Region> {
     let mut regions = regions();
     let mut login = change(1, Edit::Login(pose_in(A), Data::default()));
-    if let Operation::Change { change, .. } = &mut login {
-        change.id = ADA;
+    if let Operation::Change(it) = &mut login {
+        it.change.id = ADA;
     }
     serve(&mut regions, 2, login);
     for (sequence, edit) in (1..).zip(edits) {

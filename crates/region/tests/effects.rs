@@ -4,7 +4,7 @@ mod kit;
 
 use kit::*;
 use meridian_region::{
-    Admission, Answer, Batch, Command, Departure, Effects, Entry, Operation, Pace, Region,
+    Admission, Answer, Batch, Command, Departure, Effects, Entry, Operation, Pace, Player, Region,
     Transition, Unheard,
 };
 use meridian_world::{
@@ -98,10 +98,11 @@ fn a_move_that_is_too_fast_is_refused() {
     let [speed_mm_per_s, teleport_burst] = [1000, 1].map(|n| n.try_into().unwrap());
     let outcomes = [2, 3].map(|sequence| {
         let mut operation = change(sequence, move_to(if sequence == 2 { B } else { A }));
-        let Operation::Change { pace, as_avatar, .. } = &mut operation else { unreachable!() };
-        *as_avatar = true;
+        let Operation::Change(it) = &mut operation else { unreachable!() };
+        it.as_avatar = true;
         let at = Stamp(1_500_000);
-        *pace = Some(Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst }.into());
+        let pace = Some(Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst });
+        it.player = Some(Player { pace, ..Player::default() }.into());
         let Answer::Changed(outcome, _) = serve(world, 1, operation) else { unreachable!() };
         outcome.map(drop)
     });

@@ -2,82 +2,12 @@
 
 mod kit;
 
-use kit::*;
-use meridian_region::{Answer, Command, GroupTerms, Lead, Operation, Pace, PlayerLimits, Region};
+use kit::{stage::*, *};
+use meridian_region::{Answer, Command, Lead, Operation, Pace, Player, Region};
 use meridian_world::{
-    Data, Edit, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Object, ObjectId, Offset, Patch, Place, Pose,
-    Refusal, RegionId, Rotation, Stamp,
+    Edit, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Offset, Patch, Place, Refusal, RegionId,
+    Rotation, Stamp,
 };
-
-const CART: u64 = 1000;
-const NORTH: Rotation = Rotation { yaw: 16_384, pitch: 0, roll: 0 };
-
-/// Three regions, and a gateway that looks for each parent that it is asked for.
-struct Stage {
-    regions: Vec<Region>,
-    sequence: u64,
-    /// Whose changes they are, if not a service's.
-    player: Option<(PlayerLimits, Option<Pace>)>,
-}
-
-impl Stage {
-    /// With a cart at (1500, 500, 0), in the region [`B`], which faces north.
-    fn new() -> Self {
-        let mut stage = Self { regions: regions(), sequence: 0, player: None };
-        let pose = Pose { place: Place::new(1500, 500, 0), size_mm: 100, rotation: NORTH };
-        stage.edit(CART, Edit::Create(pose, Data::default())).unwrap();
-        stage
-    }
-
-    fn edit(&mut self, id: u64, edit: Edit) -> Result<(), Refusal> {
-        self.sequence += 1;
-        let mut lead = Lead::Unknown;
-        loop {
-            let mut operation = change_to(ObjectId(id), self.sequence, edit.clone(), lead);
-            if let (Operation::Change { group, pace, .. }, Some(it)) = (&mut operation, self.player)
-            {
-                (*group, *pace) =
-                    (Some(GroupTerms { lead, player: Some(it.0) }.into()), it.1.map(Box::new));
-            }
-            match serve(&mut self.regions, 2, operation) {
-                Answer::Changed(outcome, _) => return outcome.map(drop),
-                Answer::Seek(parent) => {
-                    let found = self.find(parent.0).map(|(region, _)| Lead::In(region));
-                    lead = found.unwrap_or(Lead::Refused(Refusal::UnknownParent));
-                }
-                answer => assert!(matches!(answer, Answer::Forwarded(_)), "{answer:?}"),
-            }
-        }
-    }
-
-    fn update(&mut self, id: u64, patch: Patch) -> Result<(), Refusal> {
-        self.edit(id, Edit::Update(patch))
-    }
-
-    /// Makes an object that is `x_mm` ahead of its parent.
-    fn hang(&mut self, id: u64, parent: u64, x_mm: i32) -> Result<(), Refusal> {
-        let pose = Pose { place: Offset::new(x_mm, 0, 0).into(), ..pose_in(A) };
-        self.edit(id, Edit::Create(pose, Data::default().with_parent(Some(ObjectId(parent)))))
-    }
-
-    fn board(&mut self, avatar: u64, parent: u64) -> Result<(), Refusal> {
-        self.edit(avatar, Edit::Login(pose_in(B), Data::default()))?;
-        self.update(avatar, Patch::attach(ObjectId(parent)))
-    }
-
-    fn find(&self, id: u64) -> Option<(RegionId, Object)> {
-        let owned =
-            self.regions.iter().flat_map(|it| scan(it).owned.into_iter().map(|o| (it.id(), o)));
-        owned.into_iter().find(|(_, object)| object.id.0 == id)
-    }
-
-    /// An object's region, its parent or 0, and its x and y, which are relative to any parent.
-    fn at(&self, id: u64) -> Option<(RegionId, u64, [i32; 2])> {
-        let (region, Object { pose, data, .. }) = self.find(id)?;
-        let Offset { x, y, .. } = pose.place.into();
-        Some((region, data.parent().map_or(0, |it| it.0), [x, y]))
-    }
-}
 
 #[test]
 fn attaching_and_detaching_across_a_border_leave_an_object_where_it_is() {
@@ -193,8 +123,8 @@ fn a_player_carries_only_so_much_and_deletes_only_its_own() {
     stage.board(1, CART).unwrap();
     stage.hang(2, 1, 0).unwrap();
     stage.hang(50, 2, 0).unwrap();
-    let limits = PlayerLimits { objects: Some((ObjectId(2), ObjectId(9))), most_carried: Some(3) };
-    stage.player = Some((limits, None));
+    let objects = Some((ObjectId(2), ObjectId(9)));
+    stage.player = Some(Player { objects, most_carried: Some(3), ..Player::default() });
     assert_eq!([3, 4].map(|id| stage.hang(id, 2, 0)), [Ok(()), Err(Refusal::OverLimit)]);
     stage.edit(2, Edit::DeleteWithChildren).unwrap();
     assert_eq!([3, 50].map(|id| stage.at(id).is_some()), [false, true]);
@@ -206,7 +136,8 @@ fn a_players_own_object_carries_only_so_much_and_swings_it_only_so_fast() {
     let [speed_mm_per_s, teleport_burst] = [10_000, 1].map(|n| n.try_into().unwrap());
     let pace = Pace { at: Stamp(5_000_000), speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
     let objects = Some((ObjectId(CART), ObjectId(CART + 9)));
-    stage.player = Some((PlayerLimits { objects, most_carried: Some(2) }, Some(pace)));
+    stage.player =
+        Some(Player { objects, most_carried: Some(2), pace: Some(pace), ..Player::default() });
     let hung = [(1, 0), (2, 25_000), (3, 0)].map(|(id, x)| stage.hang(CART + id, CART + id - 1, x));
     assert_eq!(hung, [Ok(()), Ok(()), Err(Refusal::OverLimit)]);
     // Each has 50 m saved up, and a quarter turn is 31 m beyond an arm's length.
@@ -231,8 +162,9 @@ fn a_cap_on_speed_counts_only_a_riders_own_movement() {
         stage.sequence += 1;
         let mut operation =
             change_to(ObjectId(1), stage.sequence, Edit::Update(patch), Lead::Unknown);
-        let Operation::Change { as_avatar, pace: cap, .. } = &mut operation else { unreachable!() };
-        (*as_avatar, *cap) = (true, Some(pace.into()));
+        let Operation::Change(it) = &mut operation else { unreachable!() };
+        (it.as_avatar, it.player) =
+            (true, Some(Player { pace: Some(pace), ..Player::default() }.into()));
         matches!(serve(&mut stage.regions, 2, operation), Answer::Changed(Ok(_), _))
     };
     assert!(step(&mut stage, -300));
@@ -242,7 +174,7 @@ fn a_cap_on_speed_counts_only_a_riders_own_movement() {
 }
 
 #[test]
-fn a_group_that_a_census_takes_apart_is_put_together_again() {
+fn a_group_comes_through_a_census_whole() {
     let mut stage = Stage::new();
     // These have homes in every region, and some stand in another than the cart.
     (1..=6).for_each(|id| stage.hang(id, if id == 1 { CART } else { id - 1 }, 0).unwrap());

@@ -4,7 +4,7 @@ mod kit;
 
 use kit::{CUP, HOME, batch, change, commit, create_in, regions, scan};
 use meridian_region::{
-    Answer, Batch, Command, Operation, Pace, Region, Replaced, Request, WriterId,
+    Answer, Batch, Command, Operation, Pace, Player, Region, Replaced, Request, WriterId,
 };
 use meridian_world::{Edit, Outcome, Patch, Place, Refusal, Rotation, ServerId, Stamp, Version};
 use proptest::{collection::vec, prelude::*};
@@ -64,11 +64,11 @@ fn moves_that_were_refused_together_are_each_refused_again() {
 #[test]
 fn a_capped_avatars_teleport_is_not_hidden_in_a_merge() {
     let paced = |mut operation| {
-        if let Operation::Change { pace, .. } = &mut operation {
+        if let Operation::Change(it) = &mut operation {
             let [speed_mm_per_s, teleport_burst] = [1000, 1].map(|it| it.try_into().unwrap());
-            *pace = Some(
-                Pace { at: Stamp(0), speed_mm_per_s, teleport_gap_s: 5, teleport_burst }.into(),
-            );
+            let pace =
+                Some(Pace { at: Stamp(0), speed_mm_per_s, teleport_gap_s: 5, teleport_burst });
+            it.player = Some(Player { pace, ..Player::default() }.into());
         }
         operation
     };

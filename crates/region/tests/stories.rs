@@ -5,7 +5,7 @@ mod kit;
 use kit::*;
 use meridian_region::{
     Admission, Answer, Batch, COLLECTION_INTERVAL, Command, Entry, Operation, Region,
-    SWEEPS_PER_GRACE, Unheard,
+    SWEEPS_PER_GRACE, Submission, Unheard,
 };
 use meridian_world::{Change, Data, Edit, Outcome, Refusal, Stamp, Version};
 
@@ -54,16 +54,7 @@ fn of_two_writers_that_expect_one_version_only_the_first_wins() {
     let world = &mut regions();
     outcome(world, 1, change(1, create_in(A))).unwrap();
     let change = Change { id: CUP, edit: move_to(B), expected: Some(Version(1)) };
-    let guarded = Operation::Change {
-        change,
-        sequence: 2,
-        retry_depth: 0,
-        age_ms: 0,
-        as_avatar: false,
-        pace: None,
-        veto: None,
-        group: None,
-    };
+    let guarded = Operation::Change(Submission::new(change, 2));
     assert_eq!(outcome(world, 1, guarded.clone()), Ok(Version(2)));
     assert_eq!(outcome(world, 2, guarded), Err(Refusal::WrongVersion));
 }

@@ -145,6 +145,8 @@ pub struct FrameHeader {
     pub digest: u64,
     /// Whether distant objects are being slowed.
     pub is_throttled: bool,
+    /// Whether the viewer may see any private layer.
+    pub has_layers: bool,
 }
 
 /// A view's last word.

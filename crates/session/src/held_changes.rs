@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_access::Needed;
-use meridian_world::{Change, HashSet, Moment, ObjectId, Refusal, Stamp, Viewpoint};
+use meridian_world::{Change, HashSet, Layers, Moment, ObjectId, Refusal, Stamp, Viewpoint};
 
 use crate::view_link::Address;
 
@@ -35,6 +35,10 @@ pub(crate) struct HeldChanges {
     /// The last timestamp that the connection named.
     timestamp: Option<Stamp>,
     asked: Option<Address>,
+    /// The private layers that the player may see, as its view last said.
+    layers: Layers,
+    /// Whether it is known to see none, so that no change need wait to learn them.
+    has_no_layers: bool,
 }
 
 enum Check {
@@ -46,6 +50,23 @@ impl HeldChanges {
     /// Whether a change to `id` is waiting.
     pub fn has(&self, id: ObjectId) -> bool {
         self.queue.iter().any(|(accepted, _)| accepted.change.id == id)
+    }
+
+    pub fn layers(&self) -> &Layers {
+        &self.layers
+    }
+
+    pub fn may_have_layers(&self) -> bool {
+        !self.has_no_layers
+    }
+
+    /// A frame has said whether the player sees any private layer, or its token has at a login.
+    #[inline]
+    pub fn note_layers(&mut self, has_any: bool) {
+        self.has_no_layers = !has_any;
+        if !has_any {
+            self.layers = Layers::NONE;
+        }
     }
 
     /// Notes which view is live, and returns whether it has yet to be asked what is waiting.
@@ -75,12 +96,18 @@ impl HeldChanges {
 
     /// The view has said that it sees `id` `from` there, or doesn't.
     pub fn hear(&mut self, id: ObjectId, from: Option<&Viewpoint>) {
+        if let Some(Viewpoint { layers, .. }) = from {
+            (self.layers, self.has_no_layers) = (layers.clone(), layers.is_empty());
+        }
         for (_, check) in &mut self.queue {
             if let Check::Waiting { needed, .. } = *check
                 && needed.object == id
             {
-                let is_seen = from.is_some_and(|from| from.layers.allow(needed.layer));
-                *check = Check::Done { veto: (!is_seen).then_some(needed.refusal) };
+                if from.is_none() && needed.refusal.is_none() {
+                    // Its view doesn't have its avatar, so it sees nothing.
+                    self.layers = Layers::NONE;
+                }
+                *check = Check::Done { veto: needed.refusal.filter(|_| from.is_none()) };
             }
         }
     }
@@ -88,11 +115,14 @@ impl HeldChanges {
     /// Removes the changes that can go on, each with why its region must refuse it, if it must. A
     /// player that `is_blind` has no avatar, and so sees nothing.
     pub fn release(&mut self, now: Moment, is_blind: bool) -> Vec<(Accepted, Option<Refusal>)> {
+        if is_blind {
+            self.layers = Layers::NONE;
+        }
         let (mut released, mut blocked) = (Vec::new(), HashSet::default());
         for (accepted, check) in std::mem::take(&mut self.queue) {
             let verdict = match check {
                 Check::Done { veto } => Some(veto),
-                Check::Waiting { needed, .. } if is_blind => Some(Some(needed.refusal)),
+                Check::Waiting { needed, .. } if is_blind => Some(needed.refusal),
                 Check::Waiting { since, .. } => {
                     (now - since > PATIENCE).then_some(Some(Refusal::Unavailable))
                 }

@@ -4,8 +4,8 @@ use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_mesh::Work;
 use meridian_protocol::wire::{self, Notice, close::Reason};
-use meridian_region::{Contents, GroupTerms, Lead, Operation, Pace, PlayerLimits};
-use meridian_world::{Change, Edit, Moment, Object, ObjectId, Outcome, Patch, Refusal};
+use meridian_region::{Contents, Operation, Pace, Player, Submission};
+use meridian_world::{Change, Edit, Layers, Moment, Object, ObjectId, Outcome, Patch, Refusal};
 
 use crate::{
     Context, SessionCounters,
@@ -20,6 +20,15 @@ const MAX_READS_WAITING: usize = 256;
 const CHANGE_WORK: Work = 1000;
 /// Work is counted for so many seconds.
 const WORK_PERIOD_S: f32 = 0.1;
+
+/// Whose change it is.
+pub(crate) struct Sender<'a> {
+    pub who: &'a Identity,
+    /// The avatar that its session views from.
+    pub avatar: Option<&'a mut Avatar>,
+    /// The private layers that its view last said it may see.
+    pub layers: &'a Layers,
+}
 
 pub(crate) struct Requests {
     connection: ConnectionId,
@@ -103,7 +112,7 @@ impl Requests {
     /// the region refuses it, unless an earlier copy was made.
     pub fn forward(
         &self,
-        (who, avatar): (&Identity, Option<&mut Avatar>),
+        Sender { who, avatar, layers }: Sender,
         (Accepted { sequence, mut change, submit }, veto): (Accepted, Option<Refusal>),
         cx: &mut Context,
         shared: &mut Shared,
@@ -120,7 +129,8 @@ impl Requests {
         // change over a cap goes to its region, which knows whether an earlier copy was made.
         let veto = match (&change.edit, permit) {
             (Edit::Login(..), _) if !as_avatar => return Err(Refusal::Forbidden),
-            (_, Err(Refusal::OverLimit)) => Some(Refusal::OverLimit),
+            // A hidden object must be refused as an unused id is, whatever else is wrong.
+            (_, Err(Refusal::OverLimit)) => veto.or(Some(Refusal::OverLimit)),
             (_, permit) => permit.map(|()| veto)?,
         };
         // A login starts at the id's home, wherever the avatar is to appear.
@@ -138,27 +148,19 @@ impl Requests {
         {
             extras.max_property_bytes = caps.property_bytes.filter(|_| who.is_player());
         }
-        let pace = caps.speed_mm_per_s.filter(|_| who.is_player()).map(|speed_mm_per_s| {
+        let pace = caps.speed_mm_per_s.map(|speed_mm_per_s| {
             let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
-            Box::new(Pace { at: cx.wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst })
+            Pace { at: cx.wall_clock, speed_mm_per_s, teleport_gap_s, teleport_burst }
         });
-        let is_about_group =
-            change.edit.parent().is_some() || change.edit == Edit::DeleteWithChildren;
-        let group = is_about_group.then(|| {
-            let limits = PlayerLimits { objects: who.grant().objects, most_carried: caps.carried };
-            Box::new(GroupTerms { lead: Lead::Unknown, player: who.is_player().then_some(limits) })
+        let player = who.is_player().then(|| {
+            let (avatar, objects) = (who.grant().avatar, who.grant().objects);
+            // The region of an avatar's own record knows its layers.
+            let layers = if as_avatar { Layers::NONE } else { layers.clone() };
+            Box::new(Player { avatar, objects, layers, most_carried: caps.carried, pace })
         });
         let subject = Subject::Object(change.id);
-        let operation = Operation::Change {
-            change,
-            sequence,
-            retry_depth: 0,
-            age_ms: 0,
-            as_avatar,
-            pace,
-            veto,
-            group,
-        };
+        let first = Submission::new(change, sequence);
+        let operation = Operation::Change(Submission { as_avatar, veto, player, ..first });
         cx.submit(
             (self.connection, subject),
             Pending::new(operation, sequence, submit.is_resent),

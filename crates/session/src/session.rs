@@ -8,11 +8,11 @@ use meridian_protocol::{
     Malformed,
     wire::{self, Notice, close::Reason, request::Kind},
 };
-use meridian_region::{Answer, Found, Operation};
+use meridian_region::{Answer, Found, Operation, Submission};
 use meridian_relay::{FrameHeader, FromView};
 use meridian_view::Observation;
 use meridian_world::{
-    Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World, timing,
+    Edit, Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World, timing,
 };
 use prost::Message;
 
@@ -23,7 +23,7 @@ use crate::{
     held_changes::{Accepted, HeldChanges},
     line::Line,
     redirects::Redirects,
-    requests::Requests,
+    requests::{Requests, Sender},
     sight_checks::SightChecks,
     view_link::{Gap, ViewLink},
     viewing::Viewing,
@@ -153,7 +153,12 @@ impl Session {
         let submit = self.held.complete(submit);
         self.requests.begin(submit, changes.iter().map(|(_, change)| change.id), cx);
         for (sequence, change) in changes {
-            let needed = self.who.grant().needed_sight(&change).zip(self.viewing.as_ref());
+            let grant = self.who.grant();
+            if matches!(change.edit, Edit::Login(..)) && !submit.is_resent {
+                self.held.note_layers(!self.held.layers().is_empty() || !grant.layers.is_empty());
+            }
+            let needed =
+                grant.needed_sight(&change, self.held.may_have_layers()).zip(self.viewing.as_ref());
             let accepted = Accepted { sequence, change, submit };
             if needed.is_none() && !self.held.has(accepted.change.id) {
                 self.forward((accepted, None), notice, cx, shared);
@@ -173,7 +178,8 @@ impl Session {
         shared: &mut Shared,
     ) {
         let sequence = change.0.sequence;
-        let from = (&self.who, self.viewing.as_mut().map(|viewing| &mut viewing.avatar));
+        let avatar = self.viewing.as_mut().map(|viewing| &mut viewing.avatar);
+        let from = Sender { who: &self.who, avatar, layers: self.held.layers() };
         if let Err(refusal) = self.requests.forward(from, change, cx, shared) {
             self.requests.answer(sequence, Err(refusal), notice, &mut shared.counters);
         }
@@ -261,7 +267,7 @@ impl Session {
     ) -> u64 {
         let (request, avatar) = (pending.number, self.viewing.as_mut().map(|it| &mut it.avatar));
         match (pending.operation, answer) {
-            (Operation::Change { change, as_avatar, .. }, answer) => {
+            (Operation::Change(Submission { change, as_avatar, .. }), answer) => {
                 let stopped = Err(Refusal::Unavailable);
                 let (outcome, region) = answer.as_ref().and_then(Answer::outcome).unzip();
                 let (outcome, region) = (outcome.unwrap_or(stopped), region.zip(Some(&world.land)));
@@ -414,6 +420,7 @@ impl Session {
     ) -> Result<(), Gap> {
         let viewing = self.viewing.as_mut().ok_or(Gap)?;
         viewing.take_frame((now, me), &header, frame)?;
+        self.held.note_layers(header.has_layers);
         let notice = &mut line.notice;
         viewing.round_trip.ping(now, notice);
         notice.renumber = header.number == 0;

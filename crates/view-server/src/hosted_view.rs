@@ -207,7 +207,8 @@ impl HostedView {
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
-            send(FrameHeader { number, floor, digest, is_throttled }, &out[frame]);
+            let has_layers = self.viewer.has_layers();
+            send(FrameHeader { number, floor, digest, is_throttled, has_layers }, &out[frame]);
             self.frames += 1;
         }
         written.enters + written.updates + written.leaves

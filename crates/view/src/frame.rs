@@ -327,6 +327,7 @@ impl View {
             missed.drain(..).for_each(|key| self.write_update(&mut writer, key, (age, since)));
         }
         if may_have_new_settings {
+            viewer.has_layers = !avatar.data.extras().settings.layers.is_empty();
             writer.settings(&avatar.data.extras().settings);
         }
         audible.append_to(&self.events, out);

@@ -192,6 +192,7 @@ impl View {
                 self.heard_by(held),
                 (held.floor, self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS))),
             ),
+            has_layers: false,
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
             owed: Mask::default(),

@@ -18,6 +18,8 @@ pub struct Viewer {
     pub(crate) admission: Admission,
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
+    /// Whether the settings in its last frame had any private layer.
+    pub(crate) has_layers: bool,
     /// Of the ids that the client holds.
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.
@@ -85,6 +87,11 @@ impl Viewer {
     /// Whether updates have lately been kept waiting.
     pub fn is_throttled(&self) -> bool {
         self.ration.is_throttled()
+    }
+
+    /// Whether it may see any private layer, as of its last frame.
+    pub fn has_layers(&self) -> bool {
+        self.has_layers
     }
 
     /// Gives it a frame once in so many steps, from 1 to the view's own `steps_per_tick`.

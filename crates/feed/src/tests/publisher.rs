@@ -2,7 +2,9 @@
 
 use std::iter;
 
-use meridian_region::{Batch, Command, Entry, Operation, Region, Request, Unheard, WriterId};
+use meridian_region::{
+    Batch, Command, Entry, Operation, Region, Request, Submission, Unheard, WriterId,
+};
 use meridian_world::*;
 
 use super::world;
@@ -25,16 +27,7 @@ fn create(region: &mut Region, count: usize, size_mm: u32) {
     let ids = (1..).map(ObjectId).filter(|id| world().land.home_of(*id) == RegionId(0));
     let request = |id| {
         let edit = Edit::Create(Pose { size_mm, ..Pose::default() }, Data::from(&[7; 1000][..]));
-        let operation = Operation::Change {
-            change: Change { id, edit, expected: None },
-            sequence: 1,
-            retry_depth: 0,
-            age_ms: 0,
-            as_avatar: false,
-            pace: None,
-            veto: None,
-            group: None,
-        };
+        let operation = Operation::Change(Submission::new(Change { id, edit, expected: None }, 1));
         Request::new(WriterId(1), operation)
     };
     let requests = ids.take(count).map(request).collect();

@@ -11,7 +11,7 @@ use meridian_world::{Moment, ObjectId, RegionId, Version, timing};
 use super::Host;
 use crate::{
     ForFront, ForHost, Message,
-    ownership::{Consequences, Ownership},
+    ownership::{Consequences, Ownership, log_duplicate},
 };
 
 impl Host {
@@ -98,6 +98,9 @@ impl Host {
             Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
                 self.bring_up_to_date(region);
+                self.regions[&region]
+                    .duplicates()
+                    .for_each(|(id, it)| log_duplicate(id, it.as_ref()));
                 let mut ownership = Ownership::new(
                     (self.now, self.timeouts.real_now()),
                     region,

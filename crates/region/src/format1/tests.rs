@@ -2,7 +2,10 @@
 
 use meridian_world::{Blob, Land, ObjectId, Pose, RegionId, Stamp, Version};
 
-use super::{Body, Handoff, Hint, Outbox, Receipts, Record, Region, Whereabouts, record::Receipt};
+use super::{
+    Handoff, Hint, Outbox, Receipts, Record, Region, Whereabouts,
+    record::{Body, Receipt},
+};
 use crate::{Entry, Unheard, WriterId, receipts};
 
 const CUP: ObjectId = ObjectId(3);

@@ -2,9 +2,11 @@
 
 #![allow(dead_code, reason = "each test file uses its own part")]
 
+pub mod stage;
+
 use meridian_region::{
-    Admission, Answer, Batch, Command, Contents, Effects, Entry, GroupTerms, Lead, Operation,
-    Region, Request, Transition, WriterId,
+    Admission, Answer, Batch, Command, Contents, Effects, Entry, Lead, Operation, Region, Request,
+    Submission, Transition, WriterId,
 };
 use meridian_world::{
     Blob, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId,
@@ -81,18 +83,8 @@ pub fn change(sequence: u64, edit: Edit) -> Operation {
 /// The same to any object, with a `lead` to any parent that it names.
 pub fn change_to(id: ObjectId, sequence: u64, edit: Edit, lead: Lead) -> Operation {
     let as_avatar = matches!(edit, Edit::Login(..));
-    let group = edit.parent().map(|_| GroupTerms { lead, player: None }.into());
-    let change = Change { id, edit, expected: None };
-    Operation::Change {
-        change,
-        sequence,
-        retry_depth: sequence,
-        age_ms: 0,
-        as_avatar,
-        pace: None,
-        veto: None,
-        group,
-    }
+    let first = Submission::new(Change { id, edit, expected: None }, sequence);
+    Operation::Change(Submission { retry_depth: sequence, as_avatar, lead, ..first })
 }
 
 pub fn pose_in(region: RegionId) -> Pose {

@@ -52,7 +52,12 @@ fn resize(id: u64, size_mm: u32) -> Change {
 
 /// Ada stands at 0 m and sees one thing. Another is out of sight at 60 m. Returns Ada.
 pub fn town(caps: Caps) -> (Cluster, Client) {
-    let cluster = Cluster::start(1, |config| {
+    town_on(TOWN, caps)
+}
+
+/// The same in the world with this config.
+pub fn town_on(world: &str, caps: Caps) -> (Cluster, Client) {
+    let cluster = Cluster::start_on(world, 1, |config| {
         config.settings.token_keys = vec![key()];
         config.settings.caps = caps;
     });

@@ -21,7 +21,7 @@ use tungstenite::{Message, WebSocket};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// One region, so that one server has all the viewers. A thing 1 m wide is seen from 50 m.
-const TOWN: &str = "name = 'town'\nregions = [1, 1]\nregion_side_m = 1000\nthreshold = 0.02";
+pub const TOWN: &str = "name = 'town'\nregions = [1, 1]\nregion_side_m = 1000\nthreshold = 0.02";
 
 pub struct Cluster {
     _servers: Vec<Server>,
@@ -32,6 +32,11 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(count: u32, configure: impl Fn(&mut Config)) -> Self {
+        Self::start_on(TOWN, count, configure)
+    }
+
+    /// The same in the world with this config.
+    pub fn start_on(world: &str, count: u32, configure: impl Fn(&mut Config)) -> Self {
         let data = tempfile::tempdir().unwrap();
         let listener = || TcpListener::bind("127.0.0.1:0").unwrap();
         let config = |id: u32| {
@@ -42,7 +47,7 @@ impl Cluster {
         configs.iter_mut().for_each(configure);
         let members = configs.iter().map(|config| (config.settings.me, member(config))).collect();
         let founders = (0..count).map(|id| (ServerId(id), id.into())).collect();
-        let map = Arc::new(Map::found(7, World::from_toml(TOWN).unwrap(), members, founders));
+        let map = Arc::new(Map::found(7, World::from_toml(world).unwrap(), members, founders));
         let start = |config| Server::start(config, map.clone()).unwrap();
         let servers: Vec<_> = configs.into_iter().map(start).collect();
         let began = Instant::now();

@@ -9,38 +9,38 @@ use meridian_world::{
 
 use crate::{forbidden::*, kit::*};
 
-const ROOM: Layer = Layer(7);
-const SECRET: u64 = 4;
+pub const ROOM: Layer = Layer(7);
+pub const SECRET: u64 = 4;
 
-fn patch(id: u64, extras: ExtrasPatch) -> Change {
+pub fn patch(id: u64, extras: ExtrasPatch) -> Change {
     change(id, Edit::Update(extras.into()))
 }
 
-fn access(avatar: u64, access: Access) -> Change {
+pub fn access(avatar: u64, access: Access) -> Change {
     patch(avatar, ExtrasPatch { access: Some(access), ..ExtrasPatch::default() })
 }
 
-fn put_on(id: u64, layer: Layer) -> Change {
+pub fn put_on(id: u64, layer: Layer) -> Change {
     patch(id, ExtrasPatch { layer: Some(layer), ..ExtrasPatch::default() })
 }
 
-fn control(id: u64, control: ControlChange) -> Change {
+pub fn control(id: u64, control: ControlChange) -> Change {
     patch(id, ExtrasPatch { control: Some(control), ..ExtrasPatch::default() })
 }
 
-fn give(id: u64, avatar: u64) -> Change {
+pub fn give(id: u64, avatar: u64) -> Change {
     control(id, ControlChange::Set { holder: Some(ObjectId(avatar)), is_claimable: false })
 }
 
-fn offer(id: u64) -> Change {
+pub fn offer(id: u64) -> Change {
     control(id, ControlChange::Set { holder: None, is_claimable: true })
 }
 
-fn tenure(avatar: u64, term: Version) -> Tenure {
+pub fn tenure(avatar: u64, term: Version) -> Tenure {
     Tenure { avatar: ObjectId(avatar), term }
 }
 
-fn on(layer: Layer) -> Data {
+pub fn on(layer: Layer) -> Data {
     Data::default().with_extras(Extras { layer, ..Extras::NONE })
 }
 
@@ -55,8 +55,15 @@ fn guest() -> wire::Hello {
 }
 
 /// The town, with a secret in the room. Returns Ada, Bob and a service.
-fn town_with_a_room() -> (Cluster, [Client; 3]) {
-    let (cluster, ada) = town(Caps { messages_per_s: None, ..Caps::default() });
+pub fn town_with_a_room() -> (Cluster, [Client; 3]) {
+    with_a_room(town(unhurried()))
+}
+
+pub fn unhurried() -> Caps {
+    Caps { messages_per_s: None, ..Caps::default() }
+}
+
+pub fn with_a_room((cluster, ada): (Cluster, Client)) -> (Cluster, [Client; 3]) {
     let (mut service, mut bob) = (cluster.join(staff(Role::Service)), cluster.join(guest()));
     service.write(change(SECRET, Edit::Create(pose(5), on(ROOM)))).unwrap();
     bob.write(login(BOB, 1)).unwrap();

@@ -1,0 +1,98 @@
+//! What a region answers.
+
+use meridian_world::{
+    Bounds, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Merged;
+
+/// A region's reply to one [`Request`](crate::Request).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The change's one and only outcome, and the region that has the object now.
+    Changed(Outcome, RegionId),
+    /// The same for a move that stands for earlier ones. Their outcomes come first.
+    Merged(Box<Merged>),
+    /// Where the avatar is, or why it is no longer this writer's.
+    Touched(Result<Place, Refusal>),
+    /// The answer to a touch by a writer that has made no change to the id. Its login may yet come.
+    Unmet,
+    /// The object, if there is one.
+    Read(Option<Box<Found>>),
+    /// All that the region holds.
+    Scanned(Box<Contents>),
+    /// Nothing was done, since the record isn't here. Try this region next.
+    Elsewhere(RegionId),
+    /// The answer to a scan, from a recovered region that doesn't know yet which ids are in use.
+    Unavailable,
+    /// Nothing was done, since this parent isn't here. Ask again with a [`Lead`](crate::Lead).
+    Seek(ObjectId),
+    /// The change has gone with the record to this region, where it may be made. Ask again there.
+    Forwarded(RegionId),
+}
+
+/// What a read has found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The object.
+    pub object: Object,
+    /// Its pose in the world, which is its own unless it has a parent.
+    pub world: Pose,
+    /// Those of its group.
+    pub bounds: Bounds,
+    /// Its root's layer, which counts instead of its own.
+    pub layer: Layer,
+}
+
+impl From<Object> for Found {
+    /// For an object on its own.
+    fn from(object: Object) -> Self {
+        Self {
+            world: object.pose,
+            bounds: object.pose.into(),
+            layer: object.data.extras().layer,
+            object,
+        }
+    }
+}
+
+impl Answer {
+    /// For the answer to a change, its outcome and the region that has the object now.
+    pub fn outcome(&self) -> Option<(Outcome, RegionId)> {
+        match self {
+            Self::Changed(outcome, region) => Some((*outcome, *region)),
+            Self::Merged(merged) => Some((merged.outcome, merged.region)),
+            _ => None,
+        }
+    }
+
+    /// Whether every region and place that a gateway would go by is on `land`.
+    pub fn fits(&self, land: &Land) -> bool {
+        match self {
+            Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
+                land.has(*region)
+            }
+            Self::Merged(merged) => land.has(merged.region),
+            Self::Touched(Ok(place)) => land.contains(*place),
+            Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
+            Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
+            Self::Unavailable | Self::Seek(_) => true,
+        }
+    }
+}
+
+/// All that a region holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// The objects that it owns.
+    pub owned: Vec<Object>,
+    /// The objects in its outbox.
+    pub departed: Vec<Object>,
+    /// Ids whose home it is, and whose records are elsewhere.
+    pub away: Vec<ObjectId>,
+    /// Which of the owned and departed objects are avatars.
+    pub avatars: Vec<ObjectId>,
+    /// The layers that are revoked for each id whose record is here.
+    pub revoked: Vec<(ObjectId, Layers)>,
+}

@@ -1,0 +1,140 @@
+//! Taking over the records that another region has given up, or that a census has restored.
+
+use meridian_world::{Object, ObjectId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Effects, Shipment, attaching,
+    commit::{Before, Commit, Unpublished},
+    forest::Forest,
+    group::Group,
+    handoff::Handoff,
+    record::Record,
+};
+
+/// Records that arrived when their id had one here already.
+///
+/// That can't happen unless there is a bug, or was one in an earlier release. Nothing can tell which
+/// of the two is the right one, so neither is ever dropped.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Duplicates(Vec<(ObjectId, Record)>);
+
+impl Duplicates {
+    /// Each id, with the object that its second record holds.
+    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, Option<Object>)> {
+        self.0.iter().map(|(id, record)| (*id, record.object(*id)))
+    }
+}
+
+pub(crate) struct Arrivals<'a, 'b, E> {
+    pub commit: &'a mut Commit<'b, E>,
+    pub duplicates: &'a mut Duplicates,
+}
+
+impl<E: Effects> Arrivals<'_, '_, E> {
+    /// Admits those of a shipment's handoffs that are next in line.
+    pub fn admit(&mut self, shipment: Shipment) {
+        let source = shipment.source;
+        #[cfg(feature = "planted-bugs")]
+        if self.commit.bug == Some(crate::Bug::AdmitTwice) {
+            self.commit.exchange.rewind_to(&shipment);
+        }
+        // If it is from another epoch, whichever region is behind will hear of the recovery it missed.
+        let Some((admission, handoffs)) = self.commit.exchange.admit(shipment, self.commit.forest)
+        else {
+            return;
+        };
+        for handoff in handoffs {
+            match handoff {
+                Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
+                    self.meet_duplicates(Group::of_one(id, *record));
+                }
+                Handoff::Record { id, record, .. } => {
+                    self.commit.effects.changed(record.arrival(id, None));
+                    self.put([(id, *record)]);
+                }
+                Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
+                    self.put(group.0);
+                    attaching::receive(self.commit, &visit);
+                }
+                Handoff::Group { group, .. } => self.take_group(group),
+                Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
+            }
+        }
+        self.commit.effects.received(source, admission);
+    }
+
+    /// Ends a census, and restores doubtful records, if either has become due.
+    pub fn conclude_census(&mut self) {
+        if let Some(affected) = self.commit.exchange.end_census_if_due(self.commit.forest) {
+            self.commit.effects.census_ended(affected);
+        }
+        for group in self.commit.exchange.take_restored() {
+            if self.is_new(&group) {
+                self.take_from_anywhere(group);
+            } else {
+                self.meet_duplicates(group);
+            }
+        }
+    }
+
+    fn is_new(&self, group: &Group) -> bool {
+        !group.ids().any(|id| self.commit.forest.has(id))
+    }
+
+    fn put(&mut self, records: impl IntoIterator<Item = (ObjectId, Record)>) {
+        let Commit { forest, exchange, .. } = &mut *self.commit;
+        forest.put(records.into_iter().inspect(|(id, _)| exchange.note_arrival(*id)));
+    }
+
+    fn take_group(&mut self, group: Group) {
+        let (root, record) = &group.0[0];
+        let root = *root;
+        if !self.is_new(&group) {
+            return self.meet_duplicates(group);
+        } else if record.residence(root, &self.commit.land) != Some(self.commit.here) {
+            return self.take_from_anywhere(group);
+        }
+        self.put(group.0);
+        let Commit { forest, effects, land, .. } = &mut *self.commit;
+        forest.arrivals(root, None, *land).for_each(|it| effects.changed(it));
+    }
+
+    /// Takes a group that may belong in any region, and sends it there.
+    fn take_from_anywhere(&mut self, group: Group) {
+        let (id, is_alone) = (group.root(), group.0.len() == 1);
+        self.put(group.0);
+        if is_alone {
+            self.commit.publish(Unpublished { id, before: None, sets_data: true });
+        } else {
+            self.commit.publish_groups(Before::of_visitor(self.commit.forest, id));
+        }
+    }
+
+    /// Takes a group of which some ids have records here already. For each of those ids, a live object
+    /// that is here goes on, or else the one that has come. It takes a version above both.
+    fn meet_duplicates(&mut self, mut group: Group) {
+        for (id, record) in &mut group.0 {
+            if self.commit.forest.get(*id).is_some_and(|it| it.body.is_none()) {
+                let old = self.commit.forest.take(*id);
+                record.version = record.version.max(old.progress()).next();
+                self.set_aside(*id, old);
+            }
+        }
+        let (rest, seconds) =
+            Forest::split(group, |id| self.commit.forest.has(id), &self.commit.land);
+        for (id, second) in seconds {
+            let before = Before::of(self.commit.forest, id);
+            let record = &mut self.commit.forest[id];
+            record.version = record.version.max(second.progress()).next();
+            self.commit.publish_groups(before);
+            self.set_aside(id, second);
+        }
+        rest.into_iter().for_each(|group| self.take_from_anywhere(group));
+    }
+
+    fn set_aside(&mut self, id: ObjectId, record: Record) {
+        self.commit.effects.set_aside(id, record.object(id).as_ref());
+        self.duplicates.0.push((id, record));
+    }
+}

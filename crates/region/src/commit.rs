@@ -1,0 +1,248 @@
+//! One log entry while it is applied: making changes, publishing them, and handing records off.
+
+use std::collections::BTreeMap;
+
+use meridian_world::{Bounds, Land, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version};
+
+use crate::{
+    Effects, InGroup, Transition,
+    exchange::Exchange,
+    forest::Forest,
+    handoff::{Handoff, Visit},
+    horizon::Horizon,
+    permit::Permit,
+    receipts::Receipt,
+    request::Attempt,
+};
+
+/// A region, as one entry may alter it, and whoever hears of that.
+pub(crate) struct Commit<'a, E> {
+    pub here: RegionId,
+    pub land: Land,
+    pub stamp: Stamp,
+    pub forest: &'a mut Forest,
+    pub exchange: &'a mut Exchange,
+    pub horizon: &'a mut Horizon,
+    pub effects: &'a mut E,
+    #[cfg(feature = "planted-bugs")]
+    pub bug: Option<crate::Bug>,
+}
+
+/// Changes to one object that have been made, and that nobody has been told of yet.
+pub(crate) struct Unpublished {
+    pub id: ObjectId,
+    pub before: Option<Pose>,
+    pub sets_data: bool,
+}
+
+/// Objects as they were before a step that may alter their groups.
+#[derive(Default)]
+pub(crate) struct Before(BTreeMap<ObjectId, Earlier>);
+
+#[derive(Clone, Copy)]
+struct Earlier {
+    version: Version,
+    pose: Option<Pose>,
+    bounds: Option<Bounds>,
+    is_visitor: bool,
+}
+
+impl Before {
+    /// The group that `id` is in.
+    pub fn of(forest: &Forest, id: ObjectId) -> Self {
+        let mut before = Self::default();
+        before.note(forest, id);
+        before
+    }
+
+    /// The same for a group that has just come, from anywhere on the land.
+    pub fn of_visitor(forest: &Forest, id: ObjectId) -> Self {
+        let mut before = Self::of(forest, id);
+        before.0.values_mut().for_each(|it| it.is_visitor = true);
+        before
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds the group that `id` is in, unless that has been done.
+    pub fn note(&mut self, forest: &Forest, id: ObjectId) {
+        if self.0.contains_key(&id) {
+            return;
+        }
+        let root = forest.root_of(id);
+        let bounds = root.record.bounds();
+        self.0.extend(forest.downward(root.id).map(|it| {
+            let (version, pose) = (it.record.version, it.record.pose());
+            (it.id, Earlier { version, pose, bounds, is_visitor: false })
+        }));
+    }
+}
+
+impl<E: Effects> Commit<'_, E> {
+    /// The other region to ask about `id`, unless this one has the last word.
+    #[inline]
+    pub fn whereto(&self, id: ObjectId) -> Option<RegionId> {
+        if self.forest.has(id) { None } else { self.exchange.next_stop(id) }
+    }
+
+    /// The region in which a record that is here belongs. For an attached one, that is this region.
+    #[inline]
+    pub fn residence(&self, id: ObjectId) -> RegionId {
+        self.forest[id].residence(id, &self.land).unwrap_or(self.here)
+    }
+
+    /// The answer to a change that must not be made now, or `None` for a new one. If the id has no
+    /// record, one is begun: even a refusal needs a receipt, since a late copy must be refused too.
+    #[inline]
+    pub fn recall(&mut self, attempt: Attempt) -> Option<Outcome> {
+        let floor = self.horizon.version().max(self.exchange.version_floor());
+        let record = self.forest.open(attempt.id(), floor);
+        #[cfg(feature = "planted-bugs")]
+        if self.bug == Some(crate::Bug::ForgetRevocations) && !record.is_avatar() {
+            record.revocations = Default::default();
+        }
+        record.receipts.refuse_before(self.horizon.stamp());
+        record.receipts.recall(attempt.writer, attempt.submission.sequence, attempt.born)
+    }
+
+    /// Judges a new change.
+    #[inline]
+    pub fn judge<'a>(&mut self, attempt: Attempt<'a>) -> Result<Permit<'a>, Refusal> {
+        if attempt.submission.as_avatar {
+            _ = self.forest[attempt.id()].touch(attempt.writer);
+        }
+        if let Some((player, pace)) = attempt.player().and_then(|it| Some((it, it.pace?))) {
+            for payer in
+                player.avatar.filter(|&it| it != attempt.id()).into_iter().chain([attempt.id()])
+            {
+                let gait = self.forest.get_mut(payer).and_then(|it| it.gait.as_mut());
+                gait.into_iter().for_each(|it| it.rewind_to(pace.at));
+            }
+        }
+        Permit::grant(attempt, self.forest, &self.land)
+    }
+
+    /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
+    #[inline]
+    pub fn make(&mut self, attempt: Attempt, permit: Result<Permit, Refusal>) -> Outcome {
+        let outcome = permit.map(|permit| permit.carry_out(self.forest, &self.land));
+        let (sequence, retry_depth) = (attempt.submission.sequence, attempt.submission.retry_depth);
+        let receipt = Receipt::new(attempt.writer, sequence, outcome, self.stamp);
+        let receipts = &mut self.forest[attempt.id()].receipts;
+        receipts.keep(receipt.standing_for(attempt.replaced), sequence.saturating_sub(retry_depth));
+        outcome
+    }
+
+    /// Publishes changes to one object that have left its group as it was. If the object or its
+    /// group now belongs elsewhere, that is handed off.
+    pub fn publish(&mut self, Unpublished { id, before, sets_data }: Unpublished) {
+        let record = &self.forest[id];
+        if record.parent().is_some() {
+            let root = self.forest.root_of(id);
+            let (root, old_bounds) = (root.id, root.record.bounds());
+            self.forest.widen_for(id);
+            let step = Transition { before, sets_data, ..self.forest[id].arrival(id, None) };
+            return tell_of_group(self.forest, self.land, root, old_bounds, step, self.effects);
+        }
+        let residence = record.residence(id, &self.land).unwrap_or(self.here);
+        let departure = self.exchange.departure_to(residence, self.stamp);
+        let step = Transition { before, sets_data, ..record.arrival(id, departure) };
+        if record.is_root() {
+            let old_bounds = before.map(|pose| record.bounds_at(pose));
+            tell_of_group(self.forest, self.land, id, old_bounds, step, self.effects);
+            departure.into_iter().for_each(|it| self.send_group(id, it.target, None));
+        } else {
+            self.effects.changed(step);
+            departure.into_iter().for_each(|it| self.send_record(id, it.target));
+        }
+    }
+
+    /// Publishes every object in `before`, and hands off each group that now belongs elsewhere.
+    pub fn publish_groups(&mut self, before: Before) {
+        let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
+        for root in Vec::from_iter(roots) {
+            self.publish_group(root, &before, self.residence(root), None);
+        }
+    }
+
+    /// Publishes the one group in `before`, and sends it to `target` with a `visit`.
+    pub fn send_on_visit(&mut self, before: Before, target: RegionId, visit: Visit) {
+        let root = self.forest.root_of(visit.attempt().id()).id;
+        self.publish_group(root, &before, target, Some(Box::new(visit)));
+    }
+
+    fn publish_group(
+        &mut self,
+        root: ObjectId,
+        Before(before): &Before,
+        target: RegionId,
+        visit: Option<Box<Visit>>,
+    ) {
+        self.forest.measure(root);
+        let departure = self.exchange.departure_to(target, self.stamp);
+        for step in self.forest.arrivals(root, departure, self.land).take_while(|_| E::HEARD) {
+            let Earlier { version, pose, bounds, is_visitor } = before[&step.id];
+            let is_unchanged = version == step.version && !is_visitor;
+            let group =
+                step.group.map(|it| InGroup { before: bounds, is_unchanged, is_visitor, ..it });
+            self.effects.changed(Transition {
+                before: pose,
+                sets_data: !is_unchanged,
+                group,
+                ..step
+            });
+        }
+        if departure.is_some() {
+            self.send_group(root, target, visit);
+        }
+    }
+
+    fn send_record(&mut self, id: ObjectId, target: RegionId) {
+        let mut record = Box::new(self.forest.take(id));
+        record.events.trim(self.stamp);
+        self.exchange.hand_off(target, Handoff::Record { id, record, departed: self.stamp });
+    }
+
+    fn send_group(&mut self, root: ObjectId, target: RegionId, visit: Option<Box<Visit>>) {
+        let mut group = self.forest.take_group(root);
+        group.limit_receipts();
+        for (_, record) in &mut group.0 {
+            record.links_mut().handoffs += 1;
+            record.events.trim(self.stamp);
+            #[cfg(feature = "planted-bugs")]
+            if self.bug == Some(crate::Bug::UncountedGroupHandoffs) {
+                record.links_mut().handoffs = 0;
+            }
+        }
+        self.exchange.hand_off(target, Handoff::Group { group, departed: self.stamp, visit });
+    }
+}
+
+/// Tells of one object's `step`. The others of its group, whose bounds were `before`, are told of
+/// only if they depart, or if somebody gains or loses sight of them.
+fn tell_of_group<E: Effects>(
+    forest: &Forest,
+    land: Land,
+    root: ObjectId,
+    before: Option<Bounds>,
+    step: Transition<'_>,
+    effects: &mut E,
+) {
+    if !E::HEARD {
+        return;
+    }
+    let (after, layer) = (forest[root].bounds(), forest[root].layer());
+    if step.departure.is_none() && !effects.has_other_audience(before, after) {
+        let after = forest.world_place(step.id, &land).zip(after);
+        let group = InGroup { before, after, layer, ..InGroup::default() };
+        return effects.changed(Transition { group: Some(group), ..step });
+    }
+    for other in forest.arrivals(root, step.departure, land) {
+        let is_unchanged = other.id != step.id;
+        let group = other.group.map(|it| InGroup { before, is_unchanged, ..it });
+        let still = Transition { before: other.after.map(|it| it.0), sets_data: false, ..other };
+        effects.changed(Transition { group, ..if is_unchanged { still } else { step } });
+    }
+}

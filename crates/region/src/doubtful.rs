@@ -1,0 +1,114 @@
+//! The records that a region has set apart in a [census](crate::census), until their homes say
+//! whether each is the newest of its id.
+//!
+//! The ids of one group have many homes. So the records stay here, in their groups, and only word of
+//! them travels. If nothing was lost, every home chooses the same copy of a group, and it is restored whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_world::{Land, ObjectId, RegionId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    census::{Offer, Origin, Verdict},
+    forest::Forest,
+    group::Group,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Doubtful {
+    /// An id may be in several, since it may have left this region and come back.
+    groups: Vec<(Group, Origin)>,
+    /// The homes that have yet to give a verdict.
+    awaited: BTreeSet<RegionId>,
+    /// The ids that the verdicts so far have chosen, each with the index of its group.
+    chosen: BTreeMap<ObjectId, u32>,
+}
+
+impl Doubtful {
+    pub fn push(&mut self, group: Group, origin: Origin) {
+        self.groups.push((group, origin));
+    }
+
+    /// This region has lost some of its past. Its log may end with changes whose versions other
+    /// changes were given, so no retry may be told one of those versions.
+    pub fn distrust(&mut self, floor: Version) {
+        for (group, origin) in &mut self.groups {
+            *origin = Origin::RecoveredOutbox.max(*origin);
+            group
+                .0
+                .iter_mut()
+                .for_each(|(_, it)| it.receipts.raise(|version| leap(version, floor)));
+        }
+    }
+
+    /// Forgets the verdicts of any earlier census, and returns the offers for each home.
+    pub fn offer_all(&mut self, land: &Land) -> BTreeMap<RegionId, Vec<Offer>> {
+        let mut offers = BTreeMap::<_, Vec<_>>::new();
+        for offer in (0..self.groups.len()).flat_map(|index| self.offers_of(index)) {
+            offers.entry(land.home_of(offer.id)).or_default().push(offer);
+        }
+        (self.awaited, self.chosen) = (offers.keys().copied().collect(), BTreeMap::new());
+        offers
+    }
+
+    /// Adds a group whose ids all have this `home`, and returns the offers for it.
+    pub fn offer_one(&mut self, group: Group, origin: Origin, home: RegionId) -> Vec<Offer> {
+        self.push(group, origin);
+        self.awaited.insert(home);
+        self.offers_of(self.groups.len() - 1).collect()
+    }
+
+    fn offers_of(&self, index: usize) -> impl Iterator<Item = Offer> {
+        let (Group(members), origin) = &self.groups[index];
+        members.iter().map(move |(id, record)| Offer {
+            id: *id,
+            group: index as u32,
+            progress: record.progress(),
+            origin: *origin,
+            is_live: record.body.is_some(),
+        })
+    }
+
+    pub fn hear(&mut self, home: RegionId, verdict: Verdict) {
+        if self.awaited.remove(&home) {
+            self.chosen.extend(verdict);
+        }
+    }
+
+    pub fn awaited(&self) -> &BTreeSet<RegionId> {
+        &self.awaited
+    }
+
+    /// Whether the id's record is one of these, and waits only for the verdicts on others.
+    pub fn is_chosen(&self, id: ObjectId) -> bool {
+        self.chosen.contains_key(&id)
+    }
+
+    /// Whether some of these are this region's own objects, and not just copies from its outbox.
+    pub fn has_table(&self) -> bool {
+        self.groups.iter().any(|(_, origin)| *origin == Origin::RecoveredTable)
+    }
+
+    /// Once every verdict is in, returns the chosen records and drops the rest. Viewers may hold
+    /// later versions with other contents, so each record leaps to `floor`.
+    pub fn take_restored(&mut self, floor: Version, land: &Land) -> Vec<Group> {
+        if !self.awaited.is_empty() {
+            return Vec::new();
+        }
+        let Self { groups, chosen, .. } = std::mem::take(self);
+        let mut restored = Vec::new();
+        for ((group, _), index) in groups.into_iter().zip(0..) {
+            restored.extend(Forest::split(group, |id| chosen.get(&id) != Some(&index), land).0);
+        }
+        for (_, record) in restored.iter_mut().flat_map(|group| &mut group.0) {
+            record.version = leap(record.version, floor);
+        }
+        restored
+    }
+}
+
+/// Takes `version` up to the high bits of a census's `floor`. The low bits go on counting.
+fn leap(version: Version, floor: Version) -> Version {
+    Version(floor.0 | u64::from(version.0 as u32)).max(version)
+}

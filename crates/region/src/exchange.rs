@@ -1,0 +1,328 @@
+//! One region's dealings with the others: the records on their way, the pointers to those that
+//! have left, and the census after a forced recovery.
+
+use std::collections::BTreeMap;
+
+use meridian_world::{Land, Object, ObjectId, RegionId, Stamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Admission, Affected, Contents, Departure, Shipment, Transition,
+    census::{Census, News, Origin},
+    doubtful::Doubtful,
+    forest::Forest,
+    group::Group,
+    handoff::{Handoff, Note},
+    outbox::{Inbox, Outbox},
+    record::Record,
+    whereabouts::{Hint, Whereabouts},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Exchange {
+    here: RegionId,
+    land: Land,
+    outbox: Outbox,
+    inbox: Inbox,
+    whereabouts: Whereabouts,
+    census: Census,
+    doubtful: Doubtful,
+}
+
+/// Handoffs and pointers.
+impl Exchange {
+    pub fn new(here: RegionId, land: Land) -> Self {
+        let (outbox, inbox, whereabouts, census, doubtful) = Default::default();
+        Self { here, land, outbox, inbox, whereabouts, census, doubtful }
+    }
+
+    /// The same region's, with what it had in an earlier format.
+    pub fn resumed(
+        self,
+        outbox: Outbox,
+        inbox: Inbox,
+        whereabouts: Whereabouts,
+        census: Census,
+    ) -> Self {
+        Self { outbox, inbox, whereabouts, census, ..self }
+    }
+
+    pub fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    pub fn inbox(&self) -> &Inbox {
+        &self.inbox
+    }
+
+    pub fn whereabouts(&self) -> &Whereabouts {
+        &self.whereabouts
+    }
+
+    /// Gives back the memory of pointers that have gone.
+    pub fn shrink(&mut self) {
+        self.whereabouts.shrink();
+    }
+
+    /// Where to look for a record that isn't here, or `None` if there is none anywhere.
+    ///
+    /// While a census can't tell, this names a region that it is waiting for. If that one has stopped,
+    /// the request is then refused or kept like any other that needs a stopped region.
+    pub fn next_stop(&self, id: ObjectId) -> Option<RegionId> {
+        let next = self.whereabouts.next_stop(id, &self.land);
+        let is_unknown = match self.whereabouts.hint(id) {
+            _ if self.doubtful.is_chosen(id) => true,
+            Some(hint) => hint.is_doubted() && !self.census.awaited().contains(&next),
+            None => next == self.here && self.census.is_incomplete(),
+        };
+        let awaited = is_unknown.then(|| self.awaited_regions().next()).flatten();
+        awaited.or(Some(next).filter(|&it| it != self.here))
+    }
+
+    /// Where a record has just gone from here. A home's pointer may be old, so it doesn't count.
+    pub fn recent_departure(&self, id: ObjectId) -> Option<RegionId> {
+        let hint = self.whereabouts.hint(id).filter(|_| self.land.home_of(id) != self.here);
+        hint.map(|hint| hint.region)
+    }
+
+    /// How the next handoff to `target` would depart, unless that is this region.
+    #[inline]
+    pub fn departure_to(&self, target: RegionId, stamp: Stamp) -> Option<Departure> {
+        let departure = || Departure { target, sequence: self.outbox.next_sequence(target), stamp };
+        (target != self.here).then(departure)
+    }
+
+    /// The one moment at which ownership moves.
+    pub fn hand_off(&mut self, target: RegionId, handoff: Handoff) {
+        let mut point = |id, record: &Record| {
+            let home = Some(self.land.home_of(id)).filter(|&home| home != self.here);
+            self.whereabouts.departed(
+                id,
+                Hint { region: target, version: record.progress() },
+                home,
+            );
+        };
+        match &handoff {
+            Handoff::Record { id, record, .. } => point(*id, record),
+            Handoff::Group { group, .. } => group.0.iter().for_each(|(id, it)| point(*id, it)),
+            Handoff::Note(_) => {}
+        }
+        self.outbox.post(target, handoff);
+    }
+
+    /// The handoffs waiting for `target`, from number `from` on.
+    pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
+        let (first, handoffs) = self.outbox.waiting_from(target, from)?;
+        let (lineage, epoch) = (self.lineage(), self.inbox.epoch());
+        Some(Shipment { source: self.here, lineage, epoch, first, handoffs })
+    }
+
+    /// Returns the handoffs of `shipment` that are next in line, unless it is from another epoch.
+    pub fn admit(
+        &mut self,
+        shipment: Shipment,
+        forest: &mut Forest,
+    ) -> Option<(Admission, Vec<Handoff>)> {
+        self.census.learn(shipment.source, shipment.lineage);
+        if self.census.news() == News::Settled && shipment.epoch == self.census.newest_epoch() {
+            // The sender has heard the same, and has waited long enough for both.
+            self.enter_newest_epoch(false, forest);
+        }
+        (shipment.epoch == self.inbox.epoch()).then(|| self.inbox.admit(shipment))
+    }
+
+    pub fn note_arrival(&mut self, id: ObjectId) {
+        self.whereabouts.arrived(id);
+    }
+
+    pub fn hear(&mut self, source: RegionId, note: Note, forest: &Forest) {
+        match note {
+            Note::Hints(hints) => self.hear_hints(hints, forest),
+            Note::Claims { held, offers } => {
+                self.hear_hints(held, forest);
+                self.census.hear(source, offers);
+            }
+            Note::Verdict(verdict) => self.doubtful.hear(source, verdict),
+            Note::Doubtful { id, record, is_from_old_copy } => {
+                self.take_doubtful(id, *record, is_from_old_copy);
+            }
+        }
+    }
+
+    /// At the home: takes word of where some records are. Word that one was sent here is always out
+    /// of date, since the record came first on the same channel. It would make a used id look unused.
+    fn hear_hints(&mut self, hints: Vec<(ObjectId, Hint)>, forest: &Forest) {
+        for (id, hint) in hints.into_iter().filter(|(_, hint)| hint.region != self.here) {
+            self.whereabouts.hear(id, hint, self.census.is_incomplete() && !forest.has(id));
+        }
+    }
+
+    /// `target` has admitted all handoffs below this number.
+    pub fn confirm(&mut self, target: RegionId, admitted: u64) {
+        for handoff in self.outbox.confirm(target, admitted) {
+            if let Handoff::Note(Note::Hints(hints)) = handoff {
+                hints.into_iter().for_each(|(id, hint)| self.whereabouts.reported(id, hint));
+            }
+        }
+    }
+
+    /// Whether [`Self::report`] would do anything.
+    pub fn wants_report(&self) -> bool {
+        self.homes_to_report_to().next().is_some() || self.census.news() != News::None
+    }
+
+    /// Tells homes where their records went, and begins a census if one is due.
+    pub fn report(&mut self, forest: &mut Forest) {
+        if self.census.count_report() {
+            self.enter_newest_epoch(false, forest);
+        }
+        for home in Vec::from_iter(self.homes_to_report_to()) {
+            let hints = self.whereabouts.take_report(home);
+            if !hints.is_empty() {
+                self.outbox.post(home, Handoff::Note(Note::Hints(hints)));
+            }
+        }
+    }
+
+    /// One report at a time goes to each home, so a home that is down costs bounded memory.
+    fn homes_to_report_to(&self) -> impl Iterator<Item = RegionId> {
+        self.whereabouts.homes_to_tell().filter(|&home| !self.outbox.has_hints_for(home))
+    }
+
+    /// All that the region holds, if it owns the records in `forest`.
+    pub fn contents_with(&self, forest: &Forest) -> Contents {
+        let mut contents = Contents::default();
+        let steps = forest.all_arrivals(self.land).chain(self.outbox.objects(self.land));
+        for Transition { id, version, after, departure, .. } in steps {
+            let Some((pose, data)) = after else { continue };
+            let list =
+                if departure.is_some() { &mut contents.departed } else { &mut contents.owned };
+            list.push(Object { id, version, pose, data: data.clone() });
+            contents.avatars.extend(data.extras().is_avatar.then_some(id));
+        }
+        let revoked = |(id, it): (ObjectId, &Record)| Some((id, it.revocations.layers()?.clone()));
+        contents.revoked.extend(forest.iter().filter_map(revoked));
+        contents
+            .away
+            .extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.here));
+        contents
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    pub fn rewind_to(&mut self, shipment: &Shipment) {
+        self.inbox.rewind_to(shipment);
+    }
+}
+
+/// The steps of a [census](crate::census).
+impl Exchange {
+    pub fn census(&self) -> &Census {
+        &self.census
+    }
+
+    /// The lineage in which this region was last recovered by force, or 0.
+    pub fn lineage(&self) -> u64 {
+        self.census.lineage_of(self.here)
+    }
+
+    /// An id of which nothing is known here may have had versions up to this one, in a lost log.
+    #[inline]
+    pub fn version_floor(&self) -> Version {
+        self.census.version_floor()
+    }
+
+    /// The other regions that this one must still hear from, since the last forced recovery.
+    pub fn awaited_regions(&self) -> impl Iterator<Item = RegionId> {
+        let awaited = self.census.awaited().iter().chain(self.doubtful.awaited());
+        awaited.copied().filter(|&it| it != self.here)
+    }
+
+    /// Whether this region was recovered, and can't say yet which objects and ids it has.
+    pub fn is_missing_records(&self) -> bool {
+        self.census.is_incomplete() || self.doubtful.has_table()
+    }
+
+    /// Takes word that this region's own log was recovered by force.
+    pub fn recover(&mut self, lineage: u64, forest: &mut Forest) {
+        if self.census.learn(self.here, lineage) {
+            self.enter_newest_epoch(true, forest);
+        }
+    }
+
+    fn enter_newest_epoch(&mut self, has_lost_its_past: bool, forest: &mut Forest) {
+        let epoch = self.census.newest_epoch();
+        self.census.begin(self.here, &self.land, has_lost_its_past);
+        self.inbox = Inbox::new(epoch, BTreeMap::new());
+        self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.here);
+        let outbox = std::mem::replace(&mut self.outbox, Outbox::new(epoch, BTreeMap::new()));
+        for handoff in outbox.into_handoffs() {
+            let group = match handoff {
+                Handoff::Group { group, .. } => group,
+                Handoff::Record { id, record, .. }
+                | Handoff::Note(Note::Doubtful { id, record, .. }) => Group::of_one(id, *record),
+                Handoff::Note(_) => continue,
+            };
+            self.doubtful.push(group, Origin::Outbox);
+        }
+        if has_lost_its_past {
+            forest
+                .take_all()
+                .into_iter()
+                .for_each(|it| self.doubtful.push(it, Origin::RecoveredTable));
+            self.doubtful.distrust(self.census.version_floor());
+        }
+        self.claim_records(forest);
+    }
+
+    /// Tells every home which of its records are here, and that this is all.
+    fn claim_records(&mut self, forest: &Forest) {
+        let mut offers = self.doubtful.offer_all(&self.land);
+        let mut claims = vec![Vec::new(); self.land.region_count()];
+        for (id, record) in forest.iter() {
+            let hint = Hint { region: self.here, version: record.progress() };
+            claims[self.land.home_of(id).index()].push((id, hint));
+        }
+        for (home, mut held) in self.land.regions().zip(claims) {
+            let offers = offers.remove(&home).unwrap_or_default();
+            if home == self.here {
+                self.census.hear(home, offers);
+            } else {
+                // Replicas' tables differ in order, and their outboxes must not.
+                held.sort_unstable_by_key(|(id, _)| *id);
+                self.outbox.post(home, Handoff::Note(Note::Claims { held, offers }));
+            }
+        }
+    }
+
+    /// At the home: takes a record that a census of format 2 has sent here.
+    pub fn take_doubtful(&mut self, id: ObjectId, record: Record, is_from_old_copy: bool) {
+        let origin = if is_from_old_copy { Origin::RecoveredOutbox } else { Origin::Outbox };
+        let offers = self.doubtful.offer_one(Group::of_one(id, record), origin, self.here);
+        self.census.hear(self.here, offers);
+    }
+
+    /// At the home: gives the verdicts, if every region has now been heard from.
+    pub fn end_census_if_due(&mut self, forest: &Forest) -> Option<&Affected> {
+        if !self.census.is_due_to_end() {
+            return None;
+        }
+        let unclaimed = self.whereabouts.take_unclaimed();
+        let is_held = |id| forest.has(id) || self.whereabouts.hint(id).is_some();
+        for (region, verdict) in self.census.end(unclaimed, is_held) {
+            // Any later report of a restored record is newer than this pointer.
+            let hint = Hint { region, version: Version(1) };
+            verdict.iter().for_each(|&(id, _)| self.whereabouts.departed(id, hint, None));
+            if region == self.here {
+                self.doubtful.hear(region, verdict);
+            } else {
+                self.outbox.post(region, Handoff::Note(Note::Verdict(verdict)));
+            }
+        }
+        Some(self.census.affected())
+    }
+
+    /// The doubtful groups that are this region's to serve again, once all verdicts have come.
+    pub fn take_restored(&mut self) -> Vec<Group> {
+        self.doubtful.take_restored(self.census.version_floor(), &self.land)
+    }
+}

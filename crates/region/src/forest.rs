@@ -1,0 +1,361 @@
+//! The records that a region owns, seen as groups.
+//!
+//! All the records of a group are always in one place: one region's table, or one handoff. So a
+//! walk from any record to its parent or its children never leaves the table.
+
+use std::ops::{Index, IndexMut};
+
+use meridian_world::{HashMap, Land, Layer, ObjectId, Place, Pose, Stamp, Transform, Version};
+use serde::Deserialize;
+
+use crate::{
+    Departure, Found, Player, Transition,
+    group::{self, Group},
+    horizon::Horizon,
+    record::{Body, Record},
+};
+
+/// Each level's rounding can put an object this much farther out than its offset is long.
+const ROUNDING_MM: u32 = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub(crate) struct Forest(HashMap<ObjectId, Record>);
+
+/// One object of a group, and how it hangs from the one at which a walk began.
+#[derive(Clone, Copy)]
+pub(crate) struct Member<'a> {
+    pub id: ObjectId,
+    pub record: &'a Record,
+    pub depth: usize,
+    /// The lengths of the offsets between the two, added up.
+    pub path_mm: u32,
+}
+
+impl Member<'_> {
+    /// How far from the top of its walk it can be.
+    pub fn radius_mm(&self) -> u32 {
+        self.path_mm + ROUNDING_MM * self.depth as u32
+    }
+}
+
+/// Reading. Each function that takes an id, but for `get` and `has`, needs its record to be here.
+impl Forest {
+    #[inline]
+    pub fn get(&self, id: ObjectId) -> Option<&Record> {
+        self.0.get(&id)
+    }
+
+    #[inline]
+    pub fn has(&self, id: ObjectId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// In an order that differs between replicas.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (ObjectId, &Record)> {
+        self.0.iter().map(|(id, record)| (*id, record))
+    }
+
+    /// The object, its parent, and so on up to its root.
+    pub fn upward(&self, id: ObjectId) -> impl Iterator<Item = Member<'_>> {
+        let first = Member { id, record: &self[id], depth: 0, path_mm: 0 };
+        std::iter::successors(Some(first), move |below| {
+            let (id, path_mm) = (below.record.parent()?, below.path_mm + below.record.offset_mm());
+            Some(Member { id, record: &self[id], depth: below.depth + 1, path_mm })
+        })
+    }
+
+    pub fn root_of(&self, id: ObjectId) -> Member<'_> {
+        self.upward(id).last().expect("it begins with the object itself")
+    }
+
+    /// The object and all that hangs from it. Each is followed at once by its own descendants.
+    pub fn downward(&self, id: ObjectId) -> impl Iterator<Item = Member<'_>> {
+        let mut stack = vec![Member { id, record: &self[id], depth: 0, path_mm: 0 }];
+        std::iter::from_fn(move || {
+            let above = stack.pop()?;
+            stack.extend(above.record.children().iter().rev().map(|&id| {
+                let path_mm = above.path_mm + self[id].offset_mm();
+                Member { id, record: &self[id], depth: above.depth + 1, path_mm }
+            }));
+            Some(above)
+        })
+    }
+
+    /// How far from the object its descendants can be.
+    pub fn reach_mm(&self, id: ObjectId) -> u32 {
+        match self[id].parent() {
+            None => self[id].bounds().map_or(0, |it| it.radius_mm),
+            Some(_) => self.downward(id).map(|it| it.radius_mm()).max().unwrap_or(0),
+        }
+    }
+
+    /// Where the object is and which way it faces, unless it is deleted.
+    pub fn transform(&self, id: ObjectId) -> Option<Transform> {
+        let pose = self[id].pose()?;
+        match self[id].parent() {
+            None => Some(Transform::of_root(&pose)),
+            Some(parent) => Some(self.transform(parent)?.of_child(&pose)),
+        }
+    }
+
+    /// Where the object is in the world, unless it is deleted.
+    pub fn world_place(&self, id: ObjectId, land: &Land) -> Option<Place> {
+        let record = &self[id];
+        let place = record.pose()?.place;
+        let Some(parent) = record.parent() else { return Some(place) };
+        Some(self.transform(parent)?.place_at(place.into(), land))
+    }
+
+    /// The object's pose in the world, unless it is deleted.
+    pub fn world_pose(&self, id: ObjectId, land: &Land) -> Option<Pose> {
+        let pose = self[id].pose()?;
+        if self[id].parent().is_none() {
+            return Some(pose);
+        }
+        let transform = self.transform(id)?;
+        Some(Pose { place: transform.place(land), rotation: transform.rotation(), ..pose })
+    }
+
+    /// The answer to a read of any id.
+    pub fn read(&self, id: ObjectId, land: &Land) -> Option<Found> {
+        let object = self.get(id)?.object(id)?;
+        let (world, root) = (self.world_pose(id, land)?, self.root_of(id).record);
+        Some(Found { object, world, bounds: root.bounds()?, layer: root.layer() })
+    }
+
+    /// Each object under `root`, as if it had just arrived.
+    pub fn arrivals(
+        &self,
+        root: ObjectId,
+        departure: Option<Departure>,
+        land: Land,
+    ) -> impl Iterator<Item = Transition<'_>> {
+        group::arrivals(self.downward(root).map(|it| (it.id, it.record)), departure, land)
+    }
+
+    /// Every object, as if it had just arrived. Parents precede their children.
+    pub fn all_arrivals(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
+        let loose = self.iter().filter(|(_, record)| !record.is_in_group());
+        let roots = self.iter().filter(|(_, record)| record.is_root());
+        let groups = roots.flat_map(move |(id, _)| self.arrivals(id, None, land));
+        loose.map(|(id, record)| record.arrival(id, None)).chain(groups)
+    }
+
+    /// The layer on which the object is seen, which is its root's.
+    pub fn seen_layer(&self, id: ObjectId) -> Layer {
+        self.root_of(id).record.layer()
+    }
+
+    /// Whether a player that puts `top` on another `layer` may take all its descendants there.
+    ///
+    /// An object with a holder may be hidden or revealed only by a service. Any other may be the
+    /// player's own. Or a player hung it there, and so consented for what is that player's own. Or
+    /// an avatar takes it to the very layer that a service gave it.
+    pub fn may_follow(&self, top: ObjectId, layer: Layer, player: Option<&Player>) -> bool {
+        self.downward(top).skip(1).all(|Member { id, record, .. }| {
+            record.tenure().is_none()
+                && (player.is_some_and(|it| it.owns(id))
+                    || record.is_hung_by_player()
+                    || (self[top].is_avatar() && record.layer() == layer))
+        })
+    }
+
+    /// The layer that an attached object has once it is taken off its parent.
+    ///
+    /// A player can cause that in many ways, and some of them can't be refused. So it never hides or
+    /// reveals anything, except that a rider goes back to its own layer if it could do so directly.
+    pub fn layer_once_detached(&self, id: ObjectId) -> Layer {
+        let (own, seen) = (self[id].layer(), self.seen_layer(id));
+        let goes_back = match &self[id].body {
+            Some(Body { login: Some(login), data, .. }) if login.is_player => {
+                data.extras().settings.layers.allow(own) && self.may_follow(id, own, None)
+            }
+            _ => self[id].is_avatar(),
+        };
+        if goes_back || seen == Layer::CAMERA { own } else { seen }
+    }
+
+    /// Whether the object must come off its parent as control of it passes to `holder`, or to nobody.
+    /// Otherwise the player that hung it there, or that wears it, would go on moving it.
+    pub fn comes_off_for(&self, id: ObjectId, holder: Option<ObjectId>) -> bool {
+        let record = &self[id];
+        let is_worn_by_another = |it| self[it].is_avatar() && holder.is_some_and(|new| new != it);
+        record.control().holder != holder
+            && (record.is_hung_by_player() || record.parent().is_some_and(is_worn_by_another))
+    }
+}
+
+/// Altering.
+impl Forest {
+    #[inline]
+    pub fn get_mut(&mut self, id: ObjectId) -> Option<&mut Record> {
+        self.0.get_mut(&id)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
+        self.0.iter_mut().map(|(id, record)| (*id, record))
+    }
+
+    /// The record of an id. This is the only way in which a new one begins, and the caller must be
+    /// the id's home if there is none. No earlier life of the id got beyond `floor`.
+    #[inline]
+    pub fn open(&mut self, id: ObjectId, floor: Version) -> &mut Record {
+        let unused = || Record { is_unused: true, ..Record::default() };
+        let record = self.0.entry(id).or_insert_with(unused);
+        if record.is_unused {
+            record.version = record.version.max(floor);
+        }
+        record
+    }
+
+    /// Moves an object from one parent's list of children to another's.
+    pub fn relink(&mut self, id: ObjectId, from: Option<ObjectId>, to: Option<ObjectId>) {
+        if from == to {
+            return;
+        }
+        from.into_iter().for_each(|it| self[it].links_mut().children.retain(|&it| it != id));
+        if let Some(parent) = to {
+            let children = &mut self[parent].links_mut().children;
+            children.insert(children.partition_point(|&it| it < id), id);
+        }
+    }
+
+    /// Takes an object off its parent, if it has one, and leaves it where it is.
+    pub fn detach(&mut self, id: ObjectId, land: &Land) {
+        if let Some((parent, pose)) = self[id].parent().zip(self.world_pose(id, land)) {
+            let layer = self.layer_once_detached(id);
+            self[id].put_down(pose.place, pose.rotation, layer);
+            self.relink(id, Some(parent), None);
+        }
+    }
+
+    /// Deletes an object, and in the same way those of its children that `is_doomed` picks. Avatars
+    /// and all others are detached. Returns the deletion's version.
+    pub fn delete(
+        &mut self,
+        id: ObjectId,
+        is_doomed: &dyn Fn(ObjectId, &Record) -> bool,
+        land: &Land,
+    ) -> Version {
+        for child in self[id].children().to_vec() {
+            if is_doomed(child, &self[child]) && !self[child].is_avatar() {
+                self.delete(child, is_doomed, land);
+            }
+        }
+        self.cut_loose(id, land);
+        self[id].delete()
+    }
+
+    /// Detaches an object's children, which take a version each, and then the object.
+    fn cut_loose(&mut self, id: ObjectId, land: &Land) {
+        for child in self[id].children().to_vec() {
+            self.detach(child, land);
+            self[child].take_version();
+        }
+        self.detach(id, land);
+    }
+
+    /// Works out afresh the bounds of a root's group.
+    pub fn measure(&mut self, root: ObjectId) {
+        if self[root].links.is_none() {
+            return;
+        }
+        let below = self.downward(root).skip(1);
+        let (size_mm, radius_mm) = below.fold((0, 0), |(size_mm, radius_mm), it| {
+            let own_mm = it.record.pose().map_or(0, |pose| pose.size_mm);
+            (own_mm.max(size_mm), it.radius_mm().max(radius_mm))
+        });
+        let links = self[root].links_mut();
+        (links.size_mm, links.radius_mm) = (size_mm, radius_mm);
+    }
+
+    /// Widens its group's bounds for an attached object that has moved or grown. That is cheaper
+    /// than measuring the whole group for each step on a deck.
+    pub fn widen_for(&mut self, id: ObjectId) {
+        let (root, size_mm) = (self.root_of(id), self[id].pose().map_or(0, |it| it.size_mm));
+        let (root, radius_mm) = (root.id, root.radius_mm() + self.reach_mm(id));
+        let links = self[root].links_mut();
+        links.size_mm = links.size_mm.max(size_mm);
+        links.radius_mm = links.radius_mm.max(radius_mm);
+    }
+
+    /// Adds records, of which none is here yet. They must make whole groups.
+    pub fn put(&mut self, records: impl IntoIterator<Item = (ObjectId, Record)>) {
+        self.0.extend(records);
+    }
+
+    /// Takes out the record of an object that has neither parent nor children.
+    pub fn take(&mut self, id: ObjectId) -> Record {
+        self.0.remove(&id).expect("only an owner gives a record up")
+    }
+
+    pub fn take_group(&mut self, root: ObjectId) -> Group {
+        let ids = Vec::from_iter(self.downward(root).map(|it| it.id));
+        Group(ids.into_iter().map(|id| (id, self.take(id))).collect())
+    }
+
+    /// Takes out every record. The order is the same on all replicas.
+    pub fn take_all(&mut self) -> Vec<Group> {
+        let roots = self.iter().filter(|(_, it)| it.parent().is_none()).map(|(id, _)| id);
+        let mut roots = Vec::from_iter(roots);
+        roots.sort_unstable();
+        roots.into_iter().map(|root| self.take_group(root)).collect()
+    }
+
+    /// Takes some records out of a group. Returns the groups that remain, and those records.
+    pub fn split(
+        group: Group,
+        is_taken: impl Fn(ObjectId) -> bool,
+        land: &Land,
+    ) -> (Vec<Group>, Vec<(ObjectId, Record)>) {
+        let ids = Vec::from_iter(group.ids().filter(|&id| is_taken(id)));
+        if ids.is_empty() {
+            return (vec![group], Vec::new());
+        }
+        let mut forest = Self::from_iter(group.0);
+        let take = |id| {
+            forest.cut_loose(id, land);
+            (id, forest.take(id))
+        };
+        let taken = ids.into_iter().map(take).collect();
+        (forest.take_all(), taken)
+    }
+
+    /// Drops the receipts that are past the retry limit, and the records that then say nothing.
+    ///
+    /// A record with no object is always at its id's home. So is the next creation of that id, which
+    /// the horizon's stamp keeps from being an old one, and its version from starting too low.
+    pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp) {
+        horizon.advance(now);
+        self.0.retain(|_, record| {
+            let is_spent = record.forget_before(horizon.stamp(), now);
+            if is_spent {
+                horizon.cover(record.progress());
+            }
+            !is_spent
+        });
+        self.0.shrink_to(2 * self.0.len());
+    }
+}
+
+impl FromIterator<(ObjectId, Record)> for Forest {
+    fn from_iter<I: IntoIterator<Item = (ObjectId, Record)>>(records: I) -> Self {
+        Self(records.into_iter().collect())
+    }
+}
+
+impl Index<ObjectId> for Forest {
+    type Output = Record;
+
+    #[inline]
+    fn index(&self, id: ObjectId) -> &Record {
+        self.get(id).expect("a group is all in one region")
+    }
+}
+
+impl IndexMut<ObjectId> for Forest {
+    #[inline]
+    fn index_mut(&mut self, id: ObjectId) -> &mut Record {
+        self.get_mut(id).expect("a group is all in one region")
+    }
+}

@@ -1,0 +1,38 @@
+//! `recorded.bin` has entries that b2a2ed5 applied, each with its region's snapshot before and after.
+//! They are from its simulator and from its tests of this crate, one for each kind of outcome.
+
+use super::Region;
+use crate::{Entry, format::Stored};
+
+fn decode(snapshot: &[u8]) -> Region {
+    let Some(Stored::Format2(state)) = Stored::of(snapshot) else { panic!("not in format 2") };
+    postcard::from_bytes(state).unwrap()
+}
+
+pub(crate) fn recorded() -> Vec<[Vec<u8>; 3]> {
+    postcard::from_bytes(include_bytes!("recorded.bin")).unwrap()
+}
+
+#[test]
+fn each_recorded_entry_does_what_it_did_in_its_day() {
+    for (number, [before, entry, after]) in recorded().iter().enumerate() {
+        let (stamp, Stored::Format2(commands)) = Entry::open(entry) else { panic!() };
+        let mut region = decode(before);
+        region.apply(stamp, commands);
+        assert_eq!(region, decode(after), "entry {number}");
+    }
+}
+
+#[test]
+fn an_upgrade_keeps_every_object_with_its_version() {
+    for [_, _, snapshot] in recorded() {
+        let old = decode(&snapshot).table.0.into_iter();
+        let old =
+            old.filter_map(|(id, it)| it.body.map(|body| (id, it.version, body.pose, body.data)));
+        let new = crate::Region::restore(&snapshot).into_contents().owned.into_iter();
+        let new = new.map(|it| (it.id, it.version, it.pose, it.data));
+        let [mut old, mut new] = [Vec::from_iter(old), Vec::from_iter(new)];
+        [&mut old, &mut new].into_iter().for_each(|all| all.sort_by_key(|it| it.0));
+        assert_eq!(old, new);
+    }
+}

@@ -1,0 +1,180 @@
+//! The two ends of the numbered channels through which records move between regions.
+//!
+//! Ownership moves at the one moment when the source commits a handoff to its outbox. All the rest
+//! is delivery: the source's owner, whoever that is, resends until the target says that it has
+//! admitted the handoff, and the target admits each number once. There is no abort.
+//!
+//! A forced recovery begins a new [epoch](crate::census), in which every channel starts afresh.
+//! Its numbers start from the epoch's own, so they never go back and are never used twice.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_world::{Land, RegionId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Departure, Shipment, Transition,
+    handoff::{Handoff, Note},
+};
+
+/// Keeps a backlog from becoming one huge log entry at the target.
+const MAX_SHIPMENT_RECORDS: usize = 4096;
+
+/// What became of a shipment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// At least one handoff was new.
+    Admitted,
+    /// It had all come before. A new owner resends its whole outbox, so this is harmless.
+    Repeat,
+    /// An earlier handoff is still missing, so nothing was admitted.
+    Gap,
+}
+
+/// Handoffs that their targets have not yet confirmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    epoch: u64,
+    /// The number of the first handoff that each target has not confirmed.
+    confirmed: BTreeMap<RegionId, u64>,
+    /// Only targets with something waiting have a queue.
+    waiting: BTreeMap<RegionId, VecDeque<Handoff>>,
+    /// How many of the waiting handoffs belong to a census.
+    census_notes: usize,
+}
+
+impl Outbox {
+    /// One with nothing waiting. A target that is not in `confirmed` has had nothing in this epoch.
+    pub fn new(epoch: u64, confirmed: BTreeMap<RegionId, u64>) -> Self {
+        Self { epoch, confirmed, ..Self::default() }
+    }
+
+    /// All that is waiting, each of which may or may not have been admitted.
+    pub fn into_handoffs(self) -> impl Iterator<Item = Handoff> {
+        self.waiting.into_values().flatten()
+    }
+
+    pub fn confirmed(&self, target: RegionId) -> u64 {
+        self.confirmed.get(&target).copied().unwrap_or(self.epoch)
+    }
+
+    /// The number that the next handoff for `target` will get.
+    pub fn next_sequence(&self, target: RegionId) -> u64 {
+        self.confirmed(target) + self.waiting.get(&target).map_or(0, VecDeque::len) as u64
+    }
+
+    pub fn post(&mut self, target: RegionId, handoff: Handoff) {
+        self.census_notes += usize::from(is_of_census(&handoff));
+        self.waiting.entry(target).or_default().push_back(handoff);
+    }
+
+    /// Removes and returns the handoffs numbered below `admitted`.
+    pub fn confirm(&mut self, target: RegionId, admitted: u64) -> Vec<Handoff> {
+        // Any other number is a repeat, or belongs to another epoch.
+        if admitted <= self.confirmed(target) || admitted > self.next_sequence(target) {
+            return Vec::new();
+        }
+        let count = (admitted - self.confirmed(target)) as usize;
+        self.confirmed.insert(target, admitted);
+        let Some(queue) = self.waiting.get_mut(&target) else { return Vec::new() };
+        let done: Vec<_> = queue.drain(..count).collect();
+        self.census_notes -= done.iter().filter(|handoff| is_of_census(handoff)).count();
+        if queue.is_empty() {
+            self.waiting.remove(&target);
+        }
+        done
+    }
+
+    pub fn targets_from(&self, first: RegionId) -> impl Iterator<Item = RegionId> {
+        self.waiting.range(first..).map(|(target, _)| *target)
+    }
+
+    pub fn census_notes(&self) -> usize {
+        self.census_notes
+    }
+
+    pub fn has_hints_for(&self, target: RegionId) -> bool {
+        let mut waiting = self.waiting.get(&target).into_iter().flatten();
+        waiting.any(|handoff| matches!(handoff, Handoff::Note(Note::Hints(_))))
+    }
+
+    /// The waiting handoffs for `target` from number `from` on, after the number of the first.
+    pub fn waiting_from(&self, target: RegionId, from: u64) -> Option<(u64, Vec<Handoff>)> {
+        let confirmed = self.confirmed(target);
+        let first = from.max(confirmed);
+        let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
+        let mut records = 0;
+        let has_room = |handoff: &&Handoff| {
+            records += handoff.weight();
+            records <= MAX_SHIPMENT_RECORDS
+        };
+        let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
+        (!handoffs.is_empty()).then_some((first, handoffs))
+    }
+
+    /// Every object in it, as it was when it departed.
+    pub fn objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
+        self.waiting.iter().flat_map(move |(&target, queue)| {
+            queue.iter().zip(self.confirmed(target)..).flat_map(move |(handoff, sequence)| {
+                let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
+                let (one, many) = match handoff {
+                    Handoff::Record { id, record, departed } => {
+                        (Some(record.arrival(*id, Some(departure(departed)))), None)
+                    }
+                    Handoff::Group { group, departed, .. } => {
+                        (None, Some(group.arrivals(departure(departed), land)))
+                    }
+                    Handoff::Note(_) => (None, None),
+                };
+                one.into_iter().chain(many.into_iter().flatten())
+            })
+        })
+    }
+}
+
+fn is_of_census(handoff: &Handoff) -> bool {
+    matches!(handoff, Handoff::Note(Note::Claims { .. } | Note::Verdict(_)))
+}
+
+/// The number of the next handoff to admit from each source.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Inbox {
+    epoch: u64,
+    admitted: BTreeMap<RegionId, u64>,
+}
+
+impl Inbox {
+    /// A source that is not in `admitted` has sent nothing in this epoch.
+    pub fn new(epoch: u64, admitted: BTreeMap<RegionId, u64>) -> Self {
+        Self { epoch, admitted }
+    }
+
+    pub fn admitted(&self, source: RegionId) -> u64 {
+        self.admitted.get(&source).copied().unwrap_or(self.epoch)
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Counts and returns the handoffs of `shipment` that are next in line.
+    pub fn admit(&mut self, mut shipment: Shipment) -> (Admission, Vec<Handoff>) {
+        let expected = self.admitted(shipment.source);
+        if shipment.first > expected {
+            (Admission::Gap, Vec::new())
+        } else if shipment.end() <= expected {
+            (Admission::Repeat, Vec::new())
+        } else {
+            self.admitted.insert(shipment.source, shipment.end());
+            (Admission::Admitted, shipment.handoffs.split_off((expected - shipment.first) as usize))
+        }
+    }
+
+    /// The planted bug: takes a resent shipment for a new one.
+    #[cfg(feature = "planted-bugs")]
+    pub fn rewind_to(&mut self, shipment: &Shipment) {
+        self.admitted
+            .entry(shipment.source)
+            .and_modify(|admitted| *admitted = shipment.first.min(*admitted));
+    }
+}

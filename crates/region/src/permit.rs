@@ -1,0 +1,102 @@
+//! The proof that a change is allowed. Nothing else can make a writer's change.
+
+use meridian_world::{Edit, Land, ObjectId, Refusal, Version};
+
+use crate::{
+    forest::Forest,
+    plan::{self, Plan, State},
+    record::{Body, Login, Record},
+    request::Attempt,
+    rights::{self, Charge, Rights},
+};
+
+pub(crate) struct Permit<'a> {
+    attempt: Attempt<'a>,
+    plan: Plan,
+    charge: Option<Charge>,
+}
+
+impl<'a> Permit<'a> {
+    /// Judges a change, and alters nothing. Its record must be in `forest`. So must any parent that
+    /// it names, unless the record doesn't [admit](plan::admits) it.
+    #[inline]
+    pub fn grant(attempt: Attempt<'a>, forest: &Forest, land: &Land) -> Result<Self, Refusal> {
+        let record = &forest[attempt.id()];
+        plan::admits(record, attempt)?;
+        let rights = attempt.player().map(|player| Rights { player, attempt, forest, land });
+        rights.iter().try_for_each(Rights::check_names)?;
+        let plan = Plan::of(attempt, record, forest, land)?;
+        let charge = match (rights, &plan) {
+            (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
+            _ => None,
+        };
+        Ok(Self { attempt, plan, charge })
+    }
+
+    /// The parent that the object will have.
+    pub fn parent(&self) -> Option<ObjectId> {
+        if let Plan::Put(state) = &self.plan { state.parent } else { None }
+    }
+
+    /// Whether the object's data will be set.
+    pub fn sets_data(&self) -> bool {
+        matches!(self.plan, Plan::Put(State { data: Some(_), .. }))
+    }
+
+    /// Makes the change, and returns the object's version. Nothing may have altered `forest` since
+    /// the permit was granted.
+    #[inline]
+    pub fn carry_out(self, forest: &mut Forest, land: &Land) -> Version {
+        let Self { attempt, plan, charge } = self;
+        if let Some(Charge { payer, gait }) = charge {
+            **forest[payer].gait.get_or_insert_default() = gait;
+        }
+        let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
+        record.is_unused = false;
+        match plan {
+            Plan::Emit => record.version,
+            Plan::Access(revocations) => {
+                record.revocations = revocations;
+                record.take_version()
+            }
+            Plan::Delete => {
+                let is_doomed = |id, record: &Record| {
+                    *attempt.edit() == Edit::DeleteWithChildren
+                        && attempt.player().is_none_or(|it| rights::may_delete(it, id, record))
+                };
+                forest.delete(id, &is_doomed, land)
+            }
+            Plan::Put(state) => {
+                let (version, old_parent, parent) = (state.version, record.parent(), state.parent);
+                put(record, state, attempt);
+                forest.relink(id, old_parent, parent);
+                version
+            }
+        }
+    }
+}
+
+#[inline]
+fn put(record: &mut Record, state: State, attempt: Attempt) {
+    let State { version, pose, data, revocations, parent: _ } = state;
+    record.version = version;
+    revocations.into_iter().for_each(|it| record.revocations = it);
+    match (attempt.edit(), &mut record.body) {
+        (Edit::Update(_), Some(body)) => {
+            body.pose = pose;
+            data.into_iter().for_each(|data| body.data = data);
+        }
+        (edit, body) => {
+            let login = Login {
+                writer: attempt.writer,
+                is_player: attempt.player().is_some(),
+                silent_sweeps: 0,
+            };
+            let login = matches!(edit, Edit::Login(..)).then_some(login);
+            *body = Some(Body { pose, data: data.unwrap_or_default(), login });
+        }
+    }
+    if attempt.edit().parent().is_some() {
+        record.links_mut().is_hung_by_player = attempt.player().is_some();
+    }
+}

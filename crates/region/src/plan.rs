@@ -1,0 +1,152 @@
+//! What a change would do, worked out in full before anything is altered.
+
+use meridian_world::{Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, Version};
+
+use crate::{
+    forest::Forest,
+    placement::Placement,
+    record::{Body, Record},
+    request::Attempt,
+    revocations::Revocations,
+};
+
+pub(crate) enum Plan {
+    /// An event, which alters nothing.
+    Emit,
+    Delete,
+    /// A grant or a revocation for an avatar that is logged out.
+    Access(Revocations),
+    /// A creation, a login or an update.
+    Put(State),
+}
+
+/// An object as a change would leave it.
+pub(crate) struct State {
+    pub version: Version,
+    pub parent: Option<ObjectId>,
+    /// Relative to the parent, if there is one.
+    pub pose: Pose,
+    /// Absent if they stay as they are, as for nearly every change.
+    pub data: Option<Data>,
+    pub revocations: Option<Revocations>,
+}
+
+impl Plan {
+    /// The record must be in `forest`, as must any parent, and must [admit](admits) the change.
+    #[inline]
+    pub fn of(
+        attempt: Attempt,
+        record: &Record,
+        forest: &Forest,
+        land: &Land,
+    ) -> Result<Self, Refusal> {
+        let edit = attempt.edit();
+        let access = edit.extras_patch().and_then(|patch| patch.access);
+        let revocations = access.map(|access| record.revocations.after(access)).transpose()?;
+        let (pose, data) = match (edit, &record.body) {
+            (Edit::Emit(_), _) => return Ok(Self::Emit),
+            (Edit::Delete | Edit::DeleteWithChildren, _) => return Ok(Self::Delete),
+            (Edit::Update(_), None) => {
+                return revocations.map(Self::Access).ok_or(Refusal::UnknownId);
+            }
+            (Edit::Update(patch), Some(body)) => {
+                let mut data = edit.sets_data().then(|| body.data.clone());
+                data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
+                (patch.applied_to(body.pose), data)
+            }
+            (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
+                let mut data = data.clone();
+                data.edit_extras(|extras| {
+                    extras.is_avatar = matches!(edit, Edit::Login(..));
+                    extras.settings.layers = record.revocations.spare(&extras.settings.layers);
+                });
+                (*pose, Some(data))
+            }
+        };
+        // Each move that it stands for has a version too, which nobody will ever be sent.
+        let skipped = attempt.replaced.map_or(0, |replaced| replaced.len() as u64);
+        let version = Version(record.version.0 + skipped).next();
+        let mut state = State { version, parent: None, pose, data, revocations };
+        if let Some((data, change)) = state.data.as_mut().zip(edit.control()) {
+            let control = change.applied_to(data.extras().control, version);
+            data.edit_extras(|extras| extras.control = control);
+        }
+        if record.concerns_group(edit) {
+            state.hang(attempt, forest, land)?;
+        }
+        if let (Edit::Login(..), Some(_)) = (edit, &record.body) {
+            state.keep_hidden_what_is_carried(attempt, forest);
+        }
+        Ok(Self::Put(state))
+    }
+}
+
+impl State {
+    /// Gives it the parent, the pose and the layer that follow from the change's attachment.
+    fn hang(&mut self, attempt: Attempt, forest: &Forest, land: &Land) -> Result<(), Refusal> {
+        let (id, edit) = (attempt.id(), attempt.edit());
+        let old = forest[id].body.as_ref().map(|body| &body.data);
+        let mut data = self.data.take().or_else(|| old.cloned()).unwrap_or_default();
+        let mut placement = Placement::of(&attempt.submission.change, forest, land)?;
+        let Control { holder, .. } = data.extras().control;
+        if edit.attachment().parent.is_none() && forest.comes_off_for(id, holder) {
+            placement = placement.detached(forest, land);
+        }
+        let Placement { parent, place, rotation } = placement;
+        if parent != data.parent() {
+            // Only an update gets here, since the data of a creation or a login names its parent.
+            let is_detached = parent.is_none() && edit.layer().is_none();
+            let layer =
+                if is_detached { forest.layer_once_detached(id) } else { data.extras().layer };
+            data.edit_extras(|extras| (extras.parent, extras.layer) = (parent, layer));
+        }
+        (self.parent, self.pose) = (parent, Pose { place, rotation, ..self.pose });
+        self.data = Some(data).filter(|it| Some(it) != old || matches!(edit, Edit::Login(..)));
+        Ok(())
+    }
+
+    /// A login that names no layer is public. But a player must be able to log in again whatever
+    /// its avatar carries, and may not reveal all of that. Then the avatar stays on its layer.
+    fn keep_hidden_what_is_carried(&mut self, attempt: Attempt, forest: &Forest) {
+        let (id, seen) = (attempt.id(), forest.seen_layer(attempt.id()));
+        if let Some((data, player)) = self.data.as_mut().zip(attempt.player())
+            && (self.parent, data.extras().layer) == (None, Layer::PUBLIC)
+            && seen.is_private()
+            && !forest.may_follow(id, Layer::PUBLIC, Some(player))
+        {
+            data.edit_extras(|extras| extras.layer = seen);
+        }
+    }
+}
+
+/// Checks all that a change needs of its own record, wherever it would leave the object.
+#[inline]
+pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
+    let (submission, edit) = (attempt.submission, attempt.edit());
+    submission.veto.map_or(Ok(()), Err)?;
+    let is_logged_out = record.body.is_none() && edit.lone_access().is_some();
+    if !matches!(edit, Edit::Create(..) | Edit::Login(..)) && !is_logged_out {
+        let body = record.body.as_ref().ok_or(Refusal::UnknownId)?;
+        if submission.as_avatar && body.login.is_none_or(|it| it.writer != attempt.writer) {
+            return Err(Refusal::Superseded);
+        }
+        // A camera that has an area moves only with it, and no other is given one.
+        if edit.place().is_some() && edit.area().is_some() != body.data.extras().area.is_some() {
+            return Err(Refusal::BadArea);
+        }
+    }
+    let version = if record.is_unused { Version(0) } else { record.version };
+    if submission.change.expected.is_some_and(|expected| expected != version) {
+        return Err(Refusal::WrongVersion);
+    }
+    // While an object has a holder, no other player may change it, not even the one whose id it is.
+    if attempt.player().is_some() && record.tenure().is_some() && edit.control().is_none() {
+        return Err(Refusal::NotInControl);
+    }
+    match (edit, &record.body) {
+        (Edit::Create(..), Some(_)) | (Edit::Login(..), Some(Body { login: None, .. })) => {
+            Err(Refusal::DuplicateId)
+        }
+        _ => Ok(()),
+    }
+}

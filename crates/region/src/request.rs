@@ -1,0 +1,180 @@
+//! What a writer asks of a region.
+
+use meridian_world::{Change, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Pace, Replaced};
+
+/// One client's session, through all its connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
+
+impl WriterId {
+    /// From a `random` number, whose lowest bit gives way to whether the session is a player's.
+    pub const fn new(random: u64, is_player: bool) -> Self {
+        Self(random & !1 | is_player as u64)
+    }
+
+    /// Whether it is held to [`MAX_PLAYER_RECEIPTS`](crate::MAX_PLAYER_RECEIPTS).
+    pub(crate) fn is_player(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// One operation of one writer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    /// Who asks.
+    pub writer: WriterId,
+    /// For what.
+    pub operation: Operation,
+    /// The writer's earlier moves that this one stands for, if it is a move.
+    pub replaced: Option<Box<Replaced>>,
+}
+
+impl Request {
+    /// A request that stands for nothing but itself.
+    pub fn new(writer: WriterId, operation: Operation) -> Self {
+        Self { writer, operation, replaced: None }
+    }
+
+    pub(crate) fn fits(&self, land: &Land) -> bool {
+        match (&self.operation, &self.replaced) {
+            (Operation::Change(it), replaced) => {
+                it.fits(land) && replaced.as_ref().is_none_or(|moves| moves.is_before(it.sequence))
+            }
+            (_, replaced) => replaced.is_none(),
+        }
+    }
+}
+
+/// What a writer can want of a region.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    /// Make a change, unless it was made before.
+    Change(Submission),
+    /// Note that this avatar's client is still there.
+    Touch(ObjectId),
+    /// Read one object.
+    Read(ObjectId),
+    /// Read the whole region.
+    Scan,
+}
+
+impl Operation {
+    /// The one object that it is about, if there is one.
+    pub(crate) fn object(&self) -> Option<ObjectId> {
+        match self {
+            Self::Change(it) => Some(it.change.id),
+            Self::Touch(id) | Self::Read(id) => Some(*id),
+            Self::Scan => None,
+        }
+    }
+}
+
+/// A client's change, with what its server knows about it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Submission {
+    /// The change.
+    pub change: Change,
+    /// Its number among the writer's changes. A retry has the same.
+    pub sequence: u64,
+    /// The writer may still retry changes to this object from this many numbers back.
+    pub retry_depth: u64,
+    /// How long before its batch was sent its timestamp was issued: see [`crate::Batch::age_ms`].
+    pub age_ms: u64,
+    /// The writer takes the object for its own avatar.
+    pub as_avatar: bool,
+    /// It is to be refused so, unless it was made before. Another gateway may have other caps,
+    /// or other news of what the player sees, so only the region can give an answer that stands.
+    pub veto: Option<Refusal>,
+    /// What the gateway has found out about the parent, if the change names one.
+    pub lead: Lead,
+    /// Present if the writer is a player.
+    pub player: Option<Box<Player>>,
+}
+
+impl Submission {
+    /// A service's change, as it is first sent.
+    pub fn new(change: Change, sequence: u64) -> Self {
+        Self {
+            change,
+            sequence,
+            retry_depth: 0,
+            age_ms: 0,
+            as_avatar: false,
+            veto: None,
+            lead: Lead::Unknown,
+            player: None,
+        }
+    }
+
+    pub(crate) fn fits(&self, land: &Land) -> bool {
+        let is_astray = matches!(self.lead, Lead::In(region) if !land.has(region));
+        self.change.validate(land).is_ok() && !is_astray
+    }
+}
+
+/// Where to find a parent that is not in its child's region.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lead {
+    /// The gateway has yet to look.
+    #[default]
+    Unknown,
+    /// The gateway is looking, and will then come back to this region.
+    SoughtFor(RegionId),
+    /// It was there a moment ago.
+    In(RegionId),
+    /// There was none, or its region had stopped.
+    Refused(Refusal),
+}
+
+/// What a region needs to know of a player, to judge all that one of its changes would do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Player {
+    /// The avatar that its token names.
+    pub avatar: Option<ObjectId>,
+    /// The first and last id of its other objects.
+    pub objects: Option<(ObjectId, ObjectId)>,
+    /// The private layers that its view last said it may see. A region that has the avatar's
+    /// record goes by that instead.
+    pub layers: Layers,
+    /// The most objects that may hang from its avatar, or from one of its objects.
+    pub most_carried: Option<u32>,
+    /// The caps on how far it may move things, if it has any.
+    pub pace: Option<Pace>,
+}
+
+impl Player {
+    pub(crate) fn owns(&self, id: ObjectId) -> bool {
+        self.avatar == Some(id)
+            || self.objects.is_some_and(|(first, last)| (first..=last).contains(&id))
+    }
+}
+
+/// One copy of a change, as it reaches the region that has its object.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt<'a> {
+    pub writer: WriterId,
+    pub submission: &'a Submission,
+    pub replaced: Option<&'a Replaced>,
+    /// No copy of the change left its client before this.
+    pub born: Stamp,
+}
+
+impl<'a> Attempt<'a> {
+    #[inline]
+    pub fn id(self) -> ObjectId {
+        self.submission.change.id
+    }
+
+    #[inline]
+    pub fn edit(self) -> &'a Edit {
+        &self.submission.change.edit
+    }
+
+    #[inline]
+    pub fn player(self) -> Option<&'a Player> {
+        self.submission.player.as_deref()
+    }
+}

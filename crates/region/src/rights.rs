@@ -1,0 +1,189 @@
+//! What a player may cause. It is judged here, at the commit, by all that a change would do.
+//!
+//! A player's session has already checked what its token alone can tell: that the changed object is
+//! its own or is named with a term of control, and that the player sees what it boards or claims.
+//! But a change also reaches other objects by way of a group, in four ways.
+//!
+//! - **Moving** needs no check. Whoever attached an object could move it, and so consented. When
+//!   that right passes to someone else, the object [comes off](Forest::comes_off_for).
+//! - **Hiding and revealing** need the right to change [each object's layer](Forest::may_follow).
+//! - **Deleting** [spares](may_delete) whatever the player could not delete directly.
+//! - **Sending a group to another region**, to find a parent, needs [the right to drive it](may_send).
+
+use std::borrow::Cow;
+
+use meridian_world::{ControlChange, Edit, Land, Layer, Layers, ObjectId, Refusal};
+
+use crate::{
+    Player,
+    forest::Forest,
+    gait::{self, Gait},
+    placement::{Placement, count_with},
+    plan::State,
+    record::Record,
+    request::Attempt,
+};
+
+/// Whether a player's deletion of an ancestor may take this object along.
+pub(crate) fn may_delete(player: &Player, id: ObjectId, record: &Record) -> bool {
+    player.owns(id) && record.tenure().is_none()
+}
+
+/// Whether a player's change to `id` may send that object's whole group to another region.
+/// Otherwise any passenger could hold a vehicle up, or strand it in a region that has stopped.
+pub(crate) fn may_send(player: &Player, id: ObjectId, forest: &Forest) -> bool {
+    let root = forest.root_of(id);
+    let holder = root.record.control().holder;
+    root.id == id || if holder.is_some() { holder == player.avatar } else { player.owns(root.id) }
+}
+
+/// What a move costs, and which object's allowance it is taken from.
+pub(crate) struct Charge {
+    pub payer: ObjectId,
+    /// The payer's, afterwards.
+    pub gait: Gait,
+}
+
+/// One change of one player, and the groups that it may reach.
+pub(crate) struct Rights<'a> {
+    pub player: &'a Player,
+    pub attempt: Attempt<'a>,
+    pub forest: &'a Forest,
+    pub land: &'a Land,
+}
+
+impl Rights<'_> {
+    /// Checks the layer and the parent that the change names. This comes before any look at the
+    /// parent's group, so that a hidden parent is refused just as one that doesn't exist.
+    pub fn check_names(&self) -> Result<(), Refusal> {
+        let edit = self.attempt.edit();
+        // The session has checked that the token allows a camera.
+        if edit.layer().is_some_and(|layer| layer != Layer::CAMERA && !self.sees(layer)) {
+            return Err(Refusal::Forbidden);
+        }
+        let Some(parent) = edit.parent() else { return Ok(()) };
+        if !self.sees(self.forest.seen_layer(parent)) {
+            let is_own = self.player.owns(parent);
+            return Err(if is_own { Refusal::Forbidden } else { Refusal::UnknownParent });
+        }
+        // It would go on carrying what it no longer holds.
+        if let Some(ControlChange::Release(_)) = edit.control() {
+            return Err(Refusal::Forbidden);
+        }
+        Ok(())
+    }
+
+    /// Checks all that follows from leaving the object in this `state`, and returns what that costs.
+    pub fn check_effects(&self, state: &State) -> Result<Option<Charge>, Refusal> {
+        let record = &self.forest[self.attempt.id()];
+        let new_parent = state.parent.filter(|&it| Some(it) != record.parent());
+        if let Some(parent) = new_parent {
+            self.check_carrier(parent)?;
+        }
+        if let Some(data) = state.data.as_ref().filter(|_| record.body.is_some()) {
+            self.check_layer(
+                state.parent.map_or(data.extras().layer, |it| self.forest.seen_layer(it)),
+            )?;
+        }
+        self.charge(record, state)
+    }
+
+    fn sees(&self, layer: Layer) -> bool {
+        layer == Layer::PUBLIC || self.layers().contains(layer)
+    }
+
+    /// The private layers that the player may see. Its avatar's record has the last word on that.
+    fn layers(&self) -> Cow<'_, Layers> {
+        let avatar = self.player.avatar.and_then(|avatar| self.forest.get(avatar));
+        match (self.attempt.edit(), avatar) {
+            (Edit::Login(_, data), _) => {
+                let revocations = &self.forest[self.attempt.id()].revocations;
+                Cow::Owned(revocations.spare(&data.extras().settings.layers))
+            }
+            (_, None) => Cow::Borrowed(&self.player.layers),
+            (_, Some(avatar)) => avatar
+                .body
+                .as_ref()
+                .map_or_else(Cow::default, |it| Cow::Borrowed(&it.data.extras().settings.layers)),
+        }
+    }
+
+    /// Checks that a live object, and all that hangs from it, may be seen on `layer` from now on.
+    fn check_layer(&self, layer: Layer) -> Result<(), Refusal> {
+        let (id, forest) = (self.attempt.id(), self.forest);
+        let is_allowed = layer == forest.seen_layer(id)
+            || match layer {
+                Layer::CAMERA => forest[id].children().is_empty(),
+                // A holder may move an object, but neither hide it nor reveal it.
+                _ => {
+                    self.attempt.edit().control().is_none()
+                        && forest.may_follow(id, layer, Some(self.player))
+                }
+            };
+        if is_allowed { Ok(()) } else { Err(Refusal::Forbidden) }
+    }
+
+    /// Checks that the object, with all that hangs from it, may join the group of a new `parent`.
+    fn check_carrier(&self, parent: ObjectId) -> Result<(), Refusal> {
+        let (id, forest) = (self.attempt.id(), self.forest);
+        let is_rider = forest[id].is_avatar() || matches!(self.attempt.edit(), Edit::Login(..));
+        // The other player would have no way to be rid of it.
+        let rides_an_avatar = is_rider && forest.upward(parent).any(|it| it.record.is_avatar());
+        // A rider is sent what it rides on, and these have not been allowed to see that.
+        let mut riders = forest.downward(id).skip(1).filter(|it| it.record.is_avatar());
+        let shows_riders_a_secret = forest.seen_layer(parent) != Layer::PUBLIC
+            && riders.any(|it| Some(it.id) != self.player.avatar);
+        if rides_an_avatar || shows_riders_a_secret {
+            return Err(Refusal::Forbidden);
+        }
+        let load = if is_rider {
+            // Only an avatar can bring a player's objects into somebody else's group.
+            forest.downward(id).count()
+        } else {
+            let own =
+                forest.upward(parent).filter(|it| it.record.is_avatar() || self.player.owns(it.id));
+            own.last().map_or(0, |carrier| count_with(forest, carrier.id, id))
+        };
+        let is_over = self.player.most_carried.is_some_and(|most| load > 1 + most as usize);
+        if is_over { Err(Refusal::OverLimit) } else { Ok(()) }
+    }
+
+    /// Holds a move to the caps on speed. The player's avatar pays for whatever move takes it along,
+    /// so a change of vehicle gains nothing. An object that carries only others has no teleports.
+    fn charge(&self, record: &Record, state: &State) -> Result<Option<Charge>, Refusal> {
+        let (id, forest, as_avatar) =
+            (self.attempt.id(), self.forest, self.attempt.submission.as_avatar);
+        let Some(pace) = self.player.pace.filter(|_| as_avatar || !record.children().is_empty())
+        else {
+            return Ok(None);
+        };
+        let is_aboard = |&it: &ObjectId| forest.has(it) && forest.upward(it).any(|it| it.id == id);
+        let avatar = if as_avatar { Some(id) } else { self.player.avatar.filter(is_aboard) };
+        let payer = avatar.unwrap_or(id);
+        let before = forest[payer].gait.as_deref().copied().unwrap_or_default();
+        let walked = before.walk(self.distance_mm(record, state), pace);
+        let gait =
+            walked.or_else(|| avatar.and(before.teleport(pace))).ok_or(Refusal::OverLimit)?;
+        Ok(Some(Charge { payer, gait }))
+    }
+
+    /// How far the change moves the object, or by turning it one of its descendants.
+    ///
+    /// A service or a vehicle may have taken the object anywhere since its last move. So this counts
+    /// from where it is, or else from where it was deleted.
+    fn distance_mm(&self, record: &Record, &State { parent, pose, .. }: &State) -> u64 {
+        let (id, forest) = (self.attempt.id(), self.forest);
+        let from = forest.world_place(id, self.land).or_else(|| record.gait.as_ref()?.last_place);
+        let after =
+            || Placement { parent, place: pose.place, rotation: pose.rotation }.transform(forest);
+        let to = if parent.is_some() { after().place(self.land) } else { pose.place };
+        let turn = match record.pose().filter(|_| !record.children().is_empty()) {
+            None => None,
+            Some(old) if parent == record.parent() => Some((old.rotation, pose.rotation)),
+            // Rotations under two parents can't be compared, but those in the world can.
+            Some(_) => forest.transform(id).map(|old| (old.rotation(), after().rotation())),
+        };
+        from.map_or(0, |from| from.distance_squared(to).isqrt())
+            + turn.map_or(0, |(from, to)| gait::swing_mm(from, to, forest.reach_mm(id)))
+    }
+}

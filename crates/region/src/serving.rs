@@ -1,0 +1,184 @@
+//! Serving one gateway's batch of requests.
+
+use std::hint::black_box;
+
+use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal, Stamp};
+
+use crate::{
+    Answer, Batch, Command, Effects, Found, Merged, Operation, Request, Submission, WriterId,
+    attaching,
+    commit::{Commit, Unpublished},
+    record::Record,
+    request::Attempt,
+};
+
+/// So many records are fetched at a time.
+const LOOKAHEAD: usize = 32;
+
+/// Serves a batch that is about one object, or sends it on after the object.
+pub(crate) fn pursue(commit: &mut Commit<impl Effects>, batch: Batch, hops_left: u8) {
+    match batch.quarry().and_then(|id| commit.whereto(id)).zip(hops_left.checked_sub(1)) {
+        Some((next, hops_left)) => {
+            commit.effects.passed_on(next, Command::Pursue { batch, hops_left })
+        }
+        None => serve(commit, batch),
+    }
+}
+
+pub(crate) fn serve<E: Effects>(commit: &mut Commit<E>, batch: Batch) {
+    let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
+    let mut serving = Serving { commit, sent: batch.sent, unpublished: None, seeker: None };
+    for requests in batch.requests.chunks(LOOKAHEAD) {
+        serving.warm(requests);
+        for request in requests.iter().filter(|it| E::HEARD || it.operation != Operation::Scan) {
+            let answer = serving.answer(request);
+            answers.extend(E::HEARD.then_some(answer));
+        }
+    }
+    serving.publish();
+    commit.effects.answered(batch.gateway, batch.number, answers);
+}
+
+struct Serving<'a, 'b, E> {
+    commit: &'a mut Commit<'b, E>,
+    sent: Stamp,
+    /// Changes to one object that follow each other are published as one. So an object that
+    /// crosses borders faster than it can be handed off goes straight to where it ends up.
+    unpublished: Option<Unpublished>,
+    seeker: Option<Seeker>,
+}
+
+/// A change that waits for its parent to be found. Its writer's later requests may not overtake it.
+#[derive(Clone, Copy)]
+struct Seeker {
+    writer: WriterId,
+    child: ObjectId,
+    parent: ObjectId,
+}
+
+impl<E: Effects> Serving<'_, '_, E> {
+    /// Each record is cold, and reading several in a row lets their cache misses overlap.
+    fn warm(&self, coming: &[Request]) {
+        for id in coming.iter().filter_map(|request| request.operation.object()) {
+            black_box(
+                self.commit.forest.get(id).map(|it| (it.version, it.pose(), it.receipts.len())),
+            );
+        }
+    }
+
+    fn publish(&mut self) {
+        self.unpublished.take().into_iter().for_each(|run| self.commit.publish(run));
+    }
+
+    fn answer(&mut self, request: &Request) -> Answer {
+        let (writer, id) = (request.writer, request.operation.object());
+        if self.unpublished.as_ref().is_some_and(|run| Some(run.id) != id) {
+            self.publish();
+        }
+        if let Some(seeker) = self.seeker.filter(|it| (it.writer, Some(it.child)) == (writer, id)) {
+            return Answer::Seek(seeker.parent);
+        } else if let Some(next) = id.and_then(|id| self.commit.whereto(id)) {
+            return Answer::Elsewhere(next);
+        }
+        let Commit { forest, exchange, land, .. } = &*self.commit;
+        match &request.operation {
+            Operation::Change(submission) => self.change_with_replaced(request, submission),
+            Operation::Touch(id) => self.touch(writer, *id),
+            Operation::Read(id) => Answer::Read(forest.read(*id, land).map(Box::new)),
+            Operation::Scan if exchange.is_missing_records() => Answer::Unavailable,
+            Operation::Scan => Answer::Scanned(Box::new(exchange.contents_with(forest))),
+        }
+    }
+
+    fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {
+        let Some(record) = self.commit.forest.get_mut(id) else { return Answer::Unmet };
+        match record.touch(writer) {
+            Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
+            result => {
+                let place = self.commit.forest.world_place(id, &self.commit.land);
+                Answer::Touched(result.and(place.ok_or(Refusal::UnknownId)))
+            }
+        }
+    }
+
+    /// Another copy may have had some of the moves made that a request stands for. They are always
+    /// the first few.
+    fn change_with_replaced(&mut self, request: &Request, submission: &Submission) -> Answer {
+        let (writer, born) = (request.writer, Batch::born(self.sent, submission.age_ms));
+        let attempt = Attempt { writer, submission, replaced: None, born };
+        let Some(replaced) = &request.replaced else { return self.change(attempt) };
+        let mut recalled = Vec::new();
+        if let Some(Record { receipts, .. }) = self.commit.forest.get_mut(attempt.id()) {
+            receipts.refuse_before(self.commit.horizon.stamp());
+            recalled.extend(replaced.sequences().map_while(|it| receipts.recall(writer, it, born)));
+        }
+        let rest = replaced.skip(recalled.len());
+        let answer = self.change(Attempt { replaced: rest.as_deref(), ..attempt });
+        Merged::answer(recalled, rest.as_deref(), answer)
+    }
+
+    fn change(&mut self, attempt: Attempt) -> Answer {
+        let (id, edit) = (attempt.id(), attempt.edit());
+        if let Some(outcome) = self.fence(attempt) {
+            let residence = self.commit.forest.has(id).then(|| self.commit.residence(id));
+            return Answer::Changed(outcome, residence.unwrap_or(self.commit.here));
+        } else if let Some(outcome) = self.commit.recall(attempt) {
+            return Answer::Changed(outcome, self.commit.residence(id));
+        }
+        let record = &self.commit.forest[id];
+        if record.concerns_group(edit) {
+            self.publish();
+            let answer = attaching::serve(self.commit, attempt);
+            if let Answer::Seek(parent) = answer {
+                self.seeker = Some(Seeker { writer: attempt.writer, child: id, parent });
+            }
+            return answer;
+        }
+        let (before, permit) = (record.pose(), self.commit.judge(attempt));
+        let outcome = self.commit.make(attempt, permit);
+        match (outcome, edit) {
+            (Err(_), _) => {}
+            (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),
+            (Ok(_), _) => {
+                let run =
+                    self.unpublished.get_or_insert(Unpublished { id, before, sets_data: false });
+                run.sets_data |= edit.sets_data();
+            }
+        }
+        Answer::Changed(outcome, self.commit.residence(id))
+    }
+
+    /// The answer to a change that names a term in which its player has no control.
+    ///
+    /// No copy of such a change can ever be made, so it needs no receipt. Any player may send one
+    /// to any id, and must neither fill the receipts of others nor learn whether the id is in use.
+    fn fence(&self, attempt: Attempt) -> Option<Outcome> {
+        let change = attempt.edit().control()?;
+        #[cfg(feature = "planted-bugs")]
+        if self.commit.bug == Some(crate::Bug::IgnoreTerms) {
+            return None;
+        }
+        let record = self.commit.forest.get(attempt.id());
+        if change.is_allowed_by(&record.map(Record::control).unwrap_or_default()) {
+            return None;
+        }
+        let Attempt { writer, submission, born, .. } = attempt;
+        Some(match record.and_then(|it| it.receipts.recall(writer, submission.sequence, born)) {
+            None if born < self.commit.horizon.stamp() => Err(Refusal::Forgotten),
+            None | Some(Err(Refusal::Unavailable)) => Err(Refusal::NotInControl),
+            Some(outcome) => outcome,
+        })
+    }
+
+    fn emit(&mut self, id: ObjectId, emission: &Emission) {
+        let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
+        let Some(Found { world, bounds, layer, .. }) = forest.read(id, land) else { return };
+        let record = &mut forest[id];
+        let group = (!record.children().is_empty()).then_some(bounds);
+        let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
+        let order = record.events.next_order(*stamp);
+        let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
+        effects.emitted(id, &event, record.events.all());
+        record.events.push(event);
+    }
+}

@@ -1,0 +1,301 @@
+//! What a player's change may do to other objects, by way of a group.
+
+mod kit;
+
+use kit::{stage::*, *};
+use meridian_region::{Answer, Command, Lead, MAX_PLAYER_RECEIPTS, Operation, Pace, Player};
+use meridian_world::{
+    Access, ControlChange, Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Refusal,
+    Rotation, Stamp, Tenure,
+};
+
+const ADA: u64 = 100;
+const BOB: u64 = 200;
+/// The town's, and not a player's.
+const GEM: u64 = 5;
+const ROOM: Layer = Layer(7);
+const FORBIDDEN: Result<(), Refusal> = Err(Refusal::Forbidden);
+
+fn player(avatar: u64) -> Option<Player> {
+    let objects = Some((ObjectId(avatar + 1), ObjectId(avatar + 20)));
+    Some(Player { avatar: Some(ObjectId(avatar)), objects, ..Player::default() })
+}
+
+fn extras(edit: impl FnOnce(&mut ExtrasPatch)) -> Patch {
+    let mut extras = ExtrasPatch::default();
+    edit(&mut extras);
+    extras.into()
+}
+
+fn put_on(layer: Layer) -> Patch {
+    extras(|it| it.layer = Some(layer))
+}
+
+fn give_to(holder: Option<u64>) -> Patch {
+    let set = ControlChange::Set { holder: holder.map(ObjectId), is_claimable: false };
+    extras(|it| it.control = Some(set))
+}
+
+fn attach(parent: u64) -> Patch {
+    Patch::attach(ObjectId(parent))
+}
+
+/// Ada and Bob stand by the cart and a gem. Both may see the room's layer.
+fn town() -> Stage {
+    let mut stage = Stage::new();
+    stage.edit(GEM, create_in(B)).unwrap();
+    for avatar in [ADA, BOB] {
+        by(&mut stage, avatar, |it| it.edit(avatar, Edit::Login(pose_in(B), Data::default())))
+            .unwrap();
+        stage.update(avatar, extras(|it| it.access = Some(Access::Grant(ROOM)))).unwrap();
+    }
+    stage
+}
+
+fn by<T>(stage: &mut Stage, avatar: u64, act: impl FnOnce(&mut Stage) -> T) -> T {
+    stage.player = player(avatar);
+    let result = act(stage);
+    stage.player = None;
+    result
+}
+
+/// An update by the object's holder.
+fn as_holder(
+    stage: &mut Stage,
+    id: u64,
+    verb: fn(Tenure) -> ControlChange,
+    mut patch: Patch,
+) -> Result<(), Refusal> {
+    let control = stage.find(id).unwrap().1.data.extras().control;
+    let avatar = control.holder.unwrap();
+    patch.extras.get_or_insert_default().control =
+        Some(verb(Tenure { avatar, term: control.term }));
+    by(stage, avatar.0, |it| it.update(id, patch))
+}
+
+fn pick_up(stage: &mut Stage, avatar: u64, id: u64) -> Result<(), Refusal> {
+    stage.update(id, give_to(Some(avatar))).unwrap();
+    as_holder(stage, id, ControlChange::Use, attach(avatar))
+}
+
+/// An object's parent or 0, and its own layer.
+fn state(stage: &Stage, id: u64) -> (u64, Layer) {
+    (stage.at(id).unwrap().1, stage.find(id).unwrap().1.data.extras().layer)
+}
+
+#[test]
+fn what_a_player_holds_keeps_it_from_changing_layers_by_any_way() {
+    let stage = &mut town();
+    stage.update(CART, put_on(ROOM)).unwrap();
+    pick_up(stage, ADA, GEM).unwrap();
+    let camera = Data::default()
+        .with_extras(meridian_world::Extras { layer: Layer::CAMERA, ..Default::default() });
+    for edit in
+        [Edit::Update(put_on(ROOM)), Edit::Update(attach(CART)), Edit::Login(pose_in(B), camera)]
+    {
+        assert_eq!(by(stage, ADA, |it| it.edit(ADA, edit)), FORBIDDEN);
+    }
+    // Nor can a friend do it for her.
+    by(stage, BOB, |it| it.edit(BOB + 1, create_in(B))).unwrap();
+    by(stage, ADA, |it| it.update(ADA, attach(BOB + 1))).unwrap();
+    assert_eq!(by(stage, BOB, |it| it.update(BOB + 1, put_on(ROOM))), FORBIDDEN);
+    as_holder(stage, GEM, ControlChange::Use, Patch::detach()).unwrap();
+    assert_eq!(by(stage, BOB, |it| it.update(BOB + 1, put_on(ROOM))), Ok(()));
+}
+
+#[test]
+fn a_player_does_not_publish_what_a_service_has_hung_on_its_draft() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.update(ADA + 1, put_on(ROOM))))
+        .unwrap();
+    by(stage, ADA, |it| it.hang(ADA + 2, ADA + 1, 0)).unwrap();
+    stage.update(GEM, attach(ADA + 2)).unwrap();
+    assert_eq!(by(stage, ADA, |it| it.update(ADA + 1, put_on(Layer::PUBLIC))), FORBIDDEN);
+    assert_eq!(by(stage, ADA, |it| it.update(ADA + 2, attach(ADA))), FORBIDDEN);
+    by(stage, ADA, |it| it.edit(ADA + 2, Edit::DeleteWithChildren)).unwrap();
+    assert_eq!(state(stage, GEM), (0, ROOM));
+}
+
+#[test]
+fn an_object_that_is_put_down_stays_on_the_layer_where_it_was_seen() {
+    let stage = &mut town();
+    stage.update(GEM, put_on(ROOM)).unwrap();
+    stage.update(GEM, attach(ADA)).unwrap();
+    by(stage, ADA, |it| it.edit(ADA, Edit::Delete)).unwrap();
+    assert_eq!(state(stage, GEM), (0, Layer::PUBLIC));
+}
+
+#[test]
+fn a_rider_goes_back_to_its_own_layer_only_if_it_could_do_so_directly() {
+    for case in ["nothing", "a gem", "a revocation"] {
+        let stage = &mut town();
+        by(stage, ADA, |it| it.update(ADA, put_on(ROOM)).and(it.update(ADA, attach(CART))))
+            .unwrap();
+        match case {
+            "a gem" => pick_up(stage, ADA, GEM),
+            "a revocation" => {
+                stage.update(ADA, extras(|it| it.access = Some(Access::Revoke(ROOM))))
+            }
+            _ => Ok(()),
+        }
+        .unwrap();
+        by(stage, ADA, |it| it.update(ADA, Patch::detach())).unwrap();
+        assert_eq!(
+            state(stage, ADA),
+            (0, if case == "nothing" { ROOM } else { Layer::PUBLIC }),
+            "{case}"
+        );
+    }
+}
+
+#[test]
+fn logging_in_again_does_not_carry_a_gem_out_of_its_room() {
+    let stage = &mut town();
+    [ADA, GEM].into_iter().for_each(|id| stage.update(id, put_on(ROOM)).unwrap());
+    pick_up(stage, ADA, GEM).unwrap();
+    by(stage, ADA, |it| it.edit(ADA, Edit::Login(pose_in(A), Data::default()))).unwrap();
+    assert_eq!([ADA, GEM].map(|id| state(stage, id)), [(0, ROOM), (ADA, ROOM)]);
+}
+
+#[test]
+fn a_rider_is_not_taken_into_a_private_group_by_somebody_else() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.edit(ADA + 2, create_in(B))))
+        .unwrap();
+    stage.update(CART, put_on(ROOM)).and(stage.update(ADA + 2, attach(CART))).unwrap();
+    by(stage, BOB, |it| it.update(BOB, attach(ADA + 1))).unwrap();
+    assert_eq!(by(stage, ADA, |it| it.update(ADA + 1, attach(ADA + 2))), FORBIDDEN);
+}
+
+#[test]
+fn what_a_player_has_attached_comes_off_however_its_control_ends() {
+    for end in ["a transfer", "a release", "a logout"] {
+        let stage = &mut town();
+        by(stage, ADA, |it| it.edit(ADA + 1, create_in(B))).unwrap();
+        stage.update(GEM, give_to(Some(ADA))).unwrap();
+        as_holder(stage, GEM, ControlChange::Use, attach(ADA + 1)).unwrap();
+        assert_eq!(as_holder(stage, GEM, ControlChange::Release, attach(ADA)), FORBIDDEN);
+        match end {
+            "a transfer" => stage.update(GEM, give_to(Some(BOB))).unwrap(),
+            "a release" => as_holder(stage, GEM, ControlChange::Release, Patch::default()).unwrap(),
+            _ => {
+                by(stage, ADA, |it| it.edit(ADA, Edit::Delete)).unwrap();
+                let mut commands = vec![(B, Command::Sweep)];
+                while let Some((at, command)) = commands.pop() {
+                    commands.extend(commit(&mut stage.regions[at.index()], &command).passed_on);
+                }
+            }
+        }
+        assert_eq!(stage.at(GEM), Some((B, 0, [1000, 0])), "{end}");
+    }
+}
+
+#[test]
+fn a_turret_stays_on_its_ship_as_gunners_come_and_go_but_a_sword_leaves_the_wrong_hand() {
+    let stage = &mut town();
+    stage.hang(6, CART, 10).and(stage.update(GEM, attach(ADA))).unwrap();
+    for (holder, hand) in [(Some(ADA), ADA), (None, ADA), (Some(BOB), 0)] {
+        [6, GEM].into_iter().for_each(|id| stage.update(id, give_to(holder)).unwrap());
+        assert_eq!([6, GEM].map(|id| state(stage, id).0), [CART, hand]);
+    }
+}
+
+#[test]
+fn a_passenger_never_sends_the_vehicle_to_another_region() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.update(ADA, attach(CART)).and(it.edit(ADA + 1, create_in(A)))).unwrap();
+    assert_eq!(by(stage, ADA, |it| it.update(ADA, attach(ADA + 1))), FORBIDDEN);
+    by(stage, ADA, |it| it.update(ADA, Patch::detach()).and(it.update(ADA, attach(ADA + 1))))
+        .unwrap();
+    // The driver may.
+    by(stage, ADA, |it| it.edit(ADA + 2, create_in(HOME)).and(it.update(ADA, attach(ADA + 2))))
+        .unwrap();
+}
+
+#[test]
+fn a_vehicle_does_not_follow_a_riders_parent_into_a_region_that_may_have_stopped() {
+    let stage = &mut town();
+    let parent = (300..).find(|&id| LAND.home_of(ObjectId(id)) == HOME).unwrap();
+    stage.update(ADA, attach(CART)).and(stage.edit(parent, create_in(B))).unwrap();
+    let at_once = [
+        change_to(ObjectId(parent), 1, move_to(A), Lead::Unknown),
+        change_to(ObjectId(ADA), 2, Edit::Update(attach(parent)), Lead::In(B)),
+    ];
+    let answers = commit(&mut stage.regions[B.index()], &batch(4, at_once)).answers;
+    assert_eq!(answers[1], Answer::Seek(ObjectId(parent)));
+    assert_eq!(stage.at(CART).map(|it| it.0), Some(B));
+}
+
+/// Ada may walk 1 mm a second, and has two teleports.
+fn capped(stage: &mut Stage) {
+    let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
+    let pace =
+        Some(Pace { at: Stamp(1 << 40), speed_mm_per_s, teleport_gap_s: 60, teleport_burst });
+    stage.player = player(ADA).map(|it| Player { pace, ..it });
+}
+
+#[test]
+fn a_change_of_vehicle_earns_no_teleport() {
+    let stage = &mut town();
+    capped(stage);
+    let trips = [(1, B, A), (2, A, B), (3, B, A)].map(|(n, from, to)| {
+        stage.edit(ADA + n, create_in(from)).unwrap();
+        stage.update(ADA, attach(ADA + n)).unwrap();
+        stage.edit(ADA + n, move_to(to))
+    });
+    assert_eq!(trips, [Ok(()), Ok(()), Err(Refusal::OverLimit)]);
+}
+
+#[test]
+fn a_vehicle_has_no_teleports_of_its_own() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B))).unwrap();
+    by(stage, BOB, |it| it.update(BOB, attach(ADA + 1))).unwrap();
+    capped(stage);
+    assert_eq!(stage.edit(ADA + 1, move_to(A)), Err(Refusal::OverLimit));
+}
+
+#[test]
+fn hanging_a_long_pole_on_something_that_faces_away_counts_as_a_turn() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.hang(ADA + 2, ADA + 1, 400_000)))
+        .unwrap();
+    by(stage, ADA, |it| it.edit(ADA + 3, create_in(B))).unwrap();
+    capped(stage);
+    stage.update(ADA + 3, Patch { rotation: Some(NORTH), ..Patch::default() }).unwrap();
+    let patch = Patch::attach_at(ObjectId(ADA + 3), Offset::default(), Rotation::default());
+    assert_eq!(stage.update(ADA + 1, patch), Err(Refusal::OverLimit));
+}
+
+#[test]
+fn all_that_a_player_carries_takes_no_more_receipts_over_a_border_than_one_object_may() {
+    let stage = &mut town();
+    by(stage, BOB, |it| it.update(BOB, attach(CART))).unwrap();
+    by(stage, ADA, |it| it.update(ADA, attach(CART))).unwrap();
+    by(stage, ADA, |it| (1..=16).try_for_each(|n| it.hang(ADA + n, ADA, 0))).unwrap();
+    let refused = |id, sequence| change_to(ObjectId(id), sequence, create_in(B), Lead::Unknown);
+    commit(&mut stage.regions[B.index()], &batch(7, [refused(BOB, 1)]));
+    for id in ADA..=ADA + 16 {
+        for first in (1..2000).step_by(100) {
+            let operations = (first..first + 100).map(|sequence| refused(id, sequence));
+            commit(&mut stage.regions[B.index()], &batch(9, operations));
+        }
+    }
+    commit(
+        &mut stage.regions[B.index()],
+        &batch(4, [change_to(ObjectId(CART), 1, move_to(A), Lead::Unknown)]),
+    );
+    let shipment = Command::Admit(stage.regions[B.index()].ship(A, 0).unwrap());
+    assert!(
+        shipment.encode().len() < 20 * MAX_PLAYER_RECEIPTS,
+        "{} bytes",
+        shipment.encode().len()
+    );
+
+    // Her fellow passenger's older receipt is kept.
+    settle(&mut stage.regions);
+    let Operation::Change(mut retry) = refused(BOB, 1) else { unreachable!() };
+    retry.change.edit = Edit::Delete;
+    let answer = serve(&mut stage.regions, 7, Operation::Change(retry));
+    assert_eq!(answer, Answer::Changed(Err(Refusal::DuplicateId), A));
+}
