@@ -44,7 +44,7 @@ Clients could have hidden a child until its parent came. That would have made th
 ## Forced recovery
 
 A census finds the newest record of each id, and two copies of a group may disagree about who belongs to it. Taking a group as a unit would need an order between groups, which there isn't.
-So a census takes every group apart, and a region joins again those pairs that it finds unchanged. The census itself stayed as it was.
+So a census took every group apart, and a region joined again those pairs that it found unchanged. That lost attachments, and [has been replaced](census-of-groups.md).
 
 ## Wrong guesses
 

@@ -59,6 +59,8 @@ client holds a lost version, it keeps that state or its data for good. It also s
    outbox, are doubtful, and go to their homes.
 4. A home that has heard from all drops the doubtful records of ids that some region holds, and restores the newest of the rest.
 
+Steps 3 and 4 [have since changed](census-of-groups.md): the doubtful records now stay where they are.
+
 A region that lost nothing serves its objects throughout. The price is that the recovered region's objects wait until **every**
 region runs, since any may hold a newer record. So `recover` can now start a region empty, if no copy of it is left.
 

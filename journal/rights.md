@@ -1,0 +1,73 @@
+# Rights are judged by effects
+
+## Problem
+
+A player's session checked each change's own fields against the player's token. With attachments, a change also moves, hides, reveals and deletes other objects, and nothing checked that.
+An outside review of b2a2ed5 did all of these as an ordinary player:
+
+- It hid a public cup for good, by hanging the cup on a private object and taking it off.
+- It was sent a hidden object's data, by hanging the object on its avatar.
+- It moved and deleted an object after control had passed to someone else, and put objects on a layer that had been revoked.
+- It sent a whole vehicle, as a passenger, into a region that had stopped.
+- It made 200 teleports in 20 s, where 8 are allowed, by changing vehicles.
+- It cost a server 0.85 of a core, by moving a group with 34,000 receipts to and fro over a border.
+
+`region/tests/rights.rs` has 14 stories of this kind, and `server/tests/server/groups.rs` has five more over real sockets. All 19 fail on b2a2ed5. For the first file, that run
+needed a few lines in the tests' kit to build requests in the old form.
+
+## Where to judge
+
+These were weighed on paper.
+
+| option | verdict |
+| --- | --- |
+| More checks in the session | The session doesn't know what hangs from what, and what it learns is out of date by the commit. |
+| A guard in the region for each attack | The review would find the next one. While writing the tests we found five more ourselves, which are under "Wrong guesses". |
+| **Work out a plan, judge the plan, and make only what was judged** | Chosen. `Plan::of` alters nothing, `Permit::grant` judges the plan, and only a `Permit` can carry it out. |
+
+## The four effects
+
+**Moving.** A driver has no right over its van's wheels, so a check of each descendant would stop every vehicle. We keep an invariant instead: *whoever attached an object could move it, and still can*.
+A service's right never ends, and nor does a rider's over its own avatar. A holder's does. The choices were then:
+
+| when control of an attached object passes on | verdict |
+| --- | --- |
+| Refuse the former holder's moves | Its own avatar would be frozen by something that it can't put down. |
+| Always detach the object | A turret would fall off its ship whenever a gunner sat down. |
+| **Detach it if a player attached it** | Chosen. It costs one bit in the record. |
+
+**Hiding and revealing.** The simplest rule was to refuse every attachment across layers. But a guest could then not board a private ferry, though it may hide on that layer directly. So a player
+may alter the layer on which things are seen if it could do so for each of them. The hard cases are the changes that can't be refused: a logout, an expiry, and another player's deletion of the vehicle.
+Each detaches something. So *detaching never changes who may see an object*. That also ends a complaint about b2a2ed5, where a gem that had been carried out of a private room vanished when it was dropped.
+A rider still goes back to its own layer, but only if it could have done that directly.
+
+**Deleting** spares whatever the player could not delete directly.
+
+**Sending a group away.** An attachment across regions sends the child's whole group to the parent. The gateway checked that the parent's region was running, but the group then followed the parent's
+forwarding pointer unchecked.
+
+| option | verdict |
+| --- | --- |
+| Check each hop | A region can stop just after any check. A passenger could also keep a vehicle in flight with attachments that fail. |
+| Send only the child | A refusal would have had an effect, as [the entry on attachments](attachments.md) explains. |
+| **Only a writer that may move the root can send the group, and only a root follows a pointer** | Chosen. The price is that a passenger who changes ships over a border sends two changes, and is on neither ship for one commit. |
+
+## Caps
+
+Teleports were counted in each object's record. Counting them for each player across regions would need a central account, which is a second behind.
+Instead only an avatar has teleports, and it pays for every move of its own player that carries it. That is exact, and needs no message.
+
+A record kept up to 2,048 receipts of players, so an avatar with 16 things kept 34,000. That limit now holds at a handoff for an object together with all that a player has hung on it, and the oldest go first.
+In the test, the handoff shrinks from 329,623 bytes to under 41,000. A limit for the whole group would have been simpler, but one passenger could then have cost the others their true answers.
+
+## Wrong guesses
+
+- **That attaching was the only way to change a layer.** Stepping off a vehicle does it too, and so does logging in again, as an avatar or as a camera. Each could take a held object along.
+- **That control ends only by a service's change.** A player could release an object and attach it in the same change, and so keep it for ever.
+- **That a turn is a change of the rotation field.** Hanging a long pole on something that faces away swings the pole's far end, with the field unchanged.
+
+## What is left
+
+- A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.
+- Two accounts that work together can still gain distance: one drives each of its vehicles 625 m at once, and the other changes between them.
+- One object on its own can still take 2,048 receipts over a border with each move.
