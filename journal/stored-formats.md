@@ -24,15 +24,17 @@ its first marked entry. That is the same point in the log for every replica, whe
 
 `cargo test -p meridian-cli --test operating upgrade` opens a world that 50ae1f8 wrote, on real processes.
 
-A second reader built 50ae1f8 afresh to check that. It opens the test's world and exports the same 19 objects, and a world made again by `format1/make` passes the test too.
+A second reader built 50ae1f8 afresh to check that. It opens the test's world and exports the same 19 objects, and a world made again by `make-fixture` passes the test too.
 It then played `border --side 3 --scale 0.05` on three servers of 50ae1f8, and killed them all in mid-run. Both releases opened a copy of those folders, and their exports
 of 2,259 objects were the same, line for line.
 
 ## Format 3
 
 [Rights](rights.md), [the birth of records](one-birth.md) and [the census](census-of-groups.md) all changed what an entry does. We counted ten places where one state machine would have had to ask which format it
-was replaying, so format 2 is frozen too, in `region/src/format2`. That is about 1,400 lines which nobody need read.
+was replaying, so format 2 is frozen too, in `region/src/format2`. That is about 1,500 lines which nobody need read.
 
 The copy was rewritten without answers or publishing, so it had to be checked. For one run, b2a2ed5's regions applied each entry with both the real code and the copy, and compared the two states.
 They agreed on over 1.7 million entries, from `simulate SEED --count 300` with the seeds 100060000, 2000000600000 and 2000100010000. 540 of the smallest entries, chosen to cover each pair of a command and an outcome,
 are now a test. That test also guards the types that the two formats still share.
+
+The test on real processes now also opens a world that b2a2ed5 wrote.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use futures_util::future::{join_all, try_join_all};
 use meridian_client::{Client, Error};
-use meridian_world::{Land, ObjectId, Place, Pose, Refusal, RegionId, Version};
+use meridian_world::{Land, ObjectId, Offset, Place, Pose, Refusal, RegionId, Version};
 
 use crate::stage::{Stage, Traffic, assert_says, eventually};
 
@@ -156,4 +157,43 @@ fn after_a_power_cut_that_one_server_never_returns_from_the_rest_are_ready_and_n
     stage.run("recover --drop-old-copies").unwrap();
     stage.cluster.kill(server);
     assert_says(&stage.run(&salvage).unwrap_err(), "holds no copy that was set aside");
+}
+
+#[test]
+fn a_recovery_that_says_that_nothing_can_be_lost_leaves_the_wheels_on_moving_cars() {
+    let mut stage = Stage::new(5);
+    stage.settle();
+    let (client, cars) = (stage.connect(), || (1..=64).map(ObjectId));
+    let wheels = || (0..256).map(|n| (ObjectId(1000 + n), ObjectId(1 + n % 64)));
+    let pose = Pose { place: Offset::new(900, 0, 0).into(), size_mm: 600, ..Pose::default() };
+    let start = |car| Traffic::pose(car, Version(0));
+    answer(&stage, try_join_all(cars().map(|car| client.create(car, start(car), b"")))).unwrap();
+    let fit = |(wheel, car)| client.create_child(wheel, car, pose, b"");
+    answer(&stage, try_join_all(wheels().map(fit))).unwrap();
+    // Each car changes region with every move, and goes on as soon as it can.
+    let driver = stage.connect();
+    let traffic = stage.runtime.spawn(async move {
+        let drive = async |car| {
+            for turn in (1..).map(Version) {
+                _ = driver.move_to(car, Traffic::pose(car, turn).place).await;
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        join_all(cars().map(drive)).await
+    });
+    eventually("traffic", || answer(&stage, client.read(ObjectId(1))).unwrap().version.0 > 5);
+
+    (0..5).for_each(|server| stage.cluster.kill(server));
+    (1..5).for_each(|server| stage.cluster.restart(server).unwrap());
+    eventually("the verdict", || preview(&mut stage).contains("Nothing can be lost"));
+    stage.run("recover --if-safe").unwrap();
+    traffic.abort();
+
+    let client = stage.connect();
+    let found =
+        answer(&stage, try_join_all(wheels().map(|(wheel, _)| client.read(wheel)))).unwrap();
+    let is_off = |((_, car), it): &(_, meridian_world::Object)| {
+        (it.data.parent(), it.pose) != (Some(*car), pose)
+    };
+    assert_eq!(wheels().zip(found).filter(is_off).count(), 0, "wheels have come off");
 }

@@ -12,7 +12,17 @@ use crate::stage::{MERIDIAN, Stage, Traffic, output_of};
 
 #[test]
 fn a_world_in_format_1_opens_with_nothing_lost_and_goes_on() {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/operating/format1");
+    check(1);
+}
+
+#[test]
+fn a_world_in_format_2_opens_with_nothing_lost_and_goes_on() {
+    check(2);
+}
+
+fn check(format: u32) {
+    let fixture =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/operating/format{format}"));
     let read = |name| fs::read_to_string(fixture.join(name)).unwrap();
     let (folder, world) = (TempDir::new().unwrap(), World::from_toml(&read("world.toml")).unwrap());
     let mut unpack = Command::new("tar");
@@ -29,7 +39,7 @@ fn a_world_in_format_1_opens_with_nothing_lost_and_goes_on() {
     // Each object is found, and can be handed off. A deleted id goes on from its last version.
     let client = stage.connect();
     let pose = Traffic::pose(ObjectId(9), Version(0));
-    for (&id, item) in &expected.items {
+    for (&id, item) in expected.items.iter().filter(|(_, it)| it.object.data.parent().is_none()) {
         let moved = stage.runtime.block_on(client.move_to(id, pose.place));
         assert_eq!(moved, Ok(item.object.version.next()));
     }
@@ -47,5 +57,8 @@ fn a_world_in_format_1_opens_with_nothing_lost_and_goes_on() {
     stage.cluster.wait_until_ready().unwrap();
     assert_eq!(export(&stage), before);
     let label = fs::read_to_string(stage.cluster.data_dir(0).join("identity.toml")).unwrap();
-    assert!(!label.contains("format = 1\n"), "the old release would open this folder");
+    assert!(
+        !label.contains(&format!("format = {format}\n")),
+        "the old release would open this folder"
+    );
 }
