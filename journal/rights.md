@@ -12,7 +12,7 @@ An outside review of b2a2ed5 did all of these as an ordinary player:
 - It made 200 teleports in 20 s, where 8 are allowed, by changing vehicles.
 - It cost a server 0.85 of a core, by moving a group with 34,000 receipts to and fro over a border.
 
-`region/tests/rights.rs` has 14 stories of this kind, and `server/tests/server/groups.rs` has five more over real sockets. All 19 fail on b2a2ed5. For the first file, that run
+`region/tests/rights.rs` began with 14 stories of this kind, and `server/tests/server/groups.rs` has five more over real sockets. All 19 fail on b2a2ed5. For the first file, that run
 needed a few lines in the tests' kit to build requests in the old form.
 
 ## Where to judge

@@ -53,13 +53,19 @@ pub(crate) struct Rights<'a> {
 }
 
 impl Rights<'_> {
-    /// Checks the layer and the parent that the change names. This comes before any look at the
-    /// parent's group, so that a hidden parent is refused just as one that doesn't exist.
+    /// Checks that the player may see what the change names. This comes before any look at a
+    /// parent's group, so that a hidden object is refused just as one that doesn't exist.
     pub fn check_names(&self) -> Result<(), Refusal> {
         let edit = self.attempt.edit();
         // The session has checked that the token allows a camera.
         if edit.layer().is_some_and(|layer| layer != Layer::CAMERA && !self.sees(layer)) {
             return Err(Refusal::Forbidden);
+        }
+        // The object may have been hidden since the player's view saw it.
+        if let Some(ControlChange::Claim(_)) = edit.control()
+            && !self.sees(self.forest.seen_layer(self.attempt.id()))
+        {
+            return Err(Refusal::NotInControl);
         }
         let Some(parent) = edit.parent() else { return Ok(()) };
         if !self.sees(self.forest.seen_layer(parent)) {

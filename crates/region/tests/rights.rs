@@ -201,6 +201,20 @@ fn a_turret_stays_on_its_ship_as_gunners_come_and_go_but_a_sword_leaves_the_wron
 }
 
 #[test]
+fn what_is_hidden_while_a_claim_or_a_boarding_is_on_its_way_is_refused_as_an_unused_id() {
+    let stage = &mut town();
+    let offer = ControlChange::Set { holder: None, is_claimable: true };
+    stage.update(GEM, extras(|it| it.control = Some(offer))).unwrap();
+    let term = stage.find(GEM).unwrap().1.version;
+    stage.update(GEM, put_on(Layer(8))).unwrap();
+    let claim = extras(|it| {
+        it.control = Some(ControlChange::Claim(Tenure { avatar: ObjectId(ADA), term }))
+    });
+    assert_eq!(by(stage, ADA, |it| it.update(GEM, claim)), Err(Refusal::NotInControl));
+    assert_eq!(by(stage, ADA, |it| it.update(ADA, attach(GEM))), Err(Refusal::UnknownParent));
+}
+
+#[test]
 fn a_passenger_never_sends_the_vehicle_to_another_region() {
     let stage = &mut town();
     by(stage, ADA, |it| it.update(ADA, attach(CART)).and(it.edit(ADA + 1, create_in(A)))).unwrap();
