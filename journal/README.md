@@ -56,6 +56,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Events](events.md) | An event is a change that takes no version, and a handoff repeats the last few. | two rivals simulated, the rest argued |
 | [Layers](layers.md) | A viewer's threshold and layers are saved on its avatar, and a camera is an avatar that nobody sees. | measured for the index, argued for the rest |
 | [Control](control.md) | A holder names its term, and regions check that it is still logged in. | argued; the choice is model checked |
+| [When an avatar expires](avatar-expiry.md) | A region's owner asks every server about a silent session, and counts only what they answer. | argued; the choice is simulated and measured |
+| [Hidden objects](hidden-objects.md) | Each attached state carries its own layer, and a resumed set drops what is hidden and what is gone at one time. | argued; the choice is tested |
 | [Subscriptions](subscriptions.md) | A subscriber is a camera in the middle of a region, with another rule. | argued |
 | **Running a cluster** | | |
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |

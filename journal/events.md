@@ -72,3 +72,18 @@ Each viewer considers each event, which here is 20 million times a second. A pro
 - A new view sent a subscriber events of objects that it hadn't yet brought up to date. [The independent check](independent-check.md) found that after failovers.
 - Once snapshots came in slices, a new event could reach a mirror before the slice that repeated its object's earlier ones, which were then turned away as overtaken
   (`simulate 102000000000094 --links internet`). Now the earlier ones go first.
+
+## Emitters that move
+
+**Problem.** The radius was measured from the place of emission to the place that the frame is seen from, which is up to a tick later. An outside review put riders on a vehicle at 30 m/s, with a radius of 3 m.
+Emitters missed 333 of their own 1,569 events, and a moving camera missed all of its own. In `crates/node/src/front/event_tests.rs`, riders heard 17 of 30 at 100 m/s, and 8 of 20 when the vehicle jumped.
+
+| option | why not |
+| --- | --- |
+| Judge from the viewer's place at the event's stamp | After a jump the view is on another server, whose mirror never had the viewer at its old place |
+| Name the emitter's root in the event, and compare offsets within the group | It does nothing for two vehicles side by side, or for players who are teleported together |
+| Also judge from where the emitter is now | Built first. A whisper then followed its speaker to whoever stood at the end of a jump, which an existing test forbids |
+| **The same, but only for a viewer who has moved far enough to have been in range** | Chosen. A view keeps where its last two frames were seen from, and hands that on with the set |
+
+**What we got wrong.** For a deleted emitter we first used the last place that the mirror had. But a move and a deletion in one log entry reach the mirror as only the deletion, so that place can be older
+than the event. Seed 100000000000064 showed it. The place now counts only if the mirror had the object at the place of emission when the event came.

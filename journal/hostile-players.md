@@ -85,3 +85,18 @@ Two more pairs had each run on a different machine, which makes their CPU hard t
 - The caps don't count how many viewers see a change. Twenty attackers that all threw heavy objects around a crowd would cost more than this mix.
 - The first burst is large. Over 15 s, an attacker that flooded all 16 servers had seven times its cap read.
 - Connections are limited on each server, and not for the cluster.
+
+## Connections for the whole cluster, and traffic that was free
+
+**Problem.** An outside review held 256 views of one avatar on 32 servers, and refilled them all with each change of threshold. It also found that WebSocket pings counted against nothing, and cost a server 0.85 of a core.
+
+| option for connections | why not |
+| --- | --- |
+| Ask the counting server before each Welcome | Every login and every move of a connection would wait for another server, and fail with it |
+| One view for each avatar, named in its record | A commit for each move of a view, and nothing against connections that have no view |
+| **Add each connection's age to the report that servers already send every second** | Chosen. Nothing waits. The price is that excess connections live for up to about two seconds |
+
+The oldest connections are closed, since an honest client's old ones may be dead and its newest is the one that it reads. A change of threshold is charged once for each connection.
+
+Pings were one case of work that never became a message. The others that we found are pongs, empty fragments, a long message that is never finished, and a message sent in TLS records of one byte.
+The socket now reports all of them as one number for each read, which is charged like messages.

@@ -303,3 +303,11 @@ A camera can't be attached. The checker took that refusal for one without cause 
 requires exactly five, each with every fault marked, and a line for each server in the last two. Its plans, workloads and other assertions are the same.
 
 **Not yet read by a second person.**
+
+## Events whose emitters move
+
+An event is now also for a viewer who [has come with its emitter](events.md#emitters-that-move), and always for the emitter itself. The checker and the audit took both for an event from out of range.
+They now allow the viewer's own events, and an event whose object has been in range at some time since the emission, on a layer that the viewer may see. What they require to be heard is unchanged.
+The kit in `crates/server/tests/server` skips pongs, which one new test provokes.
+
+**Not yet read by a second person.**

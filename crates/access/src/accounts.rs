@@ -9,11 +9,12 @@ use meridian_world::{Change, ControlChange, Edit, HashMap, Moment, ObjectId, Ref
 
 use crate::{
     Caps, Denial, Identity, Usage,
-    totals::{AccountId, REPORT_INTERVAL, Report, Totals},
+    totals::{AccountId, REPORT_INTERVAL, REPORT_LIFE, Report, Standing, Totals, Use},
 };
 
-/// Enough for a client that is racing several Hellos, while an old connection has yet to die.
-pub(crate) const MAX_CONNECTIONS: u32 = 8;
+/// In the whole cluster. It is enough for a client that is racing several Hellos, while an old
+/// connection has yet to die. A connection has at most one view, so this caps those too.
+pub(crate) const MAX_CONNECTIONS: usize = 8;
 /// A player this far ahead of its message rate isn't read, or let in, until it has fallen back.
 const PUSH_BACK_AT: Duration = Duration::from_secs(2);
 /// One read can bring a great deal. Resending after a minute's outage still comes to less.
@@ -27,8 +28,8 @@ const WATCH_COST: usize = 5;
 const GIANT_COST: usize = 20;
 /// An attachment may send a whole group to another region.
 const ATTACHMENT_COST: usize = 20;
-/// A new threshold may bring the viewer a whole set. A new layer or holder has all of an object's data
-/// sent to every viewer again.
+/// A new layer or holder has all of an object's data sent to every viewer again. A new threshold may
+/// bring a whole set to each of the player's views, and costs this much for each.
 const RESTATEMENT_COST: usize = 20;
 /// Moves that come in one tick reach a viewer as one, but every event is sent.
 const EVENT_COST: usize = 5;
@@ -48,17 +49,30 @@ pub struct Accounts {
     /// An account is kept after the player's last connection, until its messages are paid for.
     accounts: HashMap<AccountId, Account>,
     totals: Totals,
+    reported_at: Moment,
     next_report: Moment,
     stretch: f32,
 }
 
 #[derive(Default)]
 struct Account {
-    connections: u32,
+    /// When each of its connections here was welcomed.
+    connections: Vec<Moment>,
+    /// Those from before this are too many for the cluster.
+    kept_from: Moment,
+    /// How many it has to other servers, and until when that is believed.
+    elsewhere: (u32, Moment),
     /// When the player would have finished sending all that it has, at its capped rate.
     paid_until: Moment,
     /// What it has spent here since the last report to its counting server.
     unreported_us: u32,
+}
+
+impl Account {
+    fn all_connections(&self, now: Moment) -> usize {
+        let (elsewhere, until) = self.elsewhere;
+        self.connections.len() + if now < until { elsewhere as usize } else { 0 }
+    }
 }
 
 impl Accounts {
@@ -68,6 +82,7 @@ impl Accounts {
             caps,
             accounts: HashMap::default(),
             totals: Totals::default(),
+            reported_at: Moment(0),
             next_report: Moment(0),
             stretch: 1.0,
         }
@@ -85,19 +100,41 @@ impl Accounts {
             return Err(Denial::AheadOfRate);
         }
         match self.account(who) {
-            Some(it) if it.connections >= MAX_CONNECTIONS => Err(Denial::TooManyConnections),
+            Some(it) if it.connections.len() >= MAX_CONNECTIONS => Err(Denial::TooManyConnections),
             _ => Ok(()),
         }
     }
 
-    /// Counts a connection that has been welcomed.
-    pub fn connect(&mut self, who: &Identity) {
-        self.open(who).into_iter().for_each(|account| account.connections += 1);
+    /// Counts a connection that is welcomed `now`.
+    pub fn connect(&mut self, now: Moment, who: &Identity) {
+        self.open(who).into_iter().for_each(|account| account.connections.push(now));
     }
 
-    /// Undoes [`Self::connect`].
-    pub fn disconnect(&mut self, who: &Identity) {
-        self.open(who).into_iter().for_each(|account| account.connections -= 1);
+    /// Undoes the [`Self::connect`] that was `then`.
+    pub fn disconnect(&mut self, then: Moment, who: &Identity) {
+        if let Some(Account { connections, .. }) = self.open(who)
+            && let Some(at) = connections.iter().position(|&it| it == then)
+        {
+            connections.swap_remove(at);
+        }
+    }
+
+    /// Fails if a connection that was welcomed `then` must make room for the player's newer ones.
+    pub fn check_connection(&self, then: Moment, who: &Identity) -> Result<(), Denial> {
+        match self.account(who) {
+            Some(account) if then < account.kept_from => Err(Denial::TooManyConnections),
+            _ => Ok(()),
+        }
+    }
+
+    /// Counts what a client has sent besides messages, which was as much work as so many of them.
+    pub fn charge_overhead(
+        &mut self,
+        now: Moment,
+        who: &Identity,
+        messages: usize,
+    ) -> Result<(), Denial> {
+        self.charge(now, who, messages)
     }
 
     /// Counts any message after the Hello. Call it before the message is decoded.
@@ -125,9 +162,13 @@ impl Accounts {
         if !who.is_player() {
             return Ok(());
         }
+        let views = || self.account(who).map_or(0, |it| it.all_connections(now)).max(1);
         let cost = |Change { edit, .. }: &Change| {
             let is_giant = edit.size_mm().is_some_and(|size_mm| self.caps.is_giant(size_mm));
             let base = match edit {
+                _ if edit.threshold().is_some() => RESTATEMENT_COST * views(),
+                // A login that names no threshold sets the world's, in any other views too.
+                Edit::Login(..) if views() > 1 => RESTATEMENT_COST * views(),
                 _ if is_giant => GIANT_COST,
                 _ if edit.attachment().parent.is_some() => ATTACHMENT_COST,
                 _ if is_restatement(edit) => RESTATEMENT_COST,
@@ -165,36 +206,54 @@ impl Accounts {
         if now < self.next_report {
             return Vec::new();
         }
-        self.next_report = now + REPORT_INTERVAL;
+        (self.reported_at, self.next_report) = (now, now + REPORT_INTERVAL);
         let mut servers: Vec<_> = servers.into_iter().collect();
         servers.sort_unstable();
         let mut reports = BTreeMap::<_, Vec<_>>::new();
         self.accounts.retain(|&id, account| {
-            if account.unreported_us > 0 {
+            if account.unreported_us > 0 || !account.connections.is_empty() {
                 let report = reports.entry(id.counting_server(&servers)).or_default();
-                report.push((id, mem::take(&mut account.unreported_us)));
+                let ages_ms = account
+                    .connections
+                    .iter()
+                    .map(|&then| (now - then).as_millis().try_into().unwrap_or(u32::MAX))
+                    .collect();
+                report.push((id, Use { spent_us: mem::take(&mut account.unreported_us), ages_ms }));
             }
-            account.connections > 0 || account.paid_until > now
+            !account.connections.is_empty() || account.paid_until > now
         });
-        self.totals.forget_the_paid_up(now);
-        reports.into_iter().map(|(server, spent)| (server, Usage(Report::Spent(spent)))).collect()
+        self.totals.forget_the_idle(now);
+        reports.into_iter().map(|(server, used)| (server, Usage(Report::Used(used)))).collect()
     }
 
-    /// Takes a message from a server's accounts, and returns the answer to it if there is one.
-    pub fn handle_usage(&mut self, now: Moment, Usage(report): Usage) -> Option<Usage> {
+    /// Takes a message `from` a server's accounts, and returns the answer to it if there is one.
+    pub fn handle_usage(
+        &mut self,
+        now: Moment,
+        from: ServerId,
+        Usage(report): Usage,
+    ) -> Option<Usage> {
         match report {
-            Report::Spent(spent) => {
-                let debt = |(id, spent_us)| Some((id, self.totals.add(now, id, spent_us)?));
-                let debts: Vec<_> = spent.into_iter().filter_map(debt).collect();
-                (!debts.is_empty()).then_some(Usage(Report::Owed(debts)))
+            Report::Used(used) => {
+                let add = |(id, used)| Some((id, self.totals.add(now, from, id, used)?));
+                let standings: Vec<_> = used.into_iter().filter_map(add).collect();
+                (!standings.is_empty()).then_some(Usage(Report::Standings(standings)))
             }
-            Report::Owed(debts) => {
-                for (id, debt_us) in debts {
-                    let paid_until = &mut self.accounts.entry(id).or_default().paid_until;
-                    *paid_until = (now + Duration::from_micros(debt_us.into())).max(*paid_until);
-                }
+            Report::Standings(standings) => {
+                standings.into_iter().for_each(|(id, it)| self.take_standing(now, id, it));
                 None
             }
+        }
+    }
+
+    fn take_standing(&mut self, now: Moment, id: AccountId, standing: Standing) {
+        let account = self.accounts.entry(id).or_default();
+        let debt = Duration::from_micros(standing.debt_us.into());
+        account.paid_until = (now + debt).max(account.paid_until);
+        account.elsewhere = (standing.elsewhere, now + REPORT_LIFE);
+        if let Some(too_old_ms) = standing.too_old_ms {
+            let too_old = self.reported_at.0.saturating_sub(1000 * u64::from(too_old_ms));
+            account.kept_from = Moment(too_old + 1);
         }
     }
 
@@ -222,6 +281,6 @@ impl Accounts {
 fn is_restatement(edit: &Edit) -> bool {
     edit.extras_patch().is_some_and(|patch| {
         let sets_control = patch.control.is_some_and(|it| !matches!(it, ControlChange::Use(_)));
-        sets_control || patch.layer.is_some() || patch.threshold.is_some()
+        sets_control || patch.layer.is_some()
     })
 }

@@ -12,7 +12,7 @@ pub enum Denial {
     Token(#[from] Rejection),
     #[error("the token is not for this avatar; use the one that it names")]
     OtherAvatar,
-    #[error("a player may have {MAX_CONNECTIONS} connections here; close some")]
+    #[error("a player may have {MAX_CONNECTIONS} connections in all; close some")]
     TooManyConnections,
     #[error("the player has lately sent too much, or connected too often; wait, and try again")]
     AheadOfRate,

@@ -1,7 +1,5 @@
 //! Whether this server is fit to take viewers.
 
-use std::collections::BTreeSet;
-
 use meridian_mesh::Health;
 use meridian_placement::{Map, Standing};
 use meridian_world::{Moment, ServerId, timing};
@@ -32,14 +30,8 @@ impl Availability {
         }
     }
 
-    /// Majorities are made of failure domains, however many servers each has. Servers that were
-    /// drained or lost are no part of them.
     pub fn count_domains(&mut self, map: &Map, is_reachable: impl Fn(ServerId) -> bool) {
-        let domains = |is_meant: &dyn Fn(ServerId) -> bool| {
-            let members = map.members.iter().filter(|(id, _)| is_meant(**id) && serves(map, **id));
-            members.map(|(_, member)| &member.domain).collect::<BTreeSet<_>>().len()
-        };
-        self.is_cut_off = 2 * domains(&|id| id == self.me || is_reachable(id)) < domains(&|_| true);
+        self.is_cut_off = map.compare_to_half(|id| id == self.me || is_reachable(id)).is_lt();
         self.is_draining = !serves(map, self.me);
     }
 

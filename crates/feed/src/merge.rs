@@ -17,8 +17,8 @@ use std::{
 
 use meridian_region::{Departure, Found};
 use meridian_world::{
-    Bounds, Data, Emitted, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp,
-    Version, World,
+    Bounds, Data, Emitted, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId,
+    Stamp, Version, World,
 };
 
 use crate::{
@@ -49,6 +49,10 @@ pub trait Scene {
     fn expect(&self, _key: Self::Key) {}
     /// It has the same version or a newer one. Without `data`, that is unchanged.
     fn update(&mut self, key: Self::Key, to: Version, pose: Pose, data: Option<Data>, from: Source);
+    /// The version just given has a parent, and was made while its root was on this layer.
+    fn set_group_layer(&mut self, _key: Self::Key, _layer: Layer) {}
+    /// A snapshot of `region` begins. What the region told before `stamp` may have changed unseen.
+    fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
     fn orphan(&mut self, _key: Self::Key) {}
     /// It was deleted or out of reach at the version `last`, whose stamp is no higher than `stamp`.
@@ -116,8 +120,16 @@ struct Mirrored<K> {
     stamp: Stamp,
     /// Which of the teller's snapshots it is known to belong to.
     snapshot: u32,
+    group_layer: Option<Layer>,
     is_departing: bool,
     is_orphan: bool,
+}
+
+impl<K: Copy> Mirrored<K> {
+    fn show(&mut self, object: Object, source: Source, scene: &mut impl Scene<Key = K>) {
+        let key = *self.key.insert(scene.insert(object, source));
+        self.group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -173,6 +185,9 @@ impl<K: Copy> Merge<K> {
     pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = page.kind == PageKind::Snapshot;
+        if is_snapshot {
+            scene.begin_snapshot(page.region, page.stamp);
+        }
         let progress = &mut self.regions[page.region.index()];
         progress.snapshots += u32::from(is_snapshot);
         let is_of_snapshot = is_snapshot || progress.is_in_snapshot;
@@ -206,7 +221,7 @@ impl<K: Copy> Merge<K> {
     }
 
     fn take_event(&mut self, now: Moment, page: &Page, e: Event, scene: &mut impl Scene<Key = K>) {
-        let (id, version, pose, data, departure) = match e {
+        let (id, version, pose, data, departure, group_layer) = match e {
             Event::Gone(id, last, bounds) => {
                 return self.take_gone(now, (id, last, bounds), page.stamp, scene);
             }
@@ -217,8 +232,8 @@ impl<K: Copy> Merge<K> {
                 }
                 return;
             }
-            Event::Present { id, version, pose, data, departure } => {
-                (id, version, pose, data.map(Cow::into_owned), departure)
+            Event::Present { id, version, pose, data, departure, group_layer } => {
+                (id, version, pose, data.map(Cow::into_owned), departure, group_layer)
             }
         };
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
@@ -230,6 +245,7 @@ impl<K: Copy> Merge<K> {
             teller: page.region,
             stamp,
             snapshot: self.regions[page.region.index()].snapshots,
+            group_layer,
             is_departing: departure.is_some(),
             is_orphan: false,
         };
@@ -240,6 +256,7 @@ impl<K: Copy> Merge<K> {
             }
             if let Some(key) = known.key {
                 scene.update(key, version, pose, data, source);
+                group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
             } else if let Some((old, Wait { floor, .. })) = self.withheld.remove(id) {
                 let object = Object { id, version, pose, data: data.unwrap_or(old.data) };
                 self.withheld.insert(object, wait(floor));
@@ -264,7 +281,7 @@ impl<K: Copy> Merge<K> {
             };
             let object = Object { id, version, pose, data };
             if stamp >= floor {
-                told.key = Some(scene.insert(object, source));
+                told.show(object, source, scene);
             } else {
                 self.withheld.insert(object, wait(floor));
             }
@@ -386,8 +403,8 @@ impl<K: Copy> Merge<K> {
         let current: Vec<_> = due.filter(|id| self.objects[id].snapshot == snapshots).collect();
         for id in current {
             let Some((object, _)) = self.withheld.remove(id) else { continue };
-            let key = scene.insert(object, Source { region: Some(page.region), stamp: page.stamp });
-            self.objects.entry(id).and_modify(|known| known.key = Some(key));
+            let source = Source { region: Some(page.region), stamp: page.stamp };
+            self.objects.entry(id).and_modify(|known| known.show(object, source, scene));
         }
     }
 

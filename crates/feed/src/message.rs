@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
-use meridian_world::{Bounds, Data, Emitted, Land, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{
+    Bounds, Data, Emitted, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation};
@@ -129,6 +131,8 @@ pub(crate) enum Event<'a> {
         /// Left out if this region's feed has already carried it.
         data: Option<Cow<'a, Data>>,
         departure: Option<Departure>,
+        /// If it has a parent, the layer that its root is on. The mirror may have a newer root.
+        group_layer: Option<Layer>,
     },
     /// Deleted, or out of reach, as of this version. Unless it is deleted, it comes with its group's bounds.
     Gone(ObjectId, Observation, Option<Bounds>),
@@ -167,8 +171,9 @@ impl<'a> Event<'a> {
                 transition.bounds_after(),
             ),
             Some((pose, data)) => {
+                let group_layer = data.parent().map(|_| transition.layer());
                 let data = (sets_data || !reached).then_some(Cow::Borrowed(data));
-                Self::Present { id, version, pose, data, departure }
+                Self::Present { id, version, pose, data, departure, group_layer }
             }
         }
     }

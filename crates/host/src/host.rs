@@ -20,8 +20,8 @@ use meridian_world::{
 };
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, follower::Unapplied,
-    lateness::Lateness, ownership::Ownership, succession::Successions,
+    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, expiry::Reach,
+    follower::Unapplied, lateness::Lateness, ownership::Ownership, succession::Successions,
 };
 
 type TakeSnapshot = dyn Fn(&Region) -> Vec<u8> + Send;
@@ -75,6 +75,7 @@ pub struct Host {
     presence: Presence,
     announced_at: Moment,
     reachable: Vec<ServerId>,
+    reach: Reach,
     to_front: VecDeque<ToFront>,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
@@ -147,6 +148,7 @@ impl Host {
             presence: Presence::default(),
             announced_at: now,
             reachable: Vec::new(),
+            reach: Reach::default(),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
@@ -360,14 +362,19 @@ impl Host {
         self.catch_up();
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
-        let mut with_handoffs = Vec::new();
+        let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
         for (id, ownership) in &mut self.owned {
             let region = &self.regions[id];
             ownership.do_chores((self.now, real_now), region);
+            roll_calls.extend(ownership.call_roll(&self.timeouts, region, &self.reach));
             self.has_waiting |= ownership.slot.is_some();
             with_handoffs.extend(region.targets().next().map(|_| *id));
         }
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
+        for (servers, call) in roll_calls {
+            let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
+            servers.into_iter().for_each(ask);
+        }
         if self.now >= self.next_beat {
             self.next_beat = self.now + (self.mesh.beat_interval() - timing::STEP / 2);
             self.beat();
@@ -406,6 +413,12 @@ impl Host {
             tracing::warn!(server = %lost, "lost touch with a server");
             self.publisher.unsubscribe(lost);
         }
+        let me = self.settings.me;
+        let fronts = peers.iter().map(|(id, _, said)| (*id, said)).chain([(me, &self.presence)]);
+        let running = fronts.filter(|(_, said)| said.health > Health::Stalled);
+        self.reach.running_at.extend(running.map(|(id, _)| (id, self.now)));
+        let is_in_reach = |id| id == me || reachable.binary_search(&id).is_ok();
+        self.reach.is_majority = self.map.compare_to_half(is_in_reach).is_gt();
         self.reachable = reachable;
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
@@ -492,6 +505,11 @@ impl Host {
                 self.enqueue(region, &commands, true)
             }
             Message::Host(ForHost::Bundle(origin, bundle)) => self.distribute(origin, bundle),
+            Message::Host(ForHost::RollCall(answer)) => {
+                if let Some(ownership) = self.owned.get_mut(&answer.region) {
+                    ownership.expiry.handle_answer(self.now, from, answer);
+                }
+            }
             Message::Host(ForHost::Feed(request)) => self.serve_mirror(from, request),
         }
     }

@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod courier;
+mod expiry;
 mod follower;
 mod host;
 mod lateness;
@@ -14,5 +15,6 @@ mod message;
 mod ownership;
 mod succession;
 
+pub use expiry::{RollCall, RollCallAnswer};
 pub use host::{Config, Host, HostCounters};
 pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};

@@ -10,6 +10,8 @@ use meridian_region::{Answer, Command};
 use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::{RollCall, RollCallAnswer};
+
 /// From any server to any other, or to itself. Any one may be lost.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -38,8 +40,8 @@ impl Message {
             Self::Front(ForFront::Answers { answers, .. }) => {
                 answers.iter().all(|it| it.fits(land))
             }
-            Self::Host(ForHost::Feed(_) | ForHost::Bundle(..))
-            | Self::Front(ForFront::Feed(_) | ForFront::Usage(_)) => true,
+            Self::Host(ForHost::Feed(_) | ForHost::Bundle(..) | ForHost::RollCall(_))
+            | Self::Front(ForFront::Feed(_) | ForFront::Usage(_) | ForFront::RollCall(_)) => true,
         }
     }
 }
@@ -57,6 +59,7 @@ pub enum ForHost {
     PassOn(RegionId, Bytes),
     /// Deliveries for this server, and for it to pass on. With their publisher, and its clock then.
     Bundle((ServerId, Stamp), Bundle),
+    RollCall(RollCallAnswer),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,6 +67,7 @@ pub enum ForFront {
     Answers { batch: u64, answers: Vec<Answer> },
     Feed(Delivery),
     Usage(Usage),
+    RollCall(RollCall),
 }
 
 /// From a server's front to its host. Any one may be dropped.

@@ -3,17 +3,19 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
-use meridian_region::{
-    Admission, Affected, Answer, Command, Effects, Region, SWEEPS_PER_GRACE, Transition,
-};
+use meridian_region::{Admission, Affected, Answer, Command, Effects, Region, Transition};
 use meridian_world::{
-    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, World, limits,
+    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
 };
 
-use crate::{HostCounters, courier::Courier};
+use crate::{
+    HostCounters,
+    courier::Courier,
+    expiry::{Chore, Expiry, Reach, RollCall},
+};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// While commits take so long, touches may not be getting through, and no silence is counted.
+/// While a commit takes so long, the region may have stopped, and no avatar's grace is used up.
 const BACKED_UP: Duration = Duration::from_millis(250);
 /// A touch stands for two seconds of serving a viewer, which usually falls to the owner's server.
 /// This is an estimate of what that costs, in changes.
@@ -32,11 +34,10 @@ pub(crate) struct Ownership {
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
+    pub expiry: Expiry,
     /// What the region has cost since it was owned here, counted in changes.
     pub work: u64,
     report_at: Moment,
-    sweep_at: Moment,
-    sweep_interval: Duration,
     /// By the steady clock, since the retry limit is promised in real time.
     collect_at: Moment,
     collection_interval: Duration,
@@ -53,7 +54,6 @@ impl Ownership {
         // A collection looks at every record, so one server's regions take turns.
         let turn = collection_interval * region.0 / world.land.region_count() as u32;
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
-        let sweep_interval = grace / u32::from(SWEEPS_PER_GRACE);
         Self {
             is_open: false,
             was_handed_over,
@@ -63,8 +63,7 @@ impl Ownership {
             courier: Courier::default(),
             work: 0,
             report_at: now + REPORT_INTERVAL,
-            sweep_at: now + sweep_interval,
-            sweep_interval,
+            expiry: Expiry::new(now, grace),
             collect_at: real_now + collection_interval + turn,
             collection_interval,
         }
@@ -104,14 +103,23 @@ impl Ownership {
         if real_now >= self.collect_at && self.enqueue(&Command::Collect.encode()) {
             self.collect_at = real_now + self.collection_interval;
         }
-        if now >= self.sweep_at {
-            self.sweep_at = now + self.sweep_interval;
-            let is_backed_up =
-                self.proposed_at.front().is_some_and(|&it| real_now - it > BACKED_UP);
-            if region.wants_sweep() && !is_backed_up {
-                self.enqueue(&Command::Sweep.encode());
-            }
+    }
+
+    /// Takes the next step of a roll call. Returns the question to send, and to whom, if one is due.
+    pub fn call_roll(
+        &mut self,
+        clock: &TimeoutClock,
+        region: &Region,
+        reach: &Reach,
+    ) -> Option<(Vec<ServerId>, RollCall)> {
+        if self.proposed_at.front().is_some_and(|&it| clock.real_now() - it > BACKED_UP) {
+            return None;
         }
+        match self.expiry.poll(clock.now(), region, reach)? {
+            Chore::Ask(servers, call) => return Some((servers, call)),
+            Chore::Propose(command) => self.enqueue(&command.encode()),
+        };
+        None
     }
 }
 

@@ -2,8 +2,14 @@
 
 mod counters;
 #[cfg(test)]
+mod event_tests;
+#[cfg(test)]
 mod hostile_tests;
+#[cfg(test)]
+mod login_tests;
 mod parts;
+#[cfg(test)]
+mod script;
 #[cfg(test)]
 mod tests;
 
@@ -82,9 +88,13 @@ impl<O: Outlet> Front<O> {
                 });
             }
             News::Message(from, _, ForFront::Usage(usage)) => {
-                if let Some(answer) = parts.sessions.accounts_mut().handle_usage(now, usage) {
+                if let Some(answer) = parts.sessions.accounts_mut().handle_usage(now, from, usage) {
                     self.tell_host(Instruction::ShareUsage(from, answer));
                 }
+            }
+            News::Message(from, _, ForFront::RollCall(call)) => {
+                let answer = call.answer(|session| parts.sessions.gone_for(now, session));
+                self.tell_host(Instruction::Send(from, ForHost::RollCall(answer)));
             }
             News::Loss(server) => self.mend_loss(now, server),
             News::Peers(peers) => self.handle_peers(now, peers),
@@ -141,6 +151,14 @@ impl<O: Outlet> Front<O> {
     pub fn handle_message(&mut self, now: Moment, id: ConnectionId, message: &[u8]) {
         let now = self.parts.timeouts.advance(now);
         self.parts.with_sessions(now, |sessions, cx| sessions.handle_message(cx, id, message));
+        self.parts.deliver(now);
+    }
+
+    /// A client has sent other things than messages, such as pings, which were as much work as so
+    /// many `messages`. If that is too much, the connection ends with the reason.
+    pub fn handle_overhead(&mut self, now: Moment, id: ConnectionId, messages: usize) {
+        let now = self.parts.timeouts.advance(now);
+        self.parts.with_sessions(now, |sessions, cx| sessions.handle_overhead(cx, id, messages));
         self.parts.deliver(now);
     }
 
@@ -240,7 +258,7 @@ impl<O: Outlet> Front<O> {
 
     /// Decides what to mirror, and tells the host and the other servers how this one stands.
     fn review_cluster(&mut self, now: Moment, load: Load) {
-        let Parts { me, views, balancer, gateway, sessions, .. } = &mut self.parts;
+        let Parts { me, views, balancer, gateway, sessions, map, .. } = &mut self.parts;
         // A server that has just woken must not repeat the offer that it made before its pause.
         let is_review_due =
             self.steps % STEPS_PER_REVIEW == 1 || balancer.health() < balancer.presence().health;
@@ -257,6 +275,7 @@ impl<O: Outlet> Front<O> {
             .extend(usage.into_iter().map(|(to, usage)| Instruction::ShareUsage(to, usage)));
         if self.steps.is_multiple_of(STEPS_PER_TIDY) {
             gateway.tidy(now);
+            sessions.tidy(now, &map.world);
             instructions
                 .push(Instruction::Owners { owners: self.owners().collect(), are_new: false });
         }

@@ -7,7 +7,11 @@ use bytes::Bytes;
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{self as client, Action, Session};
 use meridian_placement::{Map, Member, Standing};
-use meridian_protocol::{frame::Set, split_message, wire::Notice};
+use meridian_protocol::{
+    frame::{Event as Sight, Set},
+    split_message,
+    wire::Notice,
+};
 use meridian_replication::{MemoryDisk, Stored};
 use meridian_world::{
     Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
@@ -34,6 +38,11 @@ impl Outlet for Pipe {
 }
 
 impl Pipe {
+    /// Reads all that has been sent.
+    pub fn take(&mut self) -> Vec<Vec<u8>> {
+        mem::take(&mut self.0)
+    }
+
     pub fn notices(&self) -> impl Iterator<Item = Notice> {
         self.0.iter().map(|message| split_message(message).unwrap().0)
     }
@@ -58,6 +67,8 @@ pub struct Guest {
     pub is_deaf: bool,
     pub lines: BTreeMap<u32, Line>,
     pub heard: Vec<(Moment, client::ConnectionId, Vec<u8>)>,
+    /// The payloads of the events in its frames.
+    pub events: Vec<Vec<u8>>,
 }
 
 pub struct Town {
@@ -90,7 +101,7 @@ pub fn token(grant: Grant) -> String {
     key().mint("town", &Claims { grant, expires_s: 9999, starts_s: 0 }).unwrap()
 }
 
-fn session(grant: Grant, now: Moment) -> Session {
+pub fn session(grant: Grant, now: Moment) -> Session {
     let avatar = grant.avatar.map(|id| (id, pose(90, 90, 1).place));
     let token = token(grant);
     Session::new(client::Config { token, avatar, ..client::Config::new(["0"]) }, 1, now)
@@ -181,6 +192,7 @@ impl Town {
             is_deaf: false,
             lines: BTreeMap::new(),
             heard: Vec::new(),
+            events: Vec::new(),
         });
     }
 
@@ -251,8 +263,13 @@ impl Guest {
                 self.session.handle_closed(now, id, "it was closed");
                 continue;
             };
-            for message in pipe.0.drain(..) {
-                let apply = |set: &mut Set, frame: &[u8]| set.apply(frame, |_| {}).map(drop);
+            for message in pipe.take() {
+                let mut note = |sight: Sight| {
+                    if let Sight::Emitted(_, payload) = sight {
+                        self.events.push(payload.to_vec());
+                    }
+                };
+                let apply = |set: &mut Set, frame: &[u8]| set.apply(frame, &mut note).map(drop);
                 self.session.handle_message(now, id, &message, apply);
                 self.heard.push((now, id, message));
             }

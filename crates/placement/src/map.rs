@@ -1,6 +1,9 @@
 //! The directory's word on the cluster.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
@@ -73,6 +76,19 @@ impl Map {
     /// Where `region`'s replicas belong.
     pub fn servers_of(&self, region: RegionId) -> &[ServerId] {
         &self.placement[region.index()]
+    }
+
+    /// How the servers that are `is_among` some group compare with half of the cluster.
+    ///
+    /// Majorities are made of failure domains, however many servers each has. Servers that were
+    /// drained or lost are no part of them.
+    pub fn compare_to_half(&self, is_among: impl Fn(ServerId) -> bool) -> Ordering {
+        let domains = |is_meant: &dyn Fn(ServerId) -> bool| {
+            let serving = self.members.iter().filter(|(_, it)| it.standing == Standing::Serving);
+            let meant = serving.filter(|(id, _)| is_meant(**id));
+            meant.map(|(_, member)| &member.domain).collect::<BTreeSet<_>>().len()
+        };
+        (2 * domains(&is_among)).cmp(&domains(&|_| true))
     }
 
     /// The fewest copies that any region is meant to have.

@@ -238,6 +238,11 @@ impl Clients {
                 let id = self.admit(now, front, key);
                 self.inbox.messages().for_each(|message| front.handle_message(now, id, message));
             }
+            if let (&Slot::Served { id, .. }, overhead @ 1..) =
+                (&self.slots[key], self.inbox.overhead())
+            {
+                front.handle_overhead(now, id, overhead);
+            }
             let served = received.and_then(|()| Ok(self.batch_if_settled(front, key)?));
             self.see_off(now, front);
             if let Err(ended) = served {

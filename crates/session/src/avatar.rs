@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_protocol::wire::close::Reason;
 use meridian_view::Observation;
 use meridian_world::{
-    Change, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version, timing,
+    Change, Edit, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version, timing,
 };
 
 use crate::farewell::Farewell;
@@ -13,8 +13,6 @@ use crate::farewell::Farewell;
 /// After a move has been refused, the client's moves count only once accepted, for this long. So
 /// a player can't have its view carried to and fro by teleports that it isn't allowed.
 const DISTRUST: Duration = Duration::from_secs(5);
-/// A touch this recent needn't be repeated when the client goes.
-const FRESH_TOUCH: Duration = Duration::from_millis(200);
 /// How long a session that has lost its avatar may wait for its last answers.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
@@ -30,8 +28,10 @@ pub(crate) struct Avatar {
     answered: u64,
     /// How many of the client's changes to it have no answer yet, and may take a version.
     unanswered: u64,
+    /// How many of those are logins.
+    unanswered_logins: u64,
     distrusted_until: Moment,
-    /// When its region was last sent word that the client is there.
+    /// When it was last touched, or a change to it was accepted.
     touched_at: Option<Moment>,
     /// The newest version heard of when the last touch was sent.
     touched_version: Version,
@@ -40,10 +40,13 @@ pub(crate) struct Avatar {
 
 #[derive(Clone, Copy)]
 enum Login {
-    /// No region has said, on this connection, whose it is. It is given until then.
+    /// No region has said, on this connection, whose it is.
     Awaited {
-        until: Moment,
-        is_absent: bool,
+        /// When a region first said that the session had yet to log in. Until then no login could
+        /// have succeeded, so the time that it is given starts there.
+        absent_since: Option<Moment>,
+        /// A login has been refused, so the region may know the session and yet have no avatar for it.
+        was_refused: bool,
     },
     Owned,
     Lost {
@@ -71,10 +74,11 @@ impl Avatar {
             pending_move: None,
             answered: 0,
             unanswered: 0,
+            unanswered_logins: 0,
             distrusted_until: now,
             touched_at: None,
             touched_version: Version(0),
-            login: Login::Awaited { until: now + timing::LOGIN_TIME, is_absent: false },
+            login: Login::Awaited { absent_since: None, was_refused: false },
         }
     }
 
@@ -107,7 +111,7 @@ impl Avatar {
 
     /// Whether a region has said that there is no such avatar, or that it is another session's.
     pub fn is_absent(&self) -> bool {
-        matches!(self.login, Login::Awaited { is_absent: true, .. } | Login::Lost { .. })
+        matches!(self.login, Login::Awaited { absent_since: Some(_), .. } | Login::Lost { .. })
     }
 
     /// Whether it is absent, and no login is on its way.
@@ -117,7 +121,7 @@ impl Avatar {
 
     /// The client has submitted a legal change to it.
     pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
-        self.touched_at = Some(now);
+        self.unanswered_logins += u64::from(matches!(change.edit, Edit::Login(..)));
         self.unanswered += u64::from(change.edit.takes_a_version());
         if let Some(place) = change.edit.place().filter(|_| now >= self.distrusted_until) {
             self.pending_move = Some((sequence, place));
@@ -141,7 +145,15 @@ impl Avatar {
     ) {
         self.answered = self.answered.max(sequence);
         self.unanswered = self.unanswered.saturating_sub(change.edit.takes_a_version().into());
+        let is_login = matches!(change.edit, Edit::Login(..));
+        self.unanswered_logins = self.unanswered_logins.saturating_sub(is_login.into());
+        self.touched_at = outcome.ok().map(|_| now).or(self.touched_at);
         self.pending_move.take_if(|(pending, _)| *pending <= sequence);
+        if let (true, Login::Awaited { absent_since, was_refused }) = (is_login, &mut self.login) {
+            *was_refused = true;
+            // While the id's region can't be reached, the time for a login is not running.
+            absent_since.take_if(|_| outcome == Err(Refusal::Unavailable));
+        }
         let is_logout = change.edit.is_deletion() && outcome.is_ok();
         self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });
         match outcome {
@@ -166,13 +178,16 @@ impl Avatar {
     /// A region has answered a touch. `None` means that it knows nothing of this session.
     pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
         match (answer, &mut self.login) {
+            (None, Login::Awaited { absent_since, .. })
+            | (Some(Err(_)), Login::Awaited { absent_since, was_refused: true }) => {
+                _ = absent_since.get_or_insert(now)
+            }
             (Some(result), _) => {
                 self.note_verdict(now, result.err());
                 // The answer names no version, so any news that came meanwhile may be newer.
                 let is_newest = self.version == self.touched_version;
                 self.place = result.ok().filter(|_| is_newest).or(self.place);
             }
-            (None, Login::Awaited { is_absent, .. }) => *is_absent = true,
             (None, _) => self.note_verdict(now, Some(Refusal::UnknownId)),
         }
     }
@@ -210,8 +225,14 @@ impl Avatar {
         waiting: impl FnOnce() -> (usize, usize),
     ) -> Result<(), Farewell> {
         let (why, since) = match self.login {
+            // A login that is on its way may yet be made, and would leave an avatar with no client.
+            _ if self.unanswered_logins > 0 => return Ok(()),
             Login::Lost { why, since } => (why, since),
-            Login::Awaited { until, is_absent: true } if now > until => (Refusal::UnknownId, until),
+            Login::Awaited { absent_since: Some(since), .. }
+                if now - since > timing::LOGIN_TIME =>
+            {
+                (Refusal::UnknownId, since + timing::LOGIN_TIME)
+            }
             _ => return Ok(()),
         };
         // A client that is still moving a lost avatar always has another such change under way.
@@ -232,11 +253,6 @@ impl Avatar {
             timing::AVATAR_SEARCH
         };
         self.touched_at.is_none_or(|then| now - then >= interval)
-    }
-
-    /// Its grace runs from when its client went, which may be long after the last touch.
-    pub fn is_owed_a_last_touch(&self, now: Moment) -> bool {
-        !self.is_absent() && self.touched_at.is_none_or(|then| now - then > FRESH_TOUCH)
     }
 
     pub fn note_touch_sent(&mut self, now: Moment) {
@@ -268,7 +284,7 @@ mod tests {
     }
 
     fn move_to(place: Place) -> Change {
-        let edit = meridian_world::Edit::Update(Patch { place: Some(place), ..Patch::default() });
+        let edit = Edit::Update(Patch { place: Some(place), ..Patch::default() });
         Change { id: ObjectId(1), edit, expected: None }
     }
 

@@ -17,11 +17,16 @@ use crate::{
     session::Session, view_link::Address,
 };
 
+/// Before its Hello a client has no account to charge. A proxy may ping it, but no more than this.
+const MAX_STRANGERS_OVERHEAD: usize = 16;
+
 /// One client's connection.
 pub struct Connection<O> {
     id: ConnectionId,
     line: Line<O>,
     heard_at: Moment,
+    /// What it has sent before its Hello, counted in messages.
+    early_overhead: usize,
     stage: Stage,
 }
 
@@ -41,6 +46,7 @@ impl<O: Outlet> Connection<O> {
             id,
             line: Line::new(now, outlet),
             heard_at: now,
+            early_overhead: 0,
             stage: Stage::Ungreeted { since: now },
         }
     }
@@ -160,6 +166,25 @@ impl<O: Outlet> Connection<O> {
             shared,
         )?);
         self.line.speak(cx.now);
+        Ok(())
+    }
+
+    pub(crate) fn handle_overhead(
+        &mut self,
+        messages: usize,
+        cx: &Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        if let Stage::Session(session) = &self.stage {
+            return Ok(shared.accounts.charge_overhead(cx.now, session.who(), messages)?);
+        }
+        self.early_overhead += messages;
+        if self.early_overhead > MAX_STRANGERS_OVERHEAD {
+            return Err(Farewell::new(
+                Reason::OverLimit,
+                "too many pings or fragments; send a Hello first",
+            ));
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
 use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
 
-use crate::{SessionCounters, Signer};
+use crate::{SessionCounters, Signer, attendance::Attendance};
 
 /// What a server's sessions are started with.
 pub struct Config {
@@ -106,6 +106,7 @@ pub(crate) struct Shared {
     pub signer: Signer,
     pub authenticator: Authenticator,
     pub accounts: Accounts,
+    pub attendance: Attendance,
     pub caps: Caps,
     pub view: meridian_view::Config,
     pub drops_floors: bool,
@@ -128,6 +129,7 @@ impl Shared {
             signer,
             authenticator: Authenticator::new(token_keys, world),
             accounts: Accounts::new(caps),
+            attendance: Attendance::default(),
             caps,
             view,
             drops_floors,

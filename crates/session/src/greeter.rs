@@ -81,6 +81,7 @@ pub(crate) fn welcome(
     });
     let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
     let mut viewing = avatar.map(|avatar| {
+        shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
         let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, features);
@@ -88,7 +89,7 @@ pub(crate) fn welcome(
         viewing
     });
     viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
-    shared.accounts.connect(&who);
+    shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
     Ok(Session::new(cx.now, id, who, viewing))
 }

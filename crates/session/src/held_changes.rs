@@ -1,7 +1,8 @@
 //! A player's changes that are allowed only for what it can see, and those that must follow them.
 //!
 //! Only its view knows what it sees, so such a change waits here for the view's word. Later changes
-//! to the same object wait behind it. Each keeps the timestamp of its own Submit.
+//! to the same object wait behind it, and so do those that name it as a parent. Each keeps
+//! the timestamp of its own Submit.
 
 use std::time::Duration;
 
@@ -47,9 +48,9 @@ enum Check {
 }
 
 impl HeldChanges {
-    /// Whether a change to `id` is waiting.
-    pub fn has(&self, id: ObjectId) -> bool {
-        self.queue.iter().any(|(accepted, _)| accepted.change.id == id)
+    /// Whether `change` must follow one that is waiting.
+    pub fn blocks(&self, change: &Change) -> bool {
+        self.queue.iter().any(|(held, _)| depends_on(change).any(|id| id == held.change.id))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -127,7 +128,8 @@ impl HeldChanges {
                     (now - since > PATIENCE).then_some(Some(Refusal::Unavailable))
                 }
             };
-            match verdict.filter(|_| !blocked.contains(&accepted.change.id)) {
+            match verdict.filter(|_| !depends_on(&accepted.change).any(|id| blocked.contains(&id)))
+            {
                 Some(veto) => released.push((accepted, veto)),
                 None => {
                     blocked.insert(accepted.change.id);
@@ -137,4 +139,9 @@ impl HeldChanges {
         }
         released
     }
+}
+
+/// The objects whose earlier changes `change` must not overtake.
+fn depends_on(change: &Change) -> impl Iterator<Item = ObjectId> {
+    [change.id].into_iter().chain(change.edit.parent())
 }

@@ -6,6 +6,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod attendance;
 mod avatar;
 mod connection;
 mod context;

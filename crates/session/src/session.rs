@@ -40,6 +40,7 @@ const TIMESTAMP_EVERY: Duration = Duration::from_secs(10);
 pub(crate) struct Session {
     id: ConnectionId,
     who: Identity,
+    welcomed_at: Moment,
     requests: Requests,
     viewing: Option<Viewing>,
     sight_checks: SightChecks,
@@ -64,6 +65,7 @@ impl Session {
         Self {
             id,
             who,
+            welcomed_at: now,
             requests: Requests::new(now, id),
             viewing,
             sight_checks: SightChecks::default(),
@@ -160,7 +162,7 @@ impl Session {
             let needed =
                 grant.needed_sight(&change, self.held.may_have_layers()).zip(self.viewing.as_ref());
             let accepted = Accepted { sequence, change, submit };
-            if needed.is_none() && !self.held.has(accepted.change.id) {
+            if needed.is_none() && !self.held.blocks(&accepted.change) {
                 self.forward((accepted, None), notice, cx, shared);
             } else {
                 needed.inspect(|(needed, viewing)| viewing.ask_if_seen(needed.object, shared));
@@ -474,6 +476,7 @@ impl Session {
             return Err(Farewell::new(Reason::TooSlow, problem));
         }
         self.who.check_expiry(cx.real_now)?;
+        shared.accounts.check_connection(self.welcomed_at, &self.who)?;
         if mem::replace(&mut self.is_pushed_back, is_pushed_back) != is_pushed_back {
             line.notice.pushed_back = Some(is_pushed_back);
         }
@@ -519,6 +522,6 @@ impl Session {
     pub fn leave(&mut self, cx: &mut Context, shared: &mut Shared) {
         self.viewing.iter_mut().for_each(|viewing| viewing.leave(cx, shared));
         cx.gateway.close(cx.now, self.id);
-        shared.accounts.disconnect(&self.who);
+        shared.accounts.disconnect(self.welcomed_at, &self.who);
     }
 }

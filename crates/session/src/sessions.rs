@@ -1,11 +1,11 @@
 //! All of one server's connections, and the rounds that it makes of them.
 
-use std::{collections::BTreeSet, mem};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use meridian_access::Accounts;
 use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
-use meridian_region::Answer;
+use meridian_region::{Answer, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
 use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
 
@@ -60,6 +60,11 @@ impl<O: Outlet> Sessions<O> {
     pub fn handle_message(&mut self, cx: &mut Context, id: ConnectionId, message: &[u8]) {
         self.strangers.remove(&id);
         self.act(cx, id, |connection, cx, shared| connection.handle_message(message, cx, shared));
+    }
+
+    /// A client has sent other things than messages, which were as much work as so many `messages`.
+    pub fn handle_overhead(&mut self, cx: &mut Context, id: ConnectionId, messages: usize) {
+        self.act(cx, id, |connection, cx, shared| connection.handle_overhead(messages, cx, shared));
     }
 
     /// A client has gone. Its avatar stays for the grace period.
@@ -229,6 +234,16 @@ impl<O: Outlet> Sessions<O> {
     /// How many have yet to.
     pub fn stranger_count(&self) -> usize {
         self.strangers.len()
+    }
+
+    /// How long a viewer's `session` has had no connection here, if it has lately had one.
+    pub fn gone_for(&self, now: Moment, session: WriterId) -> Option<Duration> {
+        self.shared.attendance.gone_for(now, session)
+    }
+
+    /// Forgets the sessions that left so long ago that no roll call can be about that time.
+    pub fn tidy(&mut self, now: Moment, world: &World) {
+        self.shared.attendance.tidy(now, 2 * Duration::from_millis(world.avatar_grace_ms.into()));
     }
 
     /// The players' accounts, which servers compare with each other.

@@ -117,6 +117,7 @@ impl Viewing {
             let floor = shared.signer.check_floor(&floor, shared.signer.digest_key().digest(&held));
             held.floor = floor.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
             *cx.clock = held.floor.max(*cx.clock);
+            held.is_replayable = true;
             shared.counters.resumes += 1;
         }
         if shared.drops_floors {
@@ -239,7 +240,7 @@ impl Viewing {
         }
     }
 
-    /// Keeps the avatar alive and its place known, and fails if the session has lost it.
+    /// Keeps the avatar's place known and spares its region a roll call, and fails if the session has lost it.
     pub fn mind_avatar(&mut self, cx: &mut Context) -> Result<(), Farewell> {
         if matches!(self.link, ViewLink::Unwatched { .. } | ViewLink::Moved { .. }) {
             return Ok(());
@@ -314,11 +315,8 @@ impl Viewing {
     }
 
     /// The client has gone. Its avatar stays for the grace period.
-    pub fn leave(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub fn leave(&mut self, cx: &Context, shared: &mut Shared) {
         shared.to_views.extend(self.link.address().map(|at| (at, ToView::Close)));
-        if !matches!(self.link, ViewLink::Moved { .. }) && self.avatar.is_owed_a_last_touch(cx.now)
-        {
-            self.touch(cx);
-        }
+        shared.attendance.leave(cx.now, self.writer);
     }
 }

@@ -16,9 +16,16 @@ const MAX_CONTROL_BYTES: u64 = 125;
 pub struct Inbox {
     pub(crate) buffer: Buffer,
     pub(crate) messages: Vec<Message>,
+    pub(crate) overhead: usize,
 }
 
 impl Inbox {
+    /// The work of all else that the read brought, counted in messages: pings, pongs, fragments that
+    /// end no message, needlessly small TLS records, and a message that will never be finished.
+    pub fn overhead(&self) -> usize {
+        self.overhead
+    }
+
     /// The messages, in order.
     pub fn messages(&self) -> impl Iterator<Item = &[u8]> {
         self.messages.iter().map(|message| message.within(self.buffer.last_read()))
@@ -50,6 +57,8 @@ pub(crate) struct Decoder {
     pub later_limit_bytes: Option<usize>,
     /// Only the latest ping needs an answer.
     pub ping: Option<Vec<u8>>,
+    /// How many fragments have ended no message, since this was last taken.
+    pub idle_fragments: usize,
     /// The start of a fragment whose end has yet to arrive.
     partial: Vec<u8>,
     /// The fragments so far of a message that has several.
@@ -75,6 +84,11 @@ impl Decoder {
             self.partial = if used == 0 { joined } else { joined[used..].to_vec() };
         }
         Ok(())
+    }
+
+    /// How much it has of a message that is not yet whole.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.partial.len() + self.unfinished.as_ref().map_or(0, Vec::len)
     }
 
     /// Keeps bytes that came in the same read as the end of the upgrade.
@@ -106,6 +120,8 @@ impl Decoder {
             used = range.end;
             if header.is_final && matches!(header.opcode, OpCode::Data(_)) {
                 self.limit_bytes = self.later_limit_bytes.unwrap_or(self.limit_bytes);
+            } else {
+                self.idle_fragments += 1;
             }
             match header.opcode {
                 OpCode::Control(Control::Close) => return Err(Ended::Closed),

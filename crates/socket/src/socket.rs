@@ -3,6 +3,7 @@
 use std::{
     borrow::Cow,
     io::{self, IoSlice},
+    mem,
     net::ToSocketAddrs,
 };
 
@@ -26,6 +27,8 @@ const CLIENT_LIMIT_BYTES: usize = 1 << 30;
 /// Past this backlog pings go unanswered, or one who pings and never reads would fill the memory.
 const MAX_PONG_BACKLOG_BYTES: usize = 64 << 10;
 const MAX_HEADER_BYTES: usize = 14;
+/// Receiving this much takes about as long as serving a short message.
+const BYTES_A_MESSAGE: usize = 8 << 10;
 
 /// A WebSocket. Dropping it closes the connection.
 pub struct Socket {
@@ -116,6 +119,18 @@ impl Socket {
     /// There may be some even with an error: those that came before it.
     pub fn receive(&mut self, inbox: &mut Inbox) -> Result<(), Ended> {
         inbox.messages.clear();
+        let received = self.read_messages(inbox);
+        // A client may put each fragment's header in a record of its own.
+        let messages = inbox.messages.len() + self.decoder.idle_fragments;
+        let spare_records = self.stream.take_short_records().saturating_sub(2 * messages);
+        let wasted_bytes = if received.is_err() { self.decoder.unfinished_bytes() } else { 0 };
+        inbox.overhead = mem::take(&mut self.decoder.idle_fragments)
+            + spare_records
+            + wasted_bytes / BYTES_A_MESSAGE;
+        received
+    }
+
+    fn read_messages(&mut self, inbox: &mut Inbox) -> Result<(), Ended> {
         let mut read = self.stream.read(&mut inbox.buffer)?;
         if self.is_closed {
             return Ok(());

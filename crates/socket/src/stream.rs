@@ -38,6 +38,7 @@ impl Buffer {
 pub struct Stream {
     wire: Wire,
     tls: Option<Box<rustls::Connection>>,
+    records: RecordCounter,
     /// What was read ahead.
     ahead: Vec<u8>,
     /// Whether the kernel has more.
@@ -54,6 +55,7 @@ impl Stream {
         let mut stream = Self {
             wire,
             tls: tls.map(Box::new),
+            records: RecordCounter::default(),
             ahead: Vec::new(),
             is_readable: false,
             is_ending: false,
@@ -115,10 +117,16 @@ impl Stream {
         };
         buffer.is_decrypted = self.tls.is_some();
         let Some(tls) = &mut self.tls else { return Ok(&mut buffer.received[..count]) };
+        self.records.count(&buffer.received[..count]);
         let decrypted = decrypt(tls, &buffer.received[..count], &mut buffer.decrypted);
         // Even after a failure, since an alert tells the other end why.
         self.wire.take_records(tls);
         decrypted.map(|()| &mut buffer.decrypted[..])
+    }
+
+    /// How many short TLS records have been read since the last call.
+    pub(crate) fn take_short_records(&mut self) -> usize {
+        std::mem::take(&mut self.records.short)
     }
 
     fn read_wire(&mut self, room: &mut [u8]) -> Result<usize, Ended> {
@@ -167,6 +175,37 @@ impl Stream {
         if self.wire.unsent.is_empty() {
             // It fails only if the connection has already ended.
             _ = self.wire.tcp.shutdown(Shutdown::Write);
+        }
+    }
+}
+
+/// Follows the headers of TLS records. Each takes time to decrypt however little it holds, and
+/// rustls doesn't say how many there were.
+#[derive(Default)]
+struct RecordCounter {
+    /// The part of the next header that has come. Its last two bytes are the record's length.
+    header: [u8; 5],
+    header_bytes: usize,
+    /// How much of the last record has yet to come.
+    body_bytes: usize,
+    short: usize,
+}
+
+impl RecordCounter {
+    /// Even a library that fits each record to one packet makes them longer, but for a message's last.
+    const SHORT_BYTES: usize = 1000;
+
+    fn count(&mut self, mut bytes: &[u8]) {
+        loop {
+            let skipped = self.body_bytes.min(bytes.len());
+            self.body_bytes -= skipped;
+            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return };
+            (self.header[self.header_bytes], bytes) = (byte, rest);
+            self.header_bytes = (self.header_bytes + 1) % self.header.len();
+            if self.header_bytes == 0 {
+                self.body_bytes = u16::from_be_bytes([self.header[3], self.header[4]]).into();
+                self.short += usize::from(self.body_bytes < Self::SHORT_BYTES);
+            }
         }
     }
 }
@@ -240,5 +279,23 @@ impl Write for Wire {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_records_are_counted_however_the_reads_cut_them() {
+        let record = |length: u16| {
+            [&[23, 3, 3][..], &length.to_be_bytes(), &vec![0; length.into()]].concat()
+        };
+        let bytes = [17, 1400, 0, 16_000, 999].map(record).concat();
+        for read_bytes in [1, 3, 7, 1000, bytes.len()] {
+            let mut counter = RecordCounter::default();
+            bytes.chunks(read_bytes).for_each(|read| counter.count(read));
+            assert_eq!(counter.short, 3);
+        }
     }
 }

@@ -6,6 +6,10 @@
 //! A brought object is dropped only on evidence: a version, no older than the client's, that is
 //! deleted or out of sight. That comes from the last view, from this mirror, or from a read by id.
 //!
+//! A client may bring the same set again and again, so the moment of a drop must not tell it that
+//! an object is hidden rather than gone. A hidden object is therefore read by id like any that the
+//! mirror lacks, and all such objects are dropped at one fixed time, wherever their regions are.
+//!
 //! Whatever is held back or kept, the client never has a child without its parent.
 
 mod held_groups;
@@ -23,6 +27,9 @@ use crate::{
     objects::{Entry, Objects},
     readings::Readings,
 };
+
+/// Time enough for a read that goes to an id's home and on from there, and still within the deadline.
+const READ_STEPS: Step = 8;
 
 /// How far each region's feed is complete.
 #[derive(Debug)]
@@ -101,6 +108,7 @@ pub(crate) struct Admission {
     groups: Option<Box<HeldGroups>>,
     /// The last step before the viewer came.
     began: Step,
+    is_replayable: bool,
     is_holding_back: bool,
 }
 
@@ -109,6 +117,8 @@ struct Brought {
     id: ObjectId,
     position: u32,
     known: Known,
+    /// The client may be using it to find out what has become of the object.
+    is_probe: bool,
     is_rebound: bool,
     /// The mirror's state is fit to send, so it is gone if it is not in view. Only for children.
     is_mirrored: bool,
@@ -120,7 +130,9 @@ pub(crate) struct Gate<'a> {
     pub index: &'a Index,
     pub feeds: &'a Feeds,
     pub readings: &'a Readings,
+    pub avatar: Key,
     pub from: Viewpoint,
+    pub now: Step,
     pub awaited: &'a mut Awaited,
 }
 
@@ -145,6 +157,7 @@ impl Admission {
         Self {
             floor: held.floor,
             groups: HeldGroups::new(&held.parents),
+            is_replayable: held.is_replayable,
             unread: Some(held),
             brought: Vec::new(),
             began: now,
@@ -159,6 +172,10 @@ impl Admission {
 
     pub fn floor(&self) -> Stamp {
         self.floor
+    }
+
+    pub fn is_replayable(&self) -> bool {
+        self.is_replayable && self.unnamed_count() > 0
     }
 
     pub fn is_complete(&self) -> bool {
@@ -188,6 +205,7 @@ impl Admission {
                 id,
                 position,
                 known,
+                is_probe: held.is_replayable && matches!(known, Known::AtLeast(_)),
                 is_rebound: false,
                 is_mirrored: false,
             });
@@ -196,7 +214,7 @@ impl Admission {
         let Some(mut groups) = self.groups.take() else { return };
         groups.pin(|id, groups| {
             let Some(at) = self.position_of(id) else { return true };
-            let key = gate.objects.find(id, None).filter(|&key| gate.index.place_of(key).is_some());
+            let key = self.brought[at].find(gate).filter(|&key| gate.index.place_of(key).is_some());
             self.brought[at].is_mirrored =
                 key.is_some_and(|key| self.allows_under(Some(groups), key, eye, gate));
             self.brought[at].is_mirrored
@@ -306,6 +324,13 @@ impl Admission {
 }
 
 impl Brought {
+    /// Its key, if the mirror has it and the viewer may learn that.
+    fn find(&self, gate: &Gate) -> Option<Key> {
+        let is_ridden = |key| gate.index.upward(gate.avatar).any(|above| above == key);
+        let is_secret = |key| !gate.from.allows(gate.index.layer(key)) && !is_ridden(key);
+        gate.objects.find(self.id, None).filter(|&key| !(self.is_probe && is_secret(key)))
+    }
+
     /// If there is evidence that it is deleted or out of sight, returns a stamp below which it
     /// must not enter again.
     fn gone_by(&self, floor: Stamp, began: Step, gate: &mut Gate) -> Option<Stamp> {
@@ -320,6 +345,7 @@ impl Brought {
                 return Some(floor);
             }
         }
+        let placed = placed.filter(|_| self.find(gate).is_some());
         let source = placed.map(|key| gate.objects.entry(key).source);
         if let Some(source) = source.filter(|source| source.region.is_some()) {
             // Its feed will settle the matter once that has passed the floor.
@@ -335,7 +361,8 @@ impl Brought {
             mirrored.is_some_and(|it| it.version > reading.found.version && !gate.sees(it));
         // The mirror may yet be told of a version from before a deletion. Even an object that was
         // found alive may have had one.
-        (has_gone || !gate.sees(reading.found)).then_some(reading.clock)
+        let is_time = !self.is_probe || gate.now >= began + READ_STEPS;
+        (is_time && (has_gone || !gate.sees(reading.found))).then_some(reading.clock)
     }
 }
 

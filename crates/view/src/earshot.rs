@@ -2,25 +2,36 @@
 //!
 //! It is judged like a state: the viewer must see its object as that was when it was emitted. And the
 //! object must be in the set, before the frame or after it.
+//!
+//! The frame is seen from where the viewer is now, which may be far from where it was at the emission.
+//! So an event is also for a viewer who has come with its object: one that had the object in its set,
+//! is near it now, and has moved far enough to have been near it then. And a viewer is always with its own avatar.
 
 use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index};
-use meridian_world::{Area, Bounds, HashSet, ObjectId, Viewpoint};
+use meridian_world::{Area, Bounds, HashSet, ObjectId, Place, Pose, Viewpoint};
 
 use crate::{
     Key, Step,
     admission::{Admission, Moves},
     event_log::Logged,
+    groups::Groups,
     objects::Objects,
 };
+
+/// What rounding can add to the distance between two objects of one group.
+const ROUNDING_MM: u64 = 10;
 
 /// One viewer, once its frame's enters and leaves are decided.
 pub(crate) struct Earshot<'a> {
     pub objects: &'a Objects,
     pub index: &'a Index,
+    pub groups: &'a Groups,
     pub avatar: ObjectId,
     pub from: &'a Viewpoint,
+    /// Where it was at its last two looks, as far as that is known.
+    pub trail: [Option<Place>; 2],
     /// A planted bug.
     pub ignores_layers: bool,
     pub eye: &'a Eye,
@@ -37,13 +48,56 @@ impl Earshot<'_> {
     #[inline]
     pub fn distance_to(&self, logged: &Logged) -> Option<u64> {
         let (Logged { id, event, .. }, from) = (logged, self.from);
+        let distance = if *id == self.avatar && from.area.is_none() {
+            0
+        } else if from.allows(event.layer) || self.ignores_layers {
+            self.distance_to_emission(logged).or_else(|| self.distance_to_emitter(logged))?
+        } else {
+            return None;
+        };
+        self.has_object_of(logged).then_some(distance)
+    }
+
+    fn distance_to_emission(&self, Logged { id, event, .. }: &Logged) -> Option<u64> {
+        let from = self.from;
         // A subscriber stands nowhere in particular, so no radius leaves it out.
-        let distance = if from.area.is_some() { 0 } else { event.carries_to(from.place)? };
-        let is_own = *id == self.avatar && from.area.is_none();
-        let is_in_sight = (from.allows(event.layer) || is_own || self.ignores_layers)
-            && (from.reaches(&event.pose)
-                || event.group.is_some_and(|group| self.is_held_for_a_child(*id, group)));
-        (is_in_sight && self.has_object_of(logged)).then_some(distance)
+        let distance =
+            if from.area.is_some() { 0 } else { event.carries(event.pose.place, from.place)? };
+        let is_in_sight = from.reaches(&event.pose)
+            || event.group.is_some_and(|group| self.is_held_for_a_child(*id, group));
+        is_in_sight.then_some(distance)
+    }
+
+    fn distance_to_emitter(&self, logged: &Logged) -> Option<u64> {
+        let (key, from) =
+            (self.objects.last_key(logged.id).filter(|_| self.from.area.is_none())?, self.from);
+        let pose @ Pose { place, .. } = self.groups.last_pose(key, self.objects, self.index)?;
+        let distance = logged.event.carries(place, from.place)?;
+        let is_in_sight = match self.objects.is_removed(key) {
+            // A move that a deletion follows at once never reaches the mirror.
+            true => logged.is_in_step && from.reaches(&pose),
+            false if from.reaches(&pose) => from.allows(self.index.layer(key)),
+            false => {
+                logged.event.group.is_some()
+                    && self.has_handle(key)
+                    && !self.moves.leaves.contains(&key)
+            }
+        };
+        (is_in_sight && !self.enters(key) && self.may_have_been_near(logged)).then_some(distance)
+    }
+
+    /// Whether the viewer has lately come far enough to have been in range of the emission. An event
+    /// doesn't follow its object to those who stand where that arrives.
+    fn may_have_been_near(&self, Logged { event, .. }: &Logged) -> bool {
+        let here = self.from.place;
+        let ways = self.trail.into_iter().flatten().map(|it| here.distance_squared(it));
+        let travelled_mm = ways.max().unwrap_or(0).isqrt();
+        let Bounds { size_mm, radius_mm, .. } = event.group.unwrap_or(event.pose.into());
+        let sight_mm = self.from.threshold.sight(size_mm).radius_mm().saturating_add(2 * radius_mm);
+        let range_mm = event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm));
+        travelled_mm > 0
+            && here.distance_squared(event.pose.place).isqrt()
+                <= travelled_mm + u64::from(range_mm) + ROUNDING_MM
     }
 
     /// Whether an object that couldn't be seen itself is in the set, and its group may have been seen.

@@ -98,6 +98,8 @@ impl View {
             index: &self.index,
             feeds: &self.feeds,
             readings: &self.readings,
+            avatar,
+            now: self.now,
             from: Viewpoint::of(&self.objects.entry(avatar).object, from, self.threshold),
             awaited: &mut scratch.awaited,
         };
@@ -227,16 +229,18 @@ impl View {
     }
 
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
-        let Viewer { avatar, hearing, eye, admission, ration, features, .. } = viewer;
+        let Viewer { avatar, hearing, eye, admission, ration, features, trail, .. } = viewer;
         let Scratch { moves, audible, .. } = scratch;
         // Events go in the first frame of a run, and most of a set that is being filled comes later.
         let is_run = moves.enters.len() > FIRST_ENTERS;
         let earshot = Earshot {
             objects: &self.objects,
             index: &self.index,
+            groups: &self.groups,
             avatar: *avatar,
             ignores_layers: self.config.has(Bug::IgnoreLayersOfEvents),
             from,
+            trail: std::mem::replace(trail, [trail[1], Some(from.place)]),
             eye,
             admission,
             moves,

@@ -2,17 +2,23 @@
 //!
 //! Feeds lag one another, so the mirror may have a child and lack its parent. Such an object is
 //! *unplaced*: it is left out of the index until the parent comes, and so is in nobody's set.
+//!
+//! The mirror may also have an old child under a newer parent, though the two never were together.
+//! So each object keeps the layer that its own version was on, and is shown only to viewers who may
+//! see both that and its parent's. A parent's new layer passes to a child only if one unbroken feed
+//! tells of both, since that feed would have said if the child had gone or changed first.
 
 use std::collections::VecDeque;
 
 use meridian_index::Index;
 use meridian_world::{
-    HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, Threshold, Transform,
+    HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, RegionId, Stamp,
+    Threshold, Transform,
 };
 
 use crate::{
-    Key, Step,
-    objects::{LINGER, Objects},
+    Key, Source, Step,
+    objects::{Entry, LINGER, Objects},
 };
 
 /// Rounding can put a child this much farther from its parent than its offset is long.
@@ -24,6 +30,10 @@ pub(crate) struct Groups {
     threshold: Threshold,
     /// By the parent, which need not be in the mirror.
     children: HashMap<ObjectId, Vec<Child>>,
+    /// The layer that each object's version is known to have been on, unless that is public.
+    private: HashMap<Key, Layer>,
+    /// For each region, the stamp since which its feed has had no break.
+    unbroken_since: Vec<Stamp>,
     /// Each recent change of parent, with the parent before it.
     reparented: VecDeque<(Step, Key, Option<ObjectId>)>,
     /// The square of the longest way that an avatar has been carried in one change, of late.
@@ -36,6 +46,7 @@ struct Child {
     key: Key,
     id: ObjectId,
     pose: Pose,
+    layer: Layer,
     /// From how far from the parent it, or anything that hangs from it, may be seen.
     cover_mm: u32,
     has_children: bool,
@@ -44,8 +55,9 @@ struct Child {
 
 impl Groups {
     pub fn new(land: Land, threshold: Threshold) -> Self {
-        let (children, reparented) = Default::default();
-        Self { land, threshold, children, reparented, longest_ride: 0 }
+        let (children, private, reparented) = Default::default();
+        let unbroken_since = vec![Stamp(0); land.region_count()];
+        Self { land, threshold, children, private, unbroken_since, reparented, longest_ride: 0 }
     }
 
     /// Whether an object's changes need [`Groups::place`].
@@ -57,6 +69,57 @@ impl Groups {
 
     pub fn children_of(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
         self.children.get(&id).into_iter().flatten().map(|child| child.id)
+    }
+
+    /// An object's pose with its place in the world. One that has just been deleted is where it
+    /// would be if it still hung from its parent.
+    pub fn last_pose(&self, key: Key, objects: &Objects, index: &Index) -> Option<Pose> {
+        if !objects.is_removed(key) {
+            return objects.placed(key, index);
+        } else if objects.observe_key(key, index).pose.is_some() {
+            // It has only gone out of the mirror's reach.
+            return None;
+        }
+        let Object { pose, ref data, .. } = objects.entry(key).object;
+        let Some(parent) = data.parent() else { return Some(pose) };
+        let (_, above, _) = transform_of(parent, MAX_GROUP_DEPTH, objects)?;
+        Some(Pose { place: above.place_at(pose.place.into(), &self.land), ..pose })
+    }
+
+    pub fn note_break(&mut self, region: RegionId, stamp: Stamp) {
+        self.unbroken_since[region.index()] = stamp;
+    }
+
+    fn layer_of(&self, key: Key) -> Layer {
+        self.private.get(&key).copied().unwrap_or(Layer::PUBLIC)
+    }
+
+    /// Notes the layer that an object's version is on. Returns whether it must be placed again.
+    pub fn set_layer(&mut self, key: Key, layer: Layer, objects: &Objects) -> bool {
+        if self.layer_of(key) == layer {
+            return false;
+        } else if layer == Layer::PUBLIC {
+            self.private.remove(&key);
+        } else {
+            self.private.insert(key, layer);
+        }
+        let Entry { object, source, .. } = objects.entry(key);
+        let since = source.region.map(|region| self.unbroken_since[region.index()]);
+        let mut followers = Vec::new();
+        for child in self.children.get_mut(&object.id).into_iter().flatten() {
+            let Source { region, stamp } = objects.entry(child.key).source;
+            if region == source.region && since.is_some_and(|since| stamp >= since) {
+                child.layer = layer;
+                followers.push(child.key);
+            }
+        }
+        followers.into_iter().for_each(|child| _ = self.set_layer(child, layer, objects));
+        true
+    }
+
+    /// `key` stands for a new object now.
+    pub fn forget_layer(&mut self, key: Key) {
+        self.private.remove(&key);
     }
 
     /// An object that is in the mirror has stopped hanging from `old`, or started to hang.
@@ -97,7 +160,6 @@ impl Groups {
     /// Puts an object that has come or changed in the index, with all that hangs from it.
     pub fn place(&mut self, key: Key, objects: &Objects, index: &mut Index) {
         let Object { id, pose, ref data, .. } = objects.entry(key).object;
-        index.note_edit(key);
         self.list(key, objects, index);
         let above = match data.parent() {
             None => None,
@@ -109,7 +171,9 @@ impl Groups {
         let place =
             above.map_or(pose.place, |(_, it, _)| it.place_at(pose.place.into(), &self.land));
         index.carry(key, above.map(|(parent, ..)| parent), place, pose.size_mm);
-        above.into_iter().for_each(|(parent, ..)| index.set_layer(key, index.layer(parent)));
+        above.into_iter().for_each(|(parent, ..)| {
+            index.set_layer(key, narrower(self.layer_of(key), index.layer(parent)))
+        });
         if self.children.contains_key(&id) {
             let (own, room) = match above {
                 None => (Transform::of_root(&pose), MAX_GROUP_DEPTH),
@@ -156,7 +220,7 @@ impl Groups {
                 ride = ride.max(index.place_of(child.key).map_or(0, way));
             }
             index.carry(child.key, Some(parent), place, child.pose.size_mm);
-            index.set_layer(child.key, layer);
+            index.set_layer(child.key, narrower(child.layer, layer));
             if child.has_children && self.children.contains_key(&child.id) {
                 let own = transform.of_child(&child.pose);
                 ride = ride.max(self.carry_children((child.key, child.id), &own, room - 1, index));
@@ -177,7 +241,15 @@ impl Groups {
             let cover_mm =
                 sight_mm.saturating_add(Offset::from(pose.place).length_mm() + ROUNDING_MM);
             let (has_children, is_avatar) = (below.is_some(), data.extras().is_avatar);
-            let child = Child { key, id, pose, cover_mm, has_children, is_avatar };
+            let child = Child {
+                key,
+                id,
+                pose,
+                layer: self.layer_of(key),
+                cover_mm,
+                has_children,
+                is_avatar,
+            };
             let siblings = self.children.entry(parent).or_default();
             match siblings.iter_mut().find(|it| it.key == key) {
                 Some(line) => *line = child,
@@ -186,6 +258,15 @@ impl Groups {
             let Some(next) = objects.find(parent, None) else { return };
             key = next;
         }
+    }
+}
+
+/// A layer whose viewers may all see both of these. Nobody may see the cameras'.
+fn narrower(a: Layer, b: Layer) -> Layer {
+    match (a, b) {
+        (Layer::PUBLIC, other) | (other, Layer::PUBLIC) => other,
+        _ if a == b => a,
+        _ => Layer::CAMERA,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
-use meridian_world::{ObjectId, Stamp, Version};
+use meridian_world::{ObjectId, Place, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Heard;
@@ -18,6 +18,10 @@ pub struct HeldSet {
     pub parents: Vec<(ObjectId, ObjectId)>,
     /// Which events it is done with, if a view has said. Otherwise that is all up to the floor.
     pub heard: Option<Heard>,
+    /// Where its last two frames were seen from, if a view has said.
+    pub trail: [Option<Place>; 2],
+    /// Whether it came in a `Watch`, which a client may keep and send again to see what is dropped.
+    pub is_replayable: bool,
 }
 
 /// What is known of one held object.
@@ -43,6 +47,8 @@ impl HeldSet {
             objects: ids.into_iter().map(ObjectId).zip(known).collect(),
             parents: Vec::new(),
             heard: None,
+            trail: [None; 2],
+            is_replayable: false,
         }
     }
 

@@ -201,6 +201,7 @@ impl View {
             due: 0,
             hurried_until: self.now + self.config.steps_in(HURRY_MS),
             stood: None,
+            trail: held.trail,
             riding_until: 0,
             aimed: 0,
             looked: 0,
@@ -269,7 +270,9 @@ impl View {
             objects.push((entry.object.id, Known::Observed { last, lacks }));
         }
         objects.sort_unstable_by_key(|(id, _)| *id);
-        Some(HeldSet { floor, objects, parents, heard: Some(viewer.hearing.export(&self.events)) })
+        let (heard, is_replayable) =
+            (Some(viewer.hearing.export(&self.events)), viewer.admission.is_replayable());
+        Some(HeldSet { floor, objects, parents, heard, trail: viewer.trail, is_replayable })
     }
 
     /// Whether the viewer should be in the coming step: once a tick, or at once while it arrives.
@@ -340,8 +343,9 @@ impl View {
 
     fn index_layer(&mut self, key: Key) {
         let data = &self.objects.entry(key).object.data;
-        // One that has a parent gets its root's when it is placed.
+        // The feed says which layer one that has a parent is on.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
+        self.groups.set_layer(key, layer, &self.objects);
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
@@ -367,6 +371,7 @@ impl View {
     fn place(&mut self, key: Key) {
         let object = &self.objects.entry(key).object;
         if self.groups.includes(object) {
+            self.index.note_edit(key);
             self.groups.place(key, &self.objects, &mut self.index);
         } else {
             self.index.set(key, object.pose.place, object.pose.size_mm);
@@ -397,6 +402,7 @@ impl Scene for View {
             let key = self.objects.add(object, source, self.now + 1);
             self.records.add(key);
             self.property_changes.forget(key);
+            self.groups.forget_layer(key);
             key
         };
         self.index_layer(key);
@@ -443,6 +449,17 @@ impl Scene for View {
         }
     }
 
+    fn set_group_layer(&mut self, key: Key, layer: Layer) {
+        if self.groups.set_layer(key, layer, &self.objects) {
+            // It may have the version that its viewers hold, so this is no edit.
+            self.groups.place(key, &self.objects, &mut self.index);
+        }
+    }
+
+    fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {
+        self.groups.note_break(region, stamp);
+    }
+
     fn orphan(&mut self, key: Key) {
         self.objects.entry_mut(key).source.region = None;
     }
@@ -462,7 +479,9 @@ impl Scene for View {
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        self.events.push(Logged { id, event, came: self.now + 1, is_repeat });
+        let pose = self.observe(id).and_then(|it| it.pose);
+        let is_in_step = pose.is_some_and(|pose| pose.place == event.pose.place);
+        self.events.push(Logged { id, event, came: self.now + 1, is_repeat, is_in_step });
     }
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {

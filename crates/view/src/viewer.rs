@@ -35,6 +35,8 @@ pub struct Viewer {
     /// Where its last frame was seen from, and until which step it counts as riding.
     pub(crate) stood: Option<Place>,
     pub(crate) riding_until: Step,
+    /// Where it was at its last two looks, in this view or an earlier one.
+    pub(crate) trail: [Option<Place>; 2],
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,

@@ -51,10 +51,10 @@ impl Emitted {
         now.0.saturating_sub(self.order.stamp.0) > Self::LIFE_US
     }
 
-    /// The squared distance to a viewer at `place`, if that is within the radius.
+    /// The squared distance between two places, if that is within the radius.
     #[inline]
-    pub fn carries_to(&self, place: Place) -> Option<u64> {
-        let distance_squared = self.pose.place.distance_squared(place);
+    pub fn carries(&self, from: Place, to: Place) -> Option<u64> {
+        let distance_squared = from.distance_squared(to);
         let is_within = |radius_mm| distance_squared <= u64::from(radius_mm).pow(2);
         self.radius_mm.is_none_or(is_within).then_some(distance_squared)
     }

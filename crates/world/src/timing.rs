@@ -124,7 +124,7 @@ pub const HELLO_TIME: Duration = ms(5000);
 pub const HELLO_TIME_IN_A_FLOOD: Duration = ms(1000);
 /// How long a viewer has to follow its Hello with a Watch, and to close a connection that has moved.
 pub const WATCH_TIME: Duration = ms(10_000);
-/// How long a session may go without its avatar before it has logged in.
+/// How long a session has to log in, counted from when its avatar's region can answer.
 pub const LOGIN_TIME: Duration = ms(10_000);
 /// How long a client may leave what it is sent unread.
 pub const MAX_BACKED_UP: Duration = ms(15_000);

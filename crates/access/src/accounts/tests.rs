@@ -40,8 +40,8 @@ fn read_in_a_minute(messages: impl Fn(usize, u64) -> usize) -> usize {
                 }
             }
             for (to, usage) in servers[at].poll_usage(now, (0..16).map(ServerId)) {
-                let answer = servers[to.0 as usize].handle_usage(now, usage);
-                answer.into_iter().for_each(|answer| _ = servers[at].handle_usage(now, answer));
+                let answer = servers[to.0 as usize].handle_usage(now, ServerId(at as u32), usage);
+                answer.into_iter().for_each(|answer| _ = servers[at].handle_usage(now, to, answer));
             }
         }
     }
@@ -82,10 +82,10 @@ fn one_player_costs_another_nothing_and_a_service_has_no_caps() {
 #[test]
 fn connections_are_counted_until_they_close_and_then_the_account_is_forgotten() {
     let (mut accounts, ada) = (Accounts::new(Caps::default()), client("ada", Role::Player));
-    (0..8).for_each(|_| accounts.connect(&ada));
+    (0..8).for_each(|_| accounts.connect(START, &ada));
     accounts.poll_usage(START, [ServerId(0)]);
     assert_eq!(accounts.charge_hello(START, &ada), Err(Denial::TooManyConnections));
-    (0..8).for_each(|_| accounts.disconnect(&ada));
+    (0..8).for_each(|_| accounts.disconnect(START, &ada));
     accounts.poll_usage(START + REPORT_INTERVAL, [ServerId(0)]);
     assert!(accounts.accounts.is_empty());
 }

@@ -77,6 +77,7 @@ fn page(region: u32, stamp: u64, kind: PageKind, events: &[Event]) -> Page {
 
 fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
     Event::Present {
+        group_layer: None,
         id: ObjectId(7),
         version: Version(1),
         pose,
@@ -87,7 +88,14 @@ fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
 
 fn present(id: u64, version: u64) -> Event<'static> {
     let (id, version) = (ObjectId(id), Version(version));
-    Event::Present { id, version, pose: POSE, data: Some(Cow::default()), departure: None }
+    Event::Present {
+        id,
+        version,
+        pose: POSE,
+        data: Some(Cow::default()),
+        departure: None,
+        group_layer: None,
+    }
 }
 
 fn deleted(id: u64, version: u64) -> Event<'static> {

@@ -4,12 +4,15 @@ use meridian_access::{Grant, Role};
 use meridian_client::Event;
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
-    PROTOCOL,
+    PROTOCOL, split_message,
     wire::{self, close::Reason, request::Kind},
 };
-use meridian_world::{Change, Edit, ObjectId, Patch, Place, Pose, Refusal};
+use meridian_world::{
+    Change, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Place, Pose, Refusal,
+};
 use prost::Message;
 
+use super::script::{SERVICE, move_to};
 use crate::town::{Pipe, Town, pose, token};
 
 const EVE: ObjectId = ObjectId(500);
@@ -21,9 +24,19 @@ fn say(town: &mut Town, (server, id): (usize, ConnectionId), kind: Kind) {
 }
 
 fn greet(town: &mut Town, server: usize, near: Place) -> (usize, ConnectionId) {
+    greet_with(town, server, near, None)
+}
+
+/// With a `ticket`, the connection is one more of that session's.
+fn greet_with(
+    town: &mut Town,
+    server: usize,
+    near: Place,
+    ticket: Option<Vec<u8>>,
+) -> (usize, ConnectionId) {
     let token = token(Grant { avatar: Some(EVE), ..Grant::new("eve", Role::Player) });
     let line = (server, town.fronts[server].handle_connect(town.now, Pipe::default()));
-    let ticket = notices(town, line)[0].greeting.take().unwrap().ticket;
+    let ticket = ticket.unwrap_or_else(|| notices(town, line).remove(0).greeting.unwrap().ticket);
     let (avatar, near) = (EVE.0, Some(near.into()));
     let hello = wire::Hello { protocol: PROTOCOL, token, ticket, avatar, near, ..<_>::default() };
     say(town, line, Kind::Hello(hello));
@@ -39,10 +52,6 @@ fn submit(town: &mut Town, line: (usize, ConnectionId), sequence: u64, edit: Edi
     let changes = vec![wire::Change::new(sequence, &Change { id: EVE, edit, expected: None })];
     let timestamp = notices(town, line).remove(0).timestamp;
     say(town, line, Kind::Submit(wire::Submit { changes, timestamp, ..Default::default() }));
-}
-
-fn move_to(place: Place) -> Edit {
-    Edit::Update(Patch { place: Some(place), ..Patch::default() })
 }
 
 /// A town with a pebble in each corner and no clients, a corner that its first server serves, and
@@ -143,4 +152,100 @@ fn what_a_player_spends_on_one_server_is_held_against_it_on_another() {
         town.step();
     }
     assert!(!town.fronts[1].wants_input(town.now, quiet.1));
+}
+
+/// What becomes of an object that a player has seen, before the player replays its Watch.
+#[derive(Clone, Copy, Debug)]
+enum Fate {
+    Deleted,
+    Hidden,
+    HiddenAt([u64; 2]),
+}
+
+/// For how many steps a replayed Watch keeps the object. It may claim that the object has a parent.
+fn steps_until_dropped(fate: Fate, claims_a_parent: bool) -> usize {
+    let (mut town, gem) = (Town::quiet(), ObjectId(50));
+    town.submit(SERVICE, gem, Edit::Create(pose(10, 10, 500), Data::default()));
+    let guest = town.invite(Grant { avatar: Some(EVE), ..Grant::new("eve", Role::Player) });
+    town.submit(guest, EVE, Edit::Login(pose(11, 10, 1800), Data::default()));
+    town.run(100);
+    let heard = town.guests[guest].heard.iter().map(|(.., it)| split_message(it).unwrap().0);
+    let (tickets, floors): (Vec<_>, Vec<_>) = heard.map(|it| (it.welcome, it.floor)).unzip();
+    let ticket = tickets.into_iter().flatten().last().unwrap().ticket;
+    let floor = floors.into_iter().rfind(|floor| !floor.is_empty()).unwrap();
+    let mut set = town.guests[guest].session.set().clone();
+    let (held_ids, held_versions) = set.renumber();
+    let parent_of = |&id: &u64| if id == gem.0 && claims_a_parent { EVE.0 } else { 0 };
+    let held_parents = held_ids.iter().map(parent_of).collect();
+
+    let hide = Patch::from(ExtrasPatch { layer: Some(Layer(7)), ..ExtrasPatch::default() });
+    let edit = match fate {
+        Fate::Deleted => Edit::Delete,
+        Fate::Hidden => Edit::Update(hide),
+        Fate::HiddenAt([x, y]) => Edit::Update(Patch { place: Some(pose(x, y, 1).place), ..hide }),
+    };
+    town.submit(SERVICE, gem, edit);
+    town.run(400);
+
+    let line = greet_with(&mut town, 0, pose(11, 10, 1).place, Some(ticket));
+    say(&mut town, line, Kind::Watch(wire::Watch { floor, held_ids, held_versions, held_parents }));
+    let is_dropped = |_: &usize| {
+        town.step();
+        for message in town.fronts[0].outlet_mut(line.1).unwrap().take() {
+            let (notice, frame) = split_message(&message).unwrap();
+            notice.renumber.then(|| set.renumber());
+            (!frame.is_empty()).then(|| set.apply(frame, |_| {}).unwrap());
+        }
+        set.get(gem).is_none()
+    };
+    (1..13).find(is_dropped).expect("it must be dropped within the deadline")
+}
+
+#[test]
+fn a_replayed_watch_drops_a_hidden_object_just_when_it_would_drop_a_deleted_one() {
+    let elsewhere = [[190, 10], [10, 190], [190, 190]].map(Fate::HiddenAt);
+    for claims_a_parent in [false, true] {
+        let usual = steps_until_dropped(Fate::Deleted, claims_a_parent);
+        for fate in [Fate::Hidden].into_iter().chain(elsewhere) {
+            assert_eq!(steps_until_dropped(fate, claims_a_parent), usual, "{fate:?}");
+        }
+    }
+}
+
+/// A town in which the player has logged in, and then so many more connections of its session on
+/// each server, oldest first. Each has a view.
+fn town_with_clones(counts: [usize; 2]) -> (Town, Vec<(usize, ConnectionId)>) {
+    let (mut town, here) = (Town::quiet(), pose(10, 10, 1800));
+    let first = greet(&mut town, 0, here.place);
+    say(&mut town, first, Kind::Watch(wire::Watch::default()));
+    submit(&mut town, first, 1, Edit::Login(here, Data::default()));
+    let ticket = notices(&mut town, first).remove(1).welcome.unwrap().ticket;
+    let mut lines = vec![first];
+    for server in [0, 1].into_iter().flat_map(|server| vec![server; counts[server]]) {
+        town.run(5);
+        lines.push(greet_with(&mut town, server, here.place, Some(ticket.clone())));
+        say(&mut town, lines[lines.len() - 1], Kind::Watch(wire::Watch::default()));
+    }
+    town.run(150);
+    (town, lines)
+}
+
+#[test]
+fn a_player_keeps_only_its_eight_newest_connections_and_views_in_the_whole_cluster() {
+    let (mut town, lines) = town_with_clones([6, 7]);
+    let is_open = |&(server, id): &(usize, _)| town.fronts[server].outlet_mut(id).is_some();
+    assert_eq!(Vec::from_iter(lines.iter().copied().filter(is_open)), lines[6..]);
+    assert_eq!(town.fronts.iter().map(|front| front.counters().views.views).sum::<usize>(), 8);
+}
+
+#[test]
+fn a_change_of_threshold_is_charged_for_each_view_that_it_refills() {
+    for (clones, is_read) in [(0, true), (7, false)] {
+        let (mut town, lines) = town_with_clones([0, clones]);
+        for (sequence, threshold) in (2..).zip([Some("0.5".parse().unwrap()), None]) {
+            let extras = ExtrasPatch { threshold: Some(threshold), ..ExtrasPatch::default() };
+            submit(&mut town, lines[0], sequence, Edit::Update(extras.into()));
+        }
+        assert_eq!(town.fronts[0].wants_input(town.now, lines[0].1), is_read);
+    }
 }

@@ -1,6 +1,7 @@
 //! Each thing that `docs/security.md` forbids a client, tried and refused.
 
 use std::{
+    io::Write,
     thread,
     time::{Duration, SystemTime},
 };
@@ -393,4 +394,19 @@ fn a_player_can_tie_up_only_so_much() {
     bob.submit(vec![go(BOB, 1); 20_000]);
     bob.check_closed(Reason::OverLimit, "65536 bytes");
     cluster.join(player(BOB));
+}
+
+#[test]
+fn pings_and_empty_fragments_count_against_the_rate_and_a_stranger_may_send_few() {
+    // Each is masked with zeros: a ping, a pong, and a part of a message that never ends.
+    for opcode in [0x89, 0x8a, 0x00] {
+        let (cluster, mut ada) = town(Caps::default());
+        let mut stranger = cluster.connect();
+        for (client, count) in [(&mut ada, 7000), (&mut stranger, 100)] {
+            let flood = [[0x02, 0x80, 0, 0, 0, 0].into(), [opcode, 0x80, 0, 0, 0, 0].repeat(count)];
+            client.socket.get_mut().write_all(&flood.concat()).unwrap();
+        }
+        ada.check_closed(Reason::OverLimit, "100 messages or changes a second");
+        stranger.check_closed(Reason::OverLimit, "send a Hello first");
+    }
 }

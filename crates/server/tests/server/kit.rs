@@ -200,7 +200,8 @@ impl Client {
     }
 
     fn receive(&mut self) -> Notice {
-        let message = self.socket.read().unwrap().into_data();
+        let mut messages = std::iter::repeat_with(|| self.socket.read().unwrap());
+        let message = messages.find(|message| !message.is_pong()).unwrap().into_data();
         let (notice, frame) = split_message(&message).unwrap();
         if notice.renumber {
             self.set.renumber();

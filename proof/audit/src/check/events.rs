@@ -72,7 +72,8 @@ impl<'a> Hearing<'a> {
         }
         let Some(trace) = trace else { return wrong("which is not in its set") };
         if let Some((version, eye)) = version.zip(eye) {
-            if !self.is_for(eye, emission, version) {
+            if !self.is_for(eye, emission, version) && !self.is_with(eye, emission, version, at_us)
+            {
                 return wrong(&format!("(#{sequence}) at {version}, which is not for {eye:?}"));
             }
             if eye.settings.area.is_some() && trace.is_held && trace.version < version {
@@ -101,6 +102,26 @@ impl<'a> Hearing<'a> {
             }
             other => matches!(other, Look::Unknown),
         })
+    }
+
+    /// Whether the emitter is the viewer's own avatar, or has been near `eye` since the emission.
+    fn is_with(&self, eye: &Eye, emission: &Submission, version: u64, at_us: u64) -> bool {
+        let Submission { question: change, scheduled_us, answered_us, .. } = emission;
+        let history = &self.truth.histories[&change.id];
+        let scene = |until_us| {
+            self.truth.scene(move |it: &History| {
+                it.acknowledged_before(*scheduled_us)..=it.true_at(until_us)
+            })
+        };
+        let Some(emitted) = history.get(version).filter(|_| eye.settings.area.is_none()) else {
+            return false;
+        };
+        let is_allowed = |look: Look| look.body().is_some_and(|it| eye.settings.allows(it.layer));
+        let is_near =
+            |look: Look| look.body().is_some_and(|it| eye.is_within(change.radius_mm, it.place));
+        change.id == self.transcript.log.avatar
+            || scene(*answered_us).looks_of(emitted).any(is_allowed)
+                && scene(at_us).looks(history).any(is_near)
     }
 
     /// Checks that a witness got every event that was owed to it by `until_us`, in time.

@@ -69,9 +69,6 @@ impl<'a> Hearing<'a> {
             return Err((Promise::Order, "after a later one"));
         }
         let states = event.states(object);
-        if let ([state], Some(from)) = (states, frame.from) {
-            frame.farthest = frame.farthest.max(distance_squared(state.place, from));
-        }
         let Some(viewer) = viewer.filter(|_| !states.is_empty() && !eyes.is_empty()) else {
             return Ok(());
         };
@@ -83,7 +80,28 @@ impl<'a> Hearing<'a> {
             (is_seen(state) || is_parent && (is_subscriber || is_seen(&at_hand)))
                 && carries(event, state, (viewer, eye))
         };
-        if !eyes.iter().any(|eye| states.iter().any(|state| is_audible(eye, state))) {
+        // Any other event is ranked by where its object is now.
+        if let ([state], [eye]) = (states, eyes)
+            && object.id != viewer.id
+            && is_audible(eye, state)
+        {
+            frame.farthest = frame.farthest.max(distance_squared(state.place, eye.place));
+        }
+        // The two may have travelled together since, but the event stays on the layer that it had.
+        let since = object.states.get(event.version.unwrap_or(0) as usize..).unwrap_or_default();
+        let is_for = |eye: &State| {
+            let at_hand = |state: &State| State { place: eye.place, ..*state };
+            let is_allowed =
+                states.iter().any(|it| viewer.sees(eye, (object.id, &at_hand(it)), rule));
+            let has_moved = viewer.states.iter().any(|it| it.is_present() && it.place != eye.place);
+            let is_own = object.id == viewer.id && viewer.settings.area(eye.settings).is_none();
+            let is_with_it =
+                || !object.parents.is_empty() || since.iter().any(|it| is_audible(eye, it));
+            is_own
+                || states.iter().any(|it| is_audible(eye, it))
+                || is_allowed && has_moved && is_with_it()
+        };
+        if !eyes.iter().any(is_for) {
             return Err((Promise::WrongState, "from out of sight, or beyond its radius"));
         }
         Ok(())

@@ -77,6 +77,12 @@ impl<'a> Clients<'a> {
         self.all[client].session.as_ref().and_then(Session::url) == Some(&url(server))
     }
 
+    /// Whether a client has `id` in its set.
+    #[cfg(test)]
+    pub fn holds(&self, client: usize, id: ObjectId) -> bool {
+        self.all[client].session.as_ref().is_some_and(|it| it.set().get(id).is_some())
+    }
+
     /// The clients that still wait for an answer.
     pub fn waiting(&self) -> Vec<usize> {
         let is_waiting = |session: &Session| session.end().is_none() && session.unanswered() > 0;

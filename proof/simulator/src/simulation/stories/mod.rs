@@ -1,7 +1,9 @@
 //! Scripted scenarios, for what random ones can't tell: whom a fault spares, and where it fell.
 
+mod avatars;
 mod bystanders;
 mod distance;
+mod drafts;
 mod forwarders;
 mod handoff;
 mod journey;

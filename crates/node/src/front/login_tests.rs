@@ -1,0 +1,68 @@
+//! Legal requests around a login, which must not be refused.
+
+use meridian_access::Grant;
+use meridian_world::{Data, Edit, Layer, ObjectId, Refusal, ServerId, Version};
+
+use super::script::{create_on, grant_of, on_layer};
+use crate::town::{Town, pose};
+
+#[test]
+fn children_wait_for_a_private_parent_that_was_sent_with_the_login() {
+    // The ids decide which regions are asked, and so who wins the race.
+    for first in (200..300).step_by(10) {
+        let mut town = Town::quiet();
+        let [avatar, desk, drawer, pen] = [0, 1, 2, 3].map(|it| ObjectId(first + it));
+        let guest = town.invite(Grant { layers: vec![Layer(7)].into(), ..grant_of(avatar) });
+        town.submit(guest, avatar, Edit::Login(pose(190, 190, 1800), Data::default()));
+        town.submit(guest, desk, Edit::Create(pose(191, 190, 1000), on_layer(Layer(7))));
+        town.submit(guest, drawer, create_on(desk));
+        town.submit(guest, pen, create_on(drawer));
+        // The login's view is a little slow to open.
+        town.step_apart(10);
+        town.run(50);
+        let answers = town.answers(guest);
+        assert!(answers.len() == 4 && answers.iter().all(Result::is_ok), "{answers:?}");
+    }
+}
+
+/// The client tries again once a second, so its region comes back at each point of that second.
+#[test]
+fn a_login_that_is_retried_through_a_long_outage_succeeds_when_its_region_returns() {
+    for outage_steps in [800, 812, 825, 837] {
+        let mut town = Town::quiet();
+        let land = town.guests[0].session.world().unwrap().land;
+        let owners = Vec::from_iter(town.fronts[0].owners().map(|(_, owner)| owner));
+        let is_far = |id: &ObjectId| owners[land.home_of(*id).index()] == ServerId(1);
+        let avatar = (200..).map(ObjectId).find(is_far).unwrap();
+        town.step_apart(100);
+        let guest = town.invite(grant_of(avatar));
+        let mut answer = Some(Err(Refusal::Unavailable));
+        for step in 0..outage_steps + 400 {
+            if step % 50 == 0 && answer.take_if(|it| *it == Err(Refusal::Unavailable)).is_some() {
+                town.submit(guest, avatar, Edit::Login(pose(10, 10, 1800), Data::default()));
+            }
+            if step < outage_steps {
+                town.step_apart(1)
+            } else {
+                town.step()
+            }
+            answer = town.answers(guest).pop().or(answer);
+            let ends = town.farewells.iter().filter_map(|pipe| pipe.last_notice()?.close);
+            assert_eq!(ends.map(|close| close.message).next(), None, "at step {step}");
+        }
+        assert!(matches!(answer, Some(Ok(_))), "{answer:?}");
+        assert!(town.guests[guest].session.set().get(avatar).is_some());
+    }
+}
+
+#[test]
+fn a_login_may_follow_a_refused_one_after_a_pause() {
+    let (mut town, avatar) = (Town::quiet(), ObjectId(200));
+    let guest = town.invite(grant_of(avatar));
+    for size_mm in [1, 1800] {
+        town.submit(guest, avatar, Edit::Login(pose(90, 90, size_mm), Data::default()));
+        town.run(100);
+    }
+    assert_eq!(town.answers(guest), [Err(Refusal::OverLimit), Ok(Version(1))]);
+    assert!(town.farewells.is_empty());
+}

@@ -1,0 +1,36 @@
+# Two ways in which hidden objects leaked
+
+## An old child under a new root
+
+**Problem.** Only a group's root has a layer, so a mirror gave each child the layer of the newest root that it had. But two regions' feeds arrive in either order. A builder deleted a part of a hidden draft, moved the draft
+to another region, and published it. A mirror that heard the second region first showed the deleted part to everyone. An outside review did that 8 times in 10, with one link delayed by 200 ms.
+`proof/simulator/src/simulation/stories/drafts.rs` does it every time.
+
+| option | why not |
+| --- | --- |
+| Take a child out of the index while its feed is not its root's | Every handoff of a group would risk a leave with no cause |
+| Keep a child's old layer while its feed is not its root's | A late feed can also bring a *new* version of the child, made while the root was hidden, of which the mirror never hears |
+| Send the whole group whenever its root changes layer | It needs the next option too, for the same reason |
+| **Send the group's layer with each attached state** | Chosen. It costs one byte for each state in a feed, and one to five more for an attached one |
+
+A child is shown only to viewers who may see both its own state's layer and its parent's. A root's new layer passes to its children only if one unbroken feed tells of both.
+
+One case errs on the safe side. If an old child and its new root are on two different private layers, the child is shown to nobody until its own feed catches up, even to a viewer who may see both layers.
+
+## The time of a drop
+
+**Problem.** A client may send the same Watch again and again. A hidden object that the mirror had was dropped in the first frame, and any other only after a read by id. So a player could tell that a hidden object was nearby.
+In `crates/node/src/front/hostile_tests.rs` that was step 1 against step 4.
+
+| option | why not |
+| --- | --- |
+| Let each floor be used once | Servers would have to share a list of used floors, and a client that loses a connection just after its Watch must send it again |
+| Treat a hidden object as one that the mirror lacks | Needed, but not enough: a read takes one hop for an unused id, and two or three for an object in another region |
+| **That, and drop all such objects 160 ms after the view opened** | Chosen. It applies only to sets that came in a Watch, so a view that moves between servers is as quick as before |
+
+A Watch's list of parents is not signed, so a client could reach the same quick path by claiming that the object had a parent. That is closed too.
+
+## What else we looked at
+
+Reads, claims and boarding ask the player's view first, which answers alike for a hidden object and an unused id. A refused change still goes to the id's region, in case an earlier copy was made there, so its delay can differ.
+Handles still show roughly how many objects a server mirrors. [The guide](../docs/layers.md#what-a-player-can-learn-of-a-hidden-object) lists both.

@@ -1,0 +1,155 @@
+//! An avatar stays while its player does, through faults that outlast the grace.
+
+use std::time::Duration;
+
+use meridian_access::{Grant, Role as TokenRole};
+use meridian_world::{ControlChange, Data, Edit, ExtrasPatch, Moment, ObjectId, Patch, RegionId};
+use rayon::prelude::*;
+
+use super::{Blow, Simulation, after_opening, spot};
+use crate::{
+    Scenario, Weather,
+    scenario::{
+        faults::Fault,
+        workload::{Cue, Role},
+    },
+};
+
+const GRACE: Duration = Duration::from_secs(4);
+const FAULT_AT_MS: u64 = 2000;
+const FAULT_LENGTH: Duration = Duration::from_secs(12);
+
+impl Scenario {
+    /// Five regions on five servers, with a short grace.
+    fn with_short_grace(luck: u64) -> Self {
+        let mut scenario = Self::strip(5, 5, luck);
+        scenario.world.avatar_grace_ms = GRACE.as_millis() as u32;
+        scenario.weather = Weather::Storm;
+        scenario
+    }
+
+    /// Adds a player who stands still in `region`, and returns its avatar.
+    fn add_idler(&mut self, region: RegionId) -> ObjectId {
+        let avatar = ObjectId(100 + self.roles.len() as u64);
+        let grant =
+            Grant { avatar: Some(avatar), ..Grant::new(avatar.to_string(), TokenRole::Player) };
+        let role = Role::viewer(after_opening(0), avatar, spot(region, 0));
+        self.roles.push(Role { grant: Some(grant), ..role });
+        avatar
+    }
+}
+
+impl Simulation<'_> {
+    fn has_avatar(&self, id: ObjectId) -> bool {
+        self.stored(id).is_some()
+    }
+
+    fn stored(&self, id: ObjectId) -> Option<Data> {
+        let hosts = self.servers.iter().flat_map(|server| &server.process).map(|it| &it.host);
+        let mut records = hosts.flat_map(|host| host.owned_regions()).flat_map(|it| it.owned());
+        records.find(|record| record.id == id)?.after.map(|(_, data)| data.clone())
+    }
+}
+
+fn played_until(scenario: &Scenario, end: Moment) -> Simulation<'_> {
+    let mut simulation = Simulation::new(scenario);
+    simulation.open();
+    simulation.play_until(end);
+    simulation
+}
+
+/// Each region has a player, who controls a van in the next one. Two servers that keep region 2
+/// between them are struck.
+fn check_outage(blow: Blow) {
+    let mut scenario = Scenario::with_short_grace(1);
+    let mut service = Role::default();
+    let mut holdings = Vec::new();
+    for region in scenario.world.land.regions() {
+        let (avatar, van) = (scenario.add_idler(region), ObjectId(10 + u64::from(region.0)));
+        service.create(after_opening(1000), van, spot(RegionId((region.0 + 1) % 5), 0), 3000);
+        let control = Some(ControlChange::Set { holder: Some(avatar), is_claimable: false });
+        let patch = Patch::from(ExtrasPatch { control, ..ExtrasPatch::default() });
+        service.submit(after_opening(1000), van, Edit::Update(patch));
+        holdings.push((avatar, van));
+    }
+    scenario.roles.push(service);
+    let victims = scenario.placement()[2][..2].to_vec();
+    scenario.strike(blow, &victims, after_opening(FAULT_AT_MS), FAULT_LENGTH);
+
+    let simulation = played_until(&scenario, scenario.healed + 2 * GRACE);
+    for (avatar, van) in holdings {
+        assert!(simulation.has_avatar(avatar), "{blow:?} has ended avatar {avatar}");
+        assert_eq!(simulation.stored(van).unwrap().extras().control.holder, Some(avatar));
+    }
+}
+
+#[test]
+fn a_split_or_a_stopped_region_that_outlasts_the_grace_ends_no_avatar_and_no_control() {
+    Blow::ALL.into_par_iter().for_each(check_outage);
+}
+
+#[test]
+fn nor_do_two_slow_servers() {
+    [3, 6, 10].into_par_iter().for_each(|percent| {
+        let mut scenario = (0..).map(Scenario::with_overload).find(|it| it.machines.len() == 5);
+        let scenario = scenario.as_mut().unwrap();
+        let from = scenario.overload.as_ref().unwrap().measured.end;
+        scenario.world.avatar_grace_ms = GRACE.as_millis() as u32;
+        scenario.healed = from + 2 * FAULT_LENGTH;
+        let slowness = Fault::Throttle { servers: vec![0, 1], percent };
+        scenario.faults = vec![(from..scenario.healed, slowness)];
+        scenario.quiet = scenario.quiet.max(scenario.healed);
+        let complaints = Simulation::new(scenario).run().complaints;
+        assert_eq!(complaints, Vec::<String>::new(), "with {percent}% of their CPU");
+    });
+}
+
+#[test]
+fn nor_do_changes_that_are_all_refused() {
+    let mut scenario = Scenario::with_short_grace(2);
+    let (region, seat) = (RegionId(0), ObjectId(10));
+    let avatar = scenario.add_idler(region);
+    let mut service = Role::default();
+    service.create(after_opening(0), seat, spot(region, 0), 3000);
+    service.submit(after_opening(500), avatar, Edit::Update(Patch::attach(seat)));
+    scenario.roles.push(service);
+    for ms in (1000..9000).step_by(100) {
+        scenario.roles[0].move_to(after_opening(ms), avatar, spot(region, 1000));
+    }
+    let simulation = played_until(&scenario, after_opening(9000));
+    assert_eq!(simulation.stored(avatar).map(|data| data.parent()), Some(Some(seat)));
+}
+
+#[test]
+fn a_vanished_player_gets_the_whole_grace_and_little_more_whether_it_stands_or_rides() {
+    let mut scenario = Scenario::with_short_grace(3);
+    let (ferry, gone_at) = (ObjectId(10), after_opening(FAULT_AT_MS + 900));
+    let avatars = [(); 2].map(|()| scenario.add_idler(RegionId(0)));
+    scenario.roles.iter_mut().for_each(|role| role.cues.push((gone_at, Cue::Vanish)));
+    let mut service = Role::default();
+    service.create(after_opening(0), ferry, spot(RegionId(0), 0), 3000);
+    service.submit(after_opening(500), avatars[1], Edit::Update(Patch::attach(ferry)));
+    for (trip, ms) in (0..).zip((1000..12_000).step_by(330)) {
+        service.move_to(after_opening(ms), ferry, spot(RegionId(trip % 5), 0));
+    }
+    scenario.roles.push(service);
+
+    let mut simulation = played_until(&scenario, gone_at + (GRACE - Duration::from_millis(20)));
+    assert!(avatars.iter().all(|&avatar| simulation.has_avatar(avatar)));
+    simulation.play_until(gone_at + GRACE * 5 / 4 + Duration::from_millis(100));
+    assert!(!simulation.has_avatar(avatars[0]));
+    simulation.play_until(gone_at + 2 * GRACE);
+    assert!(!simulation.has_avatar(avatars[1]));
+}
+
+#[test]
+fn a_player_that_vanishes_with_a_server_that_stays_dead_loses_its_avatar_all_the_same() {
+    let mut scenario = Scenario::with_short_grace(4);
+    let (avatar, from) = (scenario.add_idler(RegionId(0)), after_opening(FAULT_AT_MS));
+    scenario.roles[0].cues.push((from, Cue::Vanish));
+    scenario.strike(Blow::PowerLoss, &[scenario.placement()[0][0]], from, 2 * FAULT_LENGTH);
+    let mut simulation = played_until(&scenario, from + GRACE);
+    assert!(simulation.has_avatar(avatar));
+    simulation.play_until(from + 2 * GRACE + Duration::from_secs(1));
+    assert!(!simulation.has_avatar(avatar));
+}
