@@ -182,10 +182,12 @@ pub fn run(args: Args) -> Result<()> {
     let data = Folder::new(args.local.data.as_deref(), folder_on_a_real_disk)?;
     let Elsewhere { listen, workers, meters, real_round_trip, .. } = args.elsewhere;
     let real_round_trip = Duration::from_millis(real_round_trip.into());
+    let target = args.target(&data.path)?;
+    let expects_faults = target.local().is_some_and(|it| it.faults.has_steps());
     let bench = Bench {
         binary: env::current_exe()?,
-        target: args.target(&data.path)?,
-        hiring: Hiring { listen, workers, meters },
+        target,
+        hiring: Hiring { listen, workers, meters, expects_faults },
         distances: Distances { links: args.links, seed, real_round_trip },
         stays: args.stay,
         wobble: Wobble { mm: args.wobble, seed },

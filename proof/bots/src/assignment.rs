@@ -4,11 +4,17 @@ use anyhow::{Result, ensure};
 use meridian_workloads::{Kind, Script, Step, Track};
 use meridian_world::{HashSet, ObjectId, RegionId};
 
-use crate::link::{Role, Share};
+use crate::{
+    Hiring,
+    link::{Role, Share},
+};
 
 // What one worker is given. Each keeps it to well under half a core, so that it stays on time.
 const CHANGES_PER_S_A_WORKER: f64 = 120_000.0;
 const VIEWERS_A_WORKER: f64 = 2_000.0;
+/// After a fault, many viewers at once each dial three servers and list their whole sets. One
+/// worker must get through its share of that before the others' frames have waited for 100 ms.
+const VIEWERS_A_WORKER_UNDER_FAULTS: f64 = 400.0;
 const WITNESSES_A_WORKER: f64 = 120.0;
 /// A viewer that is looking for a server holds up to five sockets, and a process may have 20,000.
 const MAX_AVATARS_A_WORKER: usize = 3_900;
@@ -27,23 +33,23 @@ pub struct Assignment<'a> {
 }
 
 impl<'a> Assignment<'a> {
-    /// Casts for exactly `workers` workers, or for as many as the load needs.
-    pub fn new(
-        script: &'a Script,
-        witnesses: &HashSet<ObjectId>,
-        workers: Option<usize>,
-    ) -> Result<Self> {
+    /// Casts for as many workers as `hiring` asks for, or for as many as the load needs.
+    pub fn new(script: &'a Script, witnesses: &HashSet<ObjectId>, hiring: &Hiring) -> Result<Self> {
         let actors = script.tracks.chunk_by(|one, next| one.id == next.id);
         let (avatars, objects): (Vec<_>, Vec<_>) =
             actors.partition(|actor| actor.iter().any(|track| track.kind == Kind::Avatar));
         let (witnesses, viewers): (Vec<_>, Vec<_>) =
             avatars.into_iter().partition(|actor| witnesses.contains(&actor[0].id));
+        let viewers_a_worker = match hiring {
+            Hiring { workers: None, expects_faults: true, .. } => VIEWERS_A_WORKER_UNDER_FAULTS,
+            _ => VIEWERS_A_WORKER,
+        };
         let loads = [
             changes_per_s(script, objects.iter().copied().flatten()) / CHANGES_PER_S_A_WORKER,
-            viewers.len() as f64 / VIEWERS_A_WORKER,
+            viewers.len() as f64 / viewers_a_worker,
             witnesses.len() as f64 / WITNESSES_A_WORKER,
         ];
-        let counts = count_workers(loads, [viewers.len(), witnesses.len()], workers)?;
+        let counts = count_workers(loads, [viewers.len(), witnesses.len()], hiring.workers)?;
         let roles = [
             (Role::Writers, objects, counts[0]),
             (Role::Viewers, viewers, counts[1]),
@@ -176,8 +182,9 @@ mod tests {
     #[test]
     fn every_track_is_dealt_once_and_an_id_stays_with_one_worker() {
         let script = Recipe { scale: 0.05, ..Recipe::new(Workload::Churn) }.generate().unwrap();
+        let hiring = Hiring { workers: Some(9), ..Hiring::default() };
         let assignment =
-            Assignment::new(&script, &Witnesses(50).choose(&script, 1), Some(9)).unwrap();
+            Assignment::new(&script, &Witnesses(50).choose(&script, 1), &hiring).unwrap();
         let shares = assignment.shares(&["a".into(), "b".into()], |region| region.index() % 2);
         assert_eq!(shares.len(), 9);
 
@@ -197,6 +204,17 @@ mod tests {
     fn every_role_gets_the_workers_that_it_needs_in_the_whole_world() {
         let counts = count_workers([28.3, 149.5, 8.5], [298_976, 1024], None).unwrap();
         assert_eq!(counts, [29, 150, 9]);
+    }
+
+    #[test]
+    fn faults_get_more_workers_for_the_viewers_who_will_reconnect() {
+        let script = Recipe { side: Some(4), seconds: Some(1), ..Recipe::new(Workload::City) };
+        let (script, witnesses) = (script.generate().unwrap(), HashSet::default());
+        let workers = [false, true].map(|expects_faults| {
+            let hiring = Hiring { expects_faults, ..Hiring::default() };
+            Assignment::new(&script, &witnesses, &hiring).unwrap().worker_count()
+        });
+        assert_eq!(workers, [1 + 3, 1 + 12]);
     }
 
     #[test]

@@ -127,7 +127,7 @@ impl<'a> Conductor<'a> {
         witnesses: &HashSet<ObjectId>,
         urls: &[String],
     ) -> Result<Pulse> {
-        let assignment = Assignment::new(script, witnesses, hiring.workers)?;
+        let assignment = Assignment::new(script, witnesses, hiring)?;
         let wanted = assignment.worker_count() + hiring.meters;
         self.crew.hire(binary, hiring, assignment.worker_count(), |hired| {
             let done = hired as f64 / wanted as f64;

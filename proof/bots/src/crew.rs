@@ -36,6 +36,8 @@ pub struct Hiring {
     pub workers: Option<usize>,
     /// How many more only measure the servers of their machines.
     pub meters: usize,
+    /// Whether viewers will lose their connections, which makes more work for a moment.
+    pub expects_faults: bool,
 }
 
 struct Member {

@@ -64,7 +64,8 @@ impl TargetCluster {
         }
     }
 
-    pub(crate) fn local(&self) -> Option<&ClusterOptions> {
+    /// How its servers are started, if the bench starts them.
+    pub fn local(&self) -> Option<&ClusterOptions> {
         match self {
             Self::Local(local) => Some(local),
             Self::Joined { .. } => None,

@@ -202,6 +202,11 @@ impl FaultPlan {
         Ok(plan)
     }
 
+    /// Whether it does more than hiccups, and so may cost clients their connections.
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
     /// Whether the servers' links must go through the proxy.
     pub(crate) fn has_partitions(&self) -> bool {
         self.steps.iter().any(|step| step.get_ref().harm.is_partition())

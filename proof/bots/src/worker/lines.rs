@@ -7,7 +7,8 @@ use meridian_socket::{ClientTls, Inbox, Socket};
 use meridian_world::HashMap;
 use mio::{Events, Poll, Registry, Token};
 
-const EVENTS_A_POLL: usize = 1024;
+/// As many as a process may have sockets, so that one round of reading leaves none waiting.
+const EVENTS_A_POLL: usize = 20_000;
 
 /// One connection of one bot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
