@@ -268,6 +268,27 @@ fn a_script_is_played_on_one_server_and_its_record_can_be_checked_again() {
 }
 
 #[test]
+fn a_player_builds_reshapes_and_deletes_a_group_on_its_own_connection() {
+    let folder = tempdir().unwrap();
+    let group = "5,object,spawn,600,96000,50000,0,900,0\n5,object,leave,3000,96000,50000,0,900,0\n\
+                 6,object,spawn,1200,96000,50000,0,500,0\n";
+    write_script(folder.path(), &format!("{MOVES}{group}"));
+    let actions = "id,t_ms,action,arguments\n5,600,player,1\n5,3000,with-children\n6,1200,player,1\n\
+                   6,1200,under,5,0,0,700,0\n6,1500,resize,800\n6,1800,rotate,100,0,0\n";
+    fs::write(folder.path().join("actions.csv"), actions).unwrap();
+    check_in(folder.path(), "--script . --servers 1 --tls --links 20 --record run");
+    let history = logs(&folder.path().join("run"));
+    // Each line of a change has its verb, its time, its session, its number and its object.
+    let lines = Vec::from_iter(history.lines().map(|line| Vec::from_iter(line.split(' '))));
+    let is_change = |line: &&Vec<&str>| ["login", "create", "update", "delete"].contains(&line[0]);
+    let own = lines.iter().filter(is_change).filter(|line| ["1", "5", "6"].contains(&line[4]));
+    let numbers = Vec::from_iter(own.map(|line| line[3].parse::<usize>().unwrap()));
+    assert_eq!(numbers, Vec::from_iter(1..=22 + 5), "one session makes them all");
+    assert!(lines.iter().all(|line| line[0] != "no"), "{history}");
+    assert!(lines.iter().all(|line| !line.starts_with(&["owned", "6"])), "{history}");
+}
+
+#[test]
 fn links_delay_the_avatars_and_the_history_says_by_how_much() {
     let folder = tempdir().unwrap();
     write_script(folder.path(), MOVES);

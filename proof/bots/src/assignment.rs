@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use meridian_workloads::{Kind, Script, Step, Track};
-use meridian_world::{HashSet, ObjectId, RegionId};
+use meridian_world::{HashMap, HashSet, ObjectId, RegionId};
 
 use crate::{
     Hiring,
@@ -30,12 +30,15 @@ pub struct Assignment<'a> {
     script: &'a Script,
     /// Each role, its actors, and how many workers it gets.
     roles: [(Role, Vec<Actor<'a>>, usize); 3],
+    /// Each player's own objects, which go wherever its avatar does.
+    belongings: HashMap<ObjectId, Vec<Track>>,
 }
 
 impl<'a> Assignment<'a> {
     /// Casts for as many workers as `hiring` asks for, or for as many as the load needs.
     pub fn new(script: &'a Script, witnesses: &HashSet<ObjectId>, hiring: &Hiring) -> Result<Self> {
         let actors = script.tracks.chunk_by(|one, next| one.id == next.id);
+        let actors = actors.filter(|actor| actor[0].player().is_none());
         let (avatars, objects): (Vec<_>, Vec<_>) =
             actors.partition(|actor| actor.iter().any(|track| track.kind == Kind::Avatar));
         let (witnesses, viewers): (Vec<_>, Vec<_>) =
@@ -55,7 +58,7 @@ impl<'a> Assignment<'a> {
             (Role::Viewers, viewers, counts[1]),
             (Role::Witnesses, witnesses, counts[2]),
         ];
-        Ok(Self { script, roles })
+        Ok(Self { script, roles, belongings: script.belongings() })
     }
 
     pub fn worker_count(&self) -> usize {
@@ -87,6 +90,7 @@ impl<'a> Assignment<'a> {
                 let worker = (dealt / total * workers as f64) as usize;
                 let (tracks, entries) = &mut hands[worker.min(workers - 1)];
                 tracks.extend_from_slice(actor);
+                tracks.extend(self.belongings.get(&actor[0].id).into_iter().flatten().cloned());
                 entries.resize(tracks.len(), entry(actor));
                 dealt += weight(actor);
             }
@@ -174,7 +178,6 @@ pub fn busiest_region(script: &Script) -> RegionId {
 #[cfg(test)]
 mod tests {
     use meridian_workloads::{Recipe, Workload};
-    use meridian_world::HashMap;
 
     use super::*;
     use crate::Witnesses;

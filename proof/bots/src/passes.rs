@@ -43,7 +43,11 @@ impl Credentials {
         let now_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
         let expires_s = now_s + u64::from(script.duration_ms / 1000) + SPARE_S;
         let avatars = script.tracks.iter().filter(|track| track.kind == Kind::Avatar);
-        for grant in avatars.map(grant_for).chain([Grant::new("bots", Role::Service)]) {
+        let belongings = script.belongings();
+        let objects =
+            |avatar| belongings.get(&avatar).map(|all| (all[0].id, all[all.len() - 1].id));
+        let players = avatars.map(|track| Grant { objects: objects(track.id), ..grant_for(track) });
+        for grant in players.chain([Grant::new("bots", Role::Service)]) {
             let claims = Claims { grant, expires_s, starts_s: 0 };
             passes.tokens.insert(claims.grant.avatar, key.mint(&script.world.name, &claims)?);
         }

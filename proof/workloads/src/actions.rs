@@ -4,11 +4,11 @@ use std::fmt;
 
 use meridian_world::{
     Area, Edit, Emission, Extras, ExtrasPatch, Layer, MAX_DATA_BYTES, MAX_GROUP_RADIUS_MM,
-    MAX_PROPERTIES, MAX_PROPERTY_BYTES, ObjectId, Offset, Patch, Rotation,
+    MAX_PROPERTIES, MAX_PROPERTY_BYTES, MAX_SIZE_MM, ObjectId, Offset, Patch, Rotation,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Right, changes::data, folder::number};
+use crate::{Right, Track, changes::data, folder::number};
 
 /// One change that leaves a track's movement as it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,32 @@ pub enum Act {
     Right(Right),
     /// At an avatar's spawn: it is a service that subscribes to this area.
     Subscribe(Area),
+    /// At a spawn: the object is created hanging from a parent, as if by [`Act::Attach`].
+    Under {
+        /// Which.
+        parent: ObjectId,
+        /// Its offset and its yaw.
+        at: (Offset, u16),
+    },
+    /// Gives it this size in millimetres, and leaves it where it is.
+    Resize(u32),
+    /// Turns it, and leaves it where it is.
+    Rotate(Rotation),
+    /// At a leave: all that hangs from it is deleted too.
+    WithChildren,
+    /// At an object's spawn: it belongs to the player with this avatar, who makes all its changes.
+    Player(ObjectId),
+}
+
+impl Track {
+    /// The avatar whose session plays this track, if the object belongs to a player.
+    pub fn player(&self) -> Option<ObjectId> {
+        let spawn_ms = self.keys.first()?.t_ms;
+        let mut parts = self.actions.iter().take_while(|action| action.t_ms == spawn_ms);
+        parts.find_map(
+            |action| if let Act::Player(avatar) = action.act { Some(avatar) } else { None },
+        )
+    }
 }
 
 impl Action {
@@ -64,6 +90,8 @@ impl Act {
         match self {
             Self::Right(right) => return right.add_to(extras),
             Self::Subscribe(area) => (extras.layer, extras.area) = (Layer::CAMERA, Some(area)),
+            Self::Under { parent, .. } => extras.parent = Some(parent),
+            Self::Player(_) => {}
             _ => return false,
         }
         true
@@ -84,10 +112,17 @@ impl Act {
                 Edit::Update(Patch::of_properties([(number, &*made_up(bytes))]))
             }
             Self::Attach { parent, at: None } => Edit::Update(Patch::attach(parent)),
-            Self::Attach { parent, at: Some((offset, yaw)) } => {
+            Self::Attach { parent, at: Some((offset, yaw)) }
+            | Self::Under { parent, at: (offset, yaw) } => {
                 Edit::Update(Patch::attach_at(parent, offset, Rotation { yaw, pitch: 0, roll: 0 }))
             }
             Self::Detach => Edit::Update(Patch::detach()),
+            Self::Resize(size_mm) => {
+                Edit::Update(Patch { size_mm: Some(size_mm), ..Patch::default() })
+            }
+            Self::Rotate(to) => Edit::Update(Patch { rotation: Some(to), ..Patch::default() }),
+            Self::WithChildren => Edit::DeleteWithChildren,
+            Self::Player(_) => Edit::Update(Patch::default()),
         }
     }
 
@@ -110,6 +145,23 @@ impl Act {
                 at: at.try_into().ok().map(offset_and_yaw).transpose()?,
             },
             ["detach"] => Self::Detach,
+            ["under", parent, x, y, z, yaw] => Self::Under {
+                parent: ObjectId(number("a parent", parent, 1..=ObjectId::MAX.0)?),
+                at: offset_and_yaw([x, y, z, yaw])?,
+            },
+            ["resize", size] => Self::Resize(number("size", size, 1..=MAX_SIZE_MM)?),
+            ["rotate", yaw, pitch, roll] => {
+                let angle = |text| number("an angle", text, 0..=u16::MAX);
+                Self::Rotate(Rotation {
+                    yaw: angle(yaw)?,
+                    pitch: angle(pitch)?,
+                    roll: angle(roll)?,
+                })
+            }
+            ["with-children"] => Self::WithChildren,
+            ["player", avatar] => {
+                Self::Player(ObjectId(number("an avatar", avatar, 1..=ObjectId::MAX.0)?))
+            }
             ["subscribe", min_x, min_y, max_x, max_y] => {
                 let mm = |text| number("a corner's coordinate", text, 0..=u32::MAX);
                 Self::Subscribe(Area {
@@ -146,6 +198,13 @@ impl fmt::Display for Act {
                 write!(f, "attach,{parent},{x},{y},{z},{yaw}")
             }
             Self::Detach => write!(f, "detach"),
+            Self::Under { parent, at: (Offset { x, y, z }, yaw) } => {
+                write!(f, "under,{parent},{x},{y},{z},{yaw}")
+            }
+            Self::Resize(size_mm) => write!(f, "resize,{size_mm}"),
+            Self::Rotate(Rotation { yaw, pitch, roll }) => write!(f, "rotate,{yaw},{pitch},{roll}"),
+            Self::WithChildren => write!(f, "with-children"),
+            Self::Player(avatar) => write!(f, "player,{avatar}"),
         }
     }
 }

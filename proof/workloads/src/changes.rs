@@ -123,13 +123,32 @@ impl Changes {
         (from + ((to - from) * i64::from(self.done + 1)).div_euclid(i64::from(self.count))) as u32
     }
 
-    /// The data of a spawn, with the actions that are a part of it.
-    fn spawn_data(&mut self, t_ms: u32) -> Data {
+    /// A creation or a login, with the actions that are a part of it.
+    fn spawn(&mut self, t_ms: u32, mut pose: Pose) -> Edit {
         let mut extras = Extras::NONE;
         let coming = self.track.actions[self.actions_done as usize..].iter();
-        let parts = coming.take_while(|it| it.t_ms == t_ms && it.act.add_to_spawn(&mut extras));
-        self.actions_done += parts.count() as u32;
-        data(self.track.id, 0, SPAWN_DATA_BYTES).with_extras(extras)
+        for part in coming.take_while(|it| it.t_ms == t_ms && it.act.add_to_spawn(&mut extras)) {
+            self.actions_done += 1;
+            if let Act::Under { at: (offset, yaw), .. } = part.act {
+                (pose.place, pose.rotation.yaw, self.is_attached) = (offset.into(), yaw, true);
+            }
+        }
+        let data = data(self.track.id, 0, SPAWN_DATA_BYTES).with_extras(extras);
+        if self.track.kind == Kind::Avatar {
+            Edit::Login(pose, data)
+        } else {
+            Edit::Create(pose, data)
+        }
+    }
+
+    /// A deletion or a logout, with the action that may be a part of it.
+    fn leave(&mut self, t_ms: u32) -> Edit {
+        let next = self.track.actions.get(self.actions_done as usize);
+        if next != Some(&Action { t_ms, act: Act::WithChildren }) {
+            return Edit::Delete;
+        }
+        self.actions_done += 1;
+        Edit::DeleteWithChildren
     }
 
     fn next_pose(&self) -> Pose {
@@ -166,20 +185,19 @@ impl Iterator for Changes {
         }
         let t_ms = self.next_move_ms()?;
         let (id, pose) = (self.track.id, self.next_pose());
-        let edit = match (self.to.step, self.track.kind) {
-            (Step::Spawn, Kind::Avatar) => Edit::Login(pose, self.spawn_data(t_ms)),
-            (Step::Spawn, _) => Edit::Create(pose, self.spawn_data(t_ms)),
-            (Step::Glide { .. } | Step::Jump, _) => Edit::Update(Patch {
+        let edit = match self.to.step {
+            Step::Spawn => self.spawn(t_ms, pose),
+            Step::Glide { .. } | Step::Jump => Edit::Update(Patch {
                 place: Some(pose.place),
                 size_mm: Some(pose.size_mm),
                 rotation: Some(pose.rotation),
                 ..Patch::default()
             }),
-            (Step::Rewrite { bytes }, _) => Edit::Update(Patch {
+            Step::Rewrite { bytes } => Edit::Update(Patch {
                 data: Some(data(id, t_ms, bytes).bytes().clone()),
                 ..Patch::default()
             }),
-            (Step::Leave, _) => Edit::Delete,
+            Step::Leave => self.leave(t_ms),
         };
         self.is_attached &= self.to.step != Step::Leave;
         self.done += 1;

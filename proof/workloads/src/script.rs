@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridian_world::{Edit, ObjectId, Place, World};
+use meridian_world::{Edit, HashMap, ObjectId, Place, World};
 use serde::{Deserialize, Serialize};
 
 use crate::Action;
@@ -83,6 +83,20 @@ pub enum Step {
     },
     /// Deletes the object, or logs the avatar out.
     Leave,
+}
+
+impl Script {
+    /// For each avatar whose player has objects of its own: their tracks, in order.
+    pub fn belongings(&self) -> HashMap<ObjectId, Vec<Track>> {
+        let mut belongings = HashMap::<_, Vec<_>>::default();
+        for track in &self.tracks {
+            track
+                .player()
+                .into_iter()
+                .for_each(|it| belongings.entry(it).or_default().push(track.clone()));
+        }
+        belongings
+    }
 }
 
 impl Track {

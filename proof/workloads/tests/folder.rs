@@ -3,7 +3,7 @@
 use std::fs;
 
 use meridian_workloads::{Schedule, Script, ScriptError};
-use meridian_world::Edit;
+use meridian_world::{Edit, ObjectId, Offset};
 use tempfile::tempdir;
 
 const WORLD: &str = "name = \"lane\"
@@ -110,4 +110,50 @@ fn a_mistake_is_named_with_its_file_and_line() {
         let error = read(&WORLD.replace(good, bad), &MOVES.replace(good, bad)).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+#[test]
+fn a_script_can_build_a_group_reshape_it_and_delete_it_as_a_player() {
+    const MOVES: &str = "id,kind,step,t_ms,x,y,z,size,hz\n1,avatar,spawn,0,9,9,9,1800,0\n\
+                         2,object,spawn,100,9,9,9,500,0\n2,object,leave,900,9,9,9,500,0\n\
+                         3,object,spawn,200,9,9,9,300,0\n3,object,glide,800,99,9,9,300,10\n\
+                         4,object,spawn,200,9,9,9,300,0\n";
+    const ACTIONS: &str = "id,t_ms,action,arguments\n2,100,player,1\n2,900,with-children\n\
+                           3,200,player,1\n3,200,under,2,0,-50,70,16384\n3,300,resize,400\n\
+                           3,400,rotate,1,2,3\n";
+    let folder = tempdir().unwrap();
+    read(WORLD, MOVES).unwrap().write(folder.path()).unwrap();
+    let file = folder.path().join("actions.csv");
+    for (good, bad, expected) in [
+        ("2,900,", "2,800,", "line 3: t_ms, within the id's life, must be a whole number from 900"),
+        ("2,900,", "3,800,", "line 3: this action is for the time of a leave"),
+        ("3,200,under", "3,300,under", "line 5: t_ms"),
+        (
+            "100,player,1",
+            "100,player,4",
+            "line 2: this action is for an object, and names an avatar",
+        ),
+        ("3,200,player", "4,200,player", "line 4: a player's objects follow one another"),
+    ] {
+        fs::write(&file, ACTIONS.replace(good, bad)).unwrap();
+        let error = Script::read(folder.path()).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    fs::write(&file, ACTIONS).unwrap();
+    let script = Script::read(folder.path()).unwrap();
+    script.write(folder.path()).unwrap();
+    assert_eq!(fs::read_to_string(&file).unwrap(), ACTIONS);
+
+    let edits =
+        |track: usize| Vec::from_iter(script.tracks[track].changes().map(|it| it.change.edit));
+    assert!(matches!(edits(1)[..], [Edit::Create(..), Edit::DeleteWithChildren]));
+    let [create, Edit::Update(resize), Edit::Update(rotate)] = &edits(2)[..] else {
+        panic!("{:?}", edits(2))
+    };
+    assert_eq!(
+        (create.parent(), create.attachment().offset),
+        (Some(ObjectId(2)), Some(Offset::new(0, -50, 70)))
+    );
+    assert_eq!((resize.size_mm, rotate.rotation.map(|it| it.roll)), (Some(400), Some(3)));
+    assert_eq!(script.belongings()[&ObjectId(1)].len(), 2);
 }

@@ -102,7 +102,7 @@ impl<E: Eyes> Bot<E> {
                 sights.round_trip(round_trip);
             }
         }
-        self.is_leaving |= change.edit.is_deletion() && self.avatar.is_some();
+        self.is_leaving |= change.edit.is_deletion() && self.avatar == Some(change.id);
     }
 
     /// Asks for all that the next region stores, to go in the history.

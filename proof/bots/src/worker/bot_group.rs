@@ -152,9 +152,18 @@ impl<E: Eyes> BotGroup<E> {
         let (track, entry) = (&self.share.script.tracks[position], self.share.entries[position]);
         let avatar = first.edit.place().filter(|_| track.kind == Kind::Avatar);
         let new = self.bots.len();
-        let bot = match avatar {
-            Some(_) => new,
-            None => *self.shared.entry((entry, track.connection(self.share.lanes))).or_insert(new),
+        // A player's objects follow its avatar in the share.
+        let session_of = |avatar| {
+            let position =
+                self.share.script.tracks[..position].iter().rposition(|it| it.id == avatar);
+            position.and_then(|it| self.players[it]).expect("a player logs in before it writes")
+        };
+        let bot = match (avatar, track.player().map(session_of)) {
+            (Some(_), _) => new,
+            (None, Some(session)) => session,
+            (None, None) => {
+                *self.shared.entry((entry, track.connection(self.share.lanes))).or_insert(new)
+            }
         };
         if bot == new {
             let avatar = avatar.map(|place| (track.id, place));

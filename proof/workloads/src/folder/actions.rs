@@ -31,11 +31,21 @@ pub(super) fn parse(
     if lines.next().unwrap_or_default().trim_start_matches('\u{feff}').trim() != HEADER {
         return Err(ScriptError::invalid(file, 1, format!("the header must be `{HEADER}`")));
     }
-    let mut rows = Vec::new();
+    let (mut rows, mut owned) = (Vec::new(), Vec::new());
     for (text, line) in lines.zip(2..).filter(|(text, _)| !text.trim().is_empty()) {
-        rows.push(
-            row(text, land, tracks).map_err(|problem| ScriptError::invalid(file, line, problem))?,
-        );
+        let invalid = |problem| ScriptError::invalid(file, line, problem);
+        let (track, action) = row(text, land, tracks).map_err(invalid)?;
+        if let Act::Player(avatar) = action.act {
+            owned.push((avatar, track, line));
+        }
+        rows.push((track, action));
+    }
+    // A token gives its player one range of ids.
+    owned.sort_unstable();
+    let mut pairs = owned.windows(2);
+    if let Some(pair) = pairs.find(|it| it[0].0 == it[1].0 && it[0].1 + 1 != it[1].1) {
+        let problem = "a player's objects follow one another in the script, each named once";
+        return Err(ScriptError::invalid(file, pair[1].2, problem));
     }
     rows.sort_by_key(|(track, action)| (*track, action.order()));
     for own in rows.chunk_by(|one, next| one.0 == next.0) {
@@ -56,14 +66,35 @@ fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), Str
     let track = find(id).map_err(|_| format!("id {id} is never spawned"))?;
     let keys = &tracks[track].keys;
     let leave = keys.last().filter(|key| key.step == Step::Leave);
-    let life = keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1);
-    let t_ms = number("t_ms, within the id's life,", t_ms, life)?;
     let act = Act::parse(act)?;
+    let times = match (act, leave) {
+        (Act::WithChildren, Some(leave)) => leave.t_ms..=leave.t_ms,
+        (Act::WithChildren, None) => return Err("this action is for the time of a leave".into()),
+        (Act::Under { .. } | Act::Player(_), _) => keys[0].t_ms..=keys[0].t_ms,
+        _ => keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1),
+    };
+    let t_ms = number("t_ms, within the id's life,", t_ms, times)?;
+    let is_avatar = tracks[track].kind == Kind::Avatar;
     match act {
-        Act::Right(it) => it.check(tracks[track].kind == Kind::Avatar, t_ms == keys[0].t_ms)?,
+        Act::Right(it) => it.check(is_avatar, t_ms == keys[0].t_ms)?,
         Act::Subscribe(area) => check_subscription(&tracks[track], t_ms, area, land)?,
-        Act::Attach { parent, .. } if parent == id || find(parent).is_err() => {
+        Act::Attach { parent, .. } | Act::Under { parent, .. }
+            if parent == id || find(parent).is_err() =>
+        {
             return Err(format!("the parent {parent} must be another id of the script"));
+        }
+        Act::Under { .. } if is_avatar || t_ms == 0 => {
+            return Err("this action is for an object that spawns after time 0".into());
+        }
+        Act::Player(avatar) => {
+            let player = find(avatar).map(|it| &tracks[it]);
+            if is_avatar
+                || !player.is_ok_and(|it| it.kind == Kind::Avatar && it.keys[0].t_ms <= t_ms)
+            {
+                return Err(
+                    "this action is for an object, and names an avatar that has logged in".into()
+                );
+            }
         }
         _ => {}
     }
