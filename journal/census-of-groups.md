@@ -7,7 +7,7 @@ home, and joined the pieces again if they met in one region unchanged. A car who
 in a recovery that had said "Nothing can be lost".
 
 `region/tests/recovery_of_groups.rs` moves and attaches seven objects at random, while handoffs are delayed and regions are recovered from their newest state. Every read must show what was acknowledged.
-b2a2ed5 fails its fifth walk.
+b2a2ed5 fails its fifth walk. `cli/tests/operating/recovery.rs` repeats the review on five processes, and b2a2ed5 lost 37 of 256 wheels in our one run of it.
 
 ## Options
 
