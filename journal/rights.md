@@ -66,8 +66,23 @@ In the test, the handoff shrinks from 329,623 bytes to under 41,000. A limit for
 - **That control ends only by a service's change.** A player could release an object and attach it in the same change, and so keep it for ever.
 - **That a turn is a change of the rotation field.** Hanging a long pole on something that faces away swings the pole's far end, with the field unchanged.
 
+## What a second reader found
+
+Someone who had not written the code read it against every other feature, and found nine faults. Each of the first seven now has a test that failed before its fix.
+
+| fault | fix |
+| --- | --- |
+| **A follower skipped a scan before it had handed off the object that the scan's batch had just moved, and the owner didn't.** The replicas could then differ. The rewrite had brought this in. | Both take the same steps, and only the answer is skipped. |
+| A claim of a hidden object could be answered `UNAVAILABLE`, and one of an unused id could not. | One function gives every such answer. |
+| An object that was on a visit during an upgrade could leave its home's pointer out of date. | Its way back counts as a handoff. |
+| A rider could be passed from root to root, each with 625 m saved up. | Riders have an allowance of their own for such rides. |
+| Passengers used up the owner's limit on what it carries. | The count stops at each avatar. |
+| A hat that a service had made with the player's own id kept her from going back to her layer. | Her own change knows her ids. |
+| `salvage` left out the records that a census had put in doubt. | It lists them. |
+| An upgrade took every attachment for a service's. | It now recognises riders, and things in a holder's hand. The guide says that the rest can't be told apart. |
+| A login can't move a riding avatar straight to a parent in another region. | The guide says so. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.
-- Two accounts that work together can still gain distance: one drives each of its vehicles 625 m at once, and the other changes between them.
 - One object on its own can still take 2,048 receipts over a border with each move.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Effects, Shipment, attaching,
-    commit::{Before, Commit, Unpublished},
+    commit::{Before, Commit},
     forest::Forest,
     group::Group,
     handoff::Handoff,
@@ -100,15 +100,12 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         forest.arrivals(root, None, *land).for_each(|it| effects.changed(it));
     }
 
-    /// Takes a group that may belong in any region, and sends it there.
+    /// Takes a group that may belong in any region, and sends it there. Even one object goes as a
+    /// group, since that counts as progress though it takes no version.
     fn take_from_anywhere(&mut self, group: Group) {
-        let (id, is_alone) = (group.root(), group.0.len() == 1);
+        let root = group.root();
         self.put(group.0);
-        if is_alone {
-            self.commit.publish(Unpublished { id, before: None, sets_data: true });
-        } else {
-            self.commit.publish_groups(Before::of_visitor(self.commit.forest, id));
-        }
+        self.commit.publish_groups(Before::of_visitor(self.commit.forest, root));
     }
 
     /// Takes a group of which some ids have records here already. For each of those ids, a live object

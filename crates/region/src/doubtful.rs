@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{Land, ObjectId, RegionId, Version};
+use meridian_world::{Land, Object, ObjectId, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -74,6 +74,11 @@ impl Doubtful {
         if self.awaited.remove(&home) {
             self.chosen.extend(verdict);
         }
+    }
+
+    /// Every object in it.
+    pub fn objects(&self) -> impl Iterator<Item = Object> {
+        self.groups.iter().flat_map(|(group, _)| &group.0).filter_map(|(id, it)| it.object(*id))
     }
 
     pub fn awaited(&self) -> &BTreeSet<RegionId> {

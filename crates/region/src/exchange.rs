@@ -220,6 +220,10 @@ impl Exchange {
         &self.census
     }
 
+    pub fn doubtful(&self) -> &Doubtful {
+        &self.doubtful
+    }
+
     /// The lineage in which this region was last recovered by force, or 0.
     pub fn lineage(&self) -> u64 {
         self.census.lineage_of(self.here)

@@ -81,6 +81,13 @@ impl Forest {
         })
     }
 
+    /// Counts `top` and what it carries. That leaves out riders and `apart`, with all that they carry.
+    pub fn load(&self, top: ObjectId, apart: ObjectId) -> usize {
+        let carried =
+            self[top].children().iter().filter(|&&it| it != apart && !self[it].is_avatar());
+        1 + carried.map(|&it| self.load(it, apart)).sum::<usize>()
+    }
+
     /// How far from the object its descendants can be.
     pub fn reach_mm(&self, id: ObjectId) -> u32 {
         match self[id].parent() {
@@ -164,11 +171,12 @@ impl Forest {
     ///
     /// A player can cause that in many ways, and some of them can't be refused. So it never hides or
     /// reveals anything, except that a rider goes back to its own layer if it could do so directly.
-    pub fn layer_once_detached(&self, id: ObjectId) -> Layer {
+    /// Which objects are the rider's own is known only if its `player` makes the change.
+    pub fn layer_once_detached(&self, id: ObjectId, player: Option<&Player>) -> Layer {
         let (own, seen) = (self[id].layer(), self.seen_layer(id));
         let goes_back = match &self[id].body {
             Some(Body { login: Some(login), data, .. }) if login.is_player => {
-                data.extras().settings.layers.allow(own) && self.may_follow(id, own, None)
+                data.extras().settings.layers.allow(own) && self.may_follow(id, own, player)
             }
             _ => self[id].is_avatar(),
         };
@@ -223,7 +231,7 @@ impl Forest {
     /// Takes an object off its parent, if it has one, and leaves it where it is.
     pub fn detach(&mut self, id: ObjectId, land: &Land) {
         if let Some((parent, pose)) = self[id].parent().zip(self.world_pose(id, land)) {
-            let layer = self.layer_once_detached(id);
+            let layer = self.layer_once_detached(id, None);
             self[id].put_down(pose.place, pose.rotation, layer);
             self.relink(id, Some(parent), None);
         }

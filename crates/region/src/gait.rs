@@ -40,6 +40,8 @@ pub(crate) struct Gait {
     walked_until: Stamp,
     /// When it earned the last teleport that it has used.
     teleported_at: Stamp,
+    /// Like `walked_until`, for its rides in vehicles that players drive from outside.
+    ridden_until: Stamp,
 }
 
 impl Gait {
@@ -51,10 +53,15 @@ impl Gait {
 
     /// What it is after walking so far, if there has been time for that.
     pub fn walk(self, distance_mm: u64, pace: Pace) -> Option<Self> {
-        let set_out = self.walked_until.0.max(pace.at.0.saturating_sub(SAVED_UP_US));
-        let walk_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
-        let walked_until = Stamp(set_out.saturating_add(walk_us));
-        (walked_until <= pace.at).then_some(Self { walked_until, ..self })
+        Some(Self { walked_until: arrival(self.walked_until, distance_mm, pace)?, ..self })
+    }
+
+    /// The same for a ride.
+    pub fn ride(self, distance_mm: u64, pace: Pace) -> Option<Self> {
+        // No change of the rider's own need come to rewind this, so a stamp that is far ahead is ignored.
+        let is_sound = self.ridden_until.0 <= pace.at.0.saturating_add(SAVED_UP_US);
+        let since = if is_sound { self.ridden_until.min(pace.at) } else { Stamp(0) };
+        Some(Self { ridden_until: arrival(since, distance_mm, pace)?, ..self })
     }
 
     /// What it is after a teleport, if one has been earned.
@@ -67,6 +74,13 @@ impl Gait {
     }
 }
 
+/// When something that was busy `until` then would have gone so far at full speed, if that is by now.
+fn arrival(until: Stamp, distance_mm: u64, pace: Pace) -> Option<Stamp> {
+    let set_out = until.0.max(pace.at.0.saturating_sub(SAVED_UP_US));
+    let way_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
+    Some(Stamp(set_out.saturating_add(way_us))).filter(|&it| it <= pace.at)
+}
+
 /// How far a turn may swing what hangs from an object, if that is up to `radius_mm` from it.
 pub(crate) fn swing_mm(from: Rotation, to: Rotation, radius_mm: u32) -> u64 {
     let angles = [(from.yaw, to.yaw), (from.pitch, to.pitch), (from.roll, to.roll)];
@@ -77,7 +91,7 @@ pub(crate) fn swing_mm(from: Rotation, to: Rotation, radius_mm: u32) -> u64 {
 
 impl From<format2::Gait> for Gait {
     fn from(format2::Gait { place, walked_until, teleported_at }: format2::Gait) -> Self {
-        Self { last_place: Some(place), walked_until, teleported_at }
+        Self { last_place: Some(place), walked_until, teleported_at, ridden_until: Stamp(0) }
     }
 }
 

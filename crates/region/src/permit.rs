@@ -7,13 +7,13 @@ use crate::{
     plan::{self, Plan, State},
     record::{Body, Login, Record},
     request::Attempt,
-    rights::{self, Charge, Rights},
+    rights::{self, Charges, Rights},
 };
 
 pub(crate) struct Permit<'a> {
     attempt: Attempt<'a>,
     plan: Plan,
-    charge: Option<Charge>,
+    charges: Charges,
 }
 
 impl<'a> Permit<'a> {
@@ -26,11 +26,11 @@ impl<'a> Permit<'a> {
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, land });
         rights.iter().try_for_each(Rights::check_names)?;
         let plan = Plan::of(attempt, record, forest, land)?;
-        let charge = match (rights, &plan) {
+        let charges = match (rights, &plan) {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
-            _ => None,
+            _ => Charges::new(),
         };
-        Ok(Self { attempt, plan, charge })
+        Ok(Self { attempt, plan, charges })
     }
 
     /// The parent that the object will have.
@@ -47,8 +47,8 @@ impl<'a> Permit<'a> {
     /// the permit was granted.
     #[inline]
     pub fn carry_out(self, forest: &mut Forest, land: &Land) -> Version {
-        let Self { attempt, plan, charge } = self;
-        if let Some(Charge { payer, gait }) = charge {
+        let Self { attempt, plan, charges } = self;
+        for (payer, gait) in charges {
             **forest[payer].gait.get_or_insert_default() = gait;
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);

@@ -85,7 +85,7 @@ impl Placement {
 }
 
 /// How many objects `top` and its descendants come to, once `newcomer` hangs somewhere under it.
-pub(crate) fn count_with(forest: &Forest, top: ObjectId, newcomer: ObjectId) -> usize {
+fn count_with(forest: &Forest, top: ObjectId, newcomer: ObjectId) -> usize {
     let is_under = forest.upward(newcomer).any(|it| it.id == top);
     forest.downward(top).count() + if is_under { 0 } else { forest.downward(newcomer).count() }
 }

@@ -96,8 +96,11 @@ impl State {
         if parent != data.parent() {
             // Only an update gets here, since the data of a creation or a login names its parent.
             let is_detached = parent.is_none() && edit.layer().is_none();
-            let layer =
-                if is_detached { forest.layer_once_detached(id) } else { data.extras().layer };
+            let layer = if is_detached {
+                forest.layer_once_detached(id, attempt.player())
+            } else {
+                data.extras().layer
+            };
             data.edit_extras(|extras| (extras.parent, extras.layer) = (parent, layer));
         }
         (self.parent, self.pose) = (parent, Pose { place, rotation, ..self.pose });

@@ -236,12 +236,16 @@ impl From<format2::Record> for Record {
             is_player: writer.is_player(),
             silent_sweeps,
         };
-        let links = old.links.map(|it| Links {
+        // Format 2 didn't say who had attached an object. Only these two cases are clear.
+        let is_players_avatar = old.body.iter().flat_map(|it| it.login).any(|it| it.0.is_player());
+        let is_in_hand = old.parent().is_some_and(|it| old.control().holder == Some(it));
+        let is_hung_by_player = is_in_hand || (is_players_avatar && old.parent().is_some());
+        let links = old.links.or_else(|| is_hung_by_player.then(Box::default)).map(|it| Links {
             children: it.children,
             size_mm: it.size_mm,
             radius_mm: it.radius_mm,
             handoffs: it.handoffs,
-            is_hung_by_player: false,
+            is_hung_by_player,
         });
         Self {
             version: old.version,

@@ -161,7 +161,13 @@ impl Region {
     /// All that a copy holds which a forced recovery has passed over.
     pub fn into_contents(mut self) -> Contents {
         self.old.take().into_iter().for_each(|old| self.upgrade(old));
-        self.exchange.contents_with(&self.forest)
+        let mut contents = self.exchange.contents_with(&self.forest);
+        // Like those in the outbox, they may since have moved on.
+        for object in self.exchange.doubtful().objects() {
+            contents.avatars.extend(object.data.extras().is_avatar.then_some(object.id));
+            contents.departed.push(object);
+        }
+        contents
     }
 
     /// Plants a bug.

@@ -13,12 +13,13 @@
 use std::borrow::Cow;
 
 use meridian_world::{ControlChange, Edit, Land, Layer, Layers, ObjectId, Refusal};
+use smallvec::{SmallVec, smallvec};
 
 use crate::{
     Player,
     forest::Forest,
     gait::{self, Gait},
-    placement::{Placement, count_with},
+    placement::Placement,
     plan::State,
     record::Record,
     request::Attempt,
@@ -37,12 +38,19 @@ pub(crate) fn may_send(player: &Player, id: ObjectId, forest: &Forest) -> bool {
     root.id == id || if holder.is_some() { holder == player.avatar } else { player.owns(root.id) }
 }
 
-/// What a move costs, and which object's allowance it is taken from.
-pub(crate) struct Charge {
-    pub payer: ObjectId,
-    /// The payer's, afterwards.
-    pub gait: Gait,
+/// Whether it is a claim of an object that the player's view didn't see, or that is hidden from it now.
+pub(crate) fn is_unseen_claim(attempt: Attempt, forest: &Forest, land: &Land) -> bool {
+    let (Some(ControlChange::Claim(_)), Some(player)) =
+        (attempt.edit().control(), attempt.player())
+    else {
+        return false;
+    };
+    matches!(attempt.submission.veto, Some(Refusal::NotInControl | Refusal::Unavailable))
+        || !Rights { player, attempt, forest, land }.sees(forest.seen_layer(attempt.id()))
 }
+
+/// What a move costs: each object whose allowance it uses, and that object's gait afterwards.
+pub(crate) type Charges = SmallVec<[(ObjectId, Gait); 1]>;
 
 /// One change of one player, and the groups that it may reach.
 pub(crate) struct Rights<'a> {
@@ -61,12 +69,6 @@ impl Rights<'_> {
         if edit.layer().is_some_and(|layer| layer != Layer::CAMERA && !self.sees(layer)) {
             return Err(Refusal::Forbidden);
         }
-        // The object may have been hidden since the player's view saw it.
-        if let Some(ControlChange::Claim(_)) = edit.control()
-            && !self.sees(self.forest.seen_layer(self.attempt.id()))
-        {
-            return Err(Refusal::NotInControl);
-        }
         let Some(parent) = edit.parent() else { return Ok(()) };
         if !self.sees(self.forest.seen_layer(parent)) {
             let is_own = self.player.owns(parent);
@@ -80,7 +82,7 @@ impl Rights<'_> {
     }
 
     /// Checks all that follows from leaving the object in this `state`, and returns what that costs.
-    pub fn check_effects(&self, state: &State) -> Result<Option<Charge>, Refusal> {
+    pub fn check_effects(&self, state: &State) -> Result<Charges, Refusal> {
         let record = &self.forest[self.attempt.id()];
         let new_parent = state.parent.filter(|&it| Some(it) != record.parent());
         if let Some(parent) = new_parent {
@@ -142,35 +144,50 @@ impl Rights<'_> {
         if rides_an_avatar || shows_riders_a_secret {
             return Err(Refusal::Forbidden);
         }
-        let load = if is_rider {
-            // Only an avatar can bring a player's objects into somebody else's group.
-            forest.downward(id).count()
-        } else {
-            let own =
-                forest.upward(parent).filter(|it| it.record.is_avatar() || self.player.owns(it.id));
-            own.last().map_or(0, |carrier| count_with(forest, carrier.id, id))
-        };
+        // An avatar's load is its own, wherever it rides. Any other counts towards the highest of the
+        // player's objects above it, or towards the first avatar.
+        let mut carrier = None;
+        for above in forest.upward(parent).take_while(|_| !is_rider) {
+            carrier = Some(above.id)
+                .filter(|&it| self.player.owns(it) || above.record.is_avatar())
+                .or(carrier);
+            if above.record.is_avatar() {
+                break;
+            }
+        }
+        let load = forest.load(id, id) + carrier.map_or(0, |it| forest.load(it, id));
         let is_over = self.player.most_carried.is_some_and(|most| load > 1 + most as usize);
         if is_over { Err(Refusal::OverLimit) } else { Ok(()) }
     }
 
-    /// Holds a move to the caps on speed. The player's avatar pays for whatever move takes it along,
-    /// so a change of vehicle gains nothing. An object that carries only others has no teleports.
-    fn charge(&self, record: &Record, state: &State) -> Result<Option<Charge>, Refusal> {
+    /// Holds a move to the caps on speed, so that a change of vehicle gains nothing.
+    ///
+    /// The player's avatar pays for whatever move takes it along. If it isn't aboard, there are no
+    /// teleports, and the distance counts against the object and against each of its riders.
+    fn charge(&self, record: &Record, state: &State) -> Result<Charges, Refusal> {
         let (id, forest, as_avatar) =
             (self.attempt.id(), self.forest, self.attempt.submission.as_avatar);
         let Some(pace) = self.player.pace.filter(|_| as_avatar || !record.children().is_empty())
         else {
-            return Ok(None);
+            return Ok(Charges::new());
         };
+        let gait = |id: ObjectId| forest[id].gait.as_deref().copied().unwrap_or_default();
         let is_aboard = |&it: &ObjectId| forest.has(it) && forest.upward(it).any(|it| it.id == id);
-        let avatar = if as_avatar { Some(id) } else { self.player.avatar.filter(is_aboard) };
-        let payer = avatar.unwrap_or(id);
-        let before = forest[payer].gait.as_deref().copied().unwrap_or_default();
-        let walked = before.walk(self.distance_mm(record, state), pace);
-        let gait =
-            walked.or_else(|| avatar.and(before.teleport(pace))).ok_or(Refusal::OverLimit)?;
-        Ok(Some(Charge { payer, gait }))
+        let distance_mm = self.distance_mm(record, state);
+        let charges = match if as_avatar { Some(id) } else { self.player.avatar.filter(is_aboard) }
+        {
+            Some(avatar) => {
+                let after =
+                    gait(avatar).walk(distance_mm, pace).or_else(|| gait(avatar).teleport(pace));
+                after.map(|after| smallvec![(avatar, after)])
+            }
+            None => {
+                let riders = forest.downward(id).filter(|it| it.record.is_avatar());
+                let rides = riders.map(|it| Some((it.id, gait(it.id).ride(distance_mm, pace)?)));
+                rides.chain([gait(id).walk(distance_mm, pace).map(|after| (id, after))]).collect()
+            }
+        };
+        charges.ok_or(Refusal::OverLimit)
     }
 
     /// How far the change moves the object, or by turning it one of its descendants.

@@ -10,6 +10,7 @@ use crate::{
     commit::{Commit, Unpublished},
     record::Record,
     request::Attempt,
+    rights,
 };
 
 /// So many records are fetched at a time.
@@ -30,7 +31,7 @@ pub(crate) fn serve<E: Effects>(commit: &mut Commit<E>, batch: Batch) {
     let mut serving = Serving { commit, sent: batch.sent, unpublished: None, seeker: None };
     for requests in batch.requests.chunks(LOOKAHEAD) {
         serving.warm(requests);
-        for request in requests.iter().filter(|it| E::HEARD || it.operation != Operation::Scan) {
+        for request in requests {
             let answer = serving.answer(request);
             answers.extend(E::HEARD.then_some(answer));
         }
@@ -85,7 +86,8 @@ impl<E: Effects> Serving<'_, '_, E> {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) => Answer::Read(forest.read(*id, land).map(Box::new)),
-            Operation::Scan if exchange.is_missing_records() => Answer::Unavailable,
+            // A follower's answer goes nowhere, and this one would be costly.
+            Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::Scan => Answer::Scanned(Box::new(exchange.contents_with(forest))),
         }
     }
@@ -148,24 +150,35 @@ impl<E: Effects> Serving<'_, '_, E> {
         Answer::Changed(outcome, self.commit.residence(id))
     }
 
-    /// The answer to a change that names a term in which its player has no control.
-    ///
-    /// No copy of such a change can ever be made, so it needs no receipt. Any player may send one
-    /// to any id, and must neither fill the receipts of others nor learn whether the id is in use.
-    fn fence(&self, attempt: Attempt) -> Option<Outcome> {
+    /// The answer to a change that names a term in which its player has no control, or that claims
+    /// what the player doesn't see. Any player may send one to any id, so the answer must not show
+    /// whether the id is in use.
+    fn fence(&mut self, attempt: Attempt) -> Option<Outcome> {
         let change = attempt.edit().control()?;
         #[cfg(feature = "planted-bugs")]
         if self.commit.bug == Some(crate::Bug::IgnoreTerms) {
             return None;
         }
-        let record = self.commit.forest.get(attempt.id());
-        if change.is_allowed_by(&record.map(Record::control).unwrap_or_default()) {
-            return None;
-        }
         let Attempt { writer, submission, born, .. } = attempt;
-        Some(match record.and_then(|it| it.receipts.recall(writer, submission.sequence, born)) {
+        let record = self.commit.forest.get(attempt.id());
+        let receipt = if !change.is_allowed_by(&record.map(Record::control).unwrap_or_default()) {
+            // No copy can be made from now on, so this one needs no receipt, and fills nobody's.
+            record.and_then(|it| it.receipts.recall(writer, submission.sequence, born))
+        } else if rights::is_unseen_claim(attempt, self.commit.forest, &self.commit.land) {
+            // No copy has been made, or the term would be over. But one from another server might be.
+            if self.commit.recall(attempt).is_none() {
+                _ = self.commit.make(attempt, Err(Refusal::NotInControl));
+            }
+            None
+        } else {
+            return None;
+        };
+        Some(match receipt {
             None if born < self.commit.horizon.stamp() => Err(Refusal::Forgotten),
-            None | Some(Err(Refusal::Unavailable)) => Err(Refusal::NotInControl),
+            None | Some(Err(Refusal::Unavailable | Refusal::NotInControl)) => {
+                let had_no_view = submission.veto == Some(Refusal::Unavailable);
+                Err(if had_no_view { Refusal::Unavailable } else { Refusal::NotInControl })
+            }
             Some(outcome) => outcome,
         })
     }

@@ -79,3 +79,9 @@ fn a_retry_is_not_told_a_version_that_the_lost_end_of_the_log_may_have_made() {
     let restored = Answer::Changed(Ok(Version((1 << 32) + 2)), HOME);
     assert_eq!(serve(world, 2, change(1, move_to(HOME))), restored);
 }
+
+#[test]
+fn a_copy_that_is_set_aside_during_a_census_can_be_salvaged() {
+    let contents = recovered_home().remove(HOME.index()).into_contents();
+    assert!(contents.departed.iter().any(|object| object.id == CUP));
+}

@@ -5,7 +5,7 @@ mod kit;
 use kit::{stage::*, *};
 use meridian_region::{Answer, Command, Lead, MAX_PLAYER_RECEIPTS, Operation, Pace, Player};
 use meridian_world::{
-    Access, ControlChange, Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Refusal,
+    Access, ControlChange, Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Place, Refusal,
     Rotation, Stamp, Tenure,
 };
 
@@ -215,6 +215,52 @@ fn what_is_hidden_while_a_claim_or_a_boarding_is_on_its_way_is_refused_as_an_unu
 }
 
 #[test]
+fn an_unseen_claim_gets_one_answer_whatever_its_view_said_and_in_whatever_order_it_comes() {
+    let stage = &mut town();
+    let offer = ControlChange::Set { holder: None, is_claimable: true };
+    stage.update(GEM, extras(|it| (it.control, it.layer) = (Some(offer), Some(Layer(8))))).unwrap();
+    let term = stage.find(GEM).unwrap().1.version;
+    let claim = extras(|it| {
+        it.control = Some(ControlChange::Claim(Tenure { avatar: ObjectId(ADA), term }))
+    });
+    let mut answers = |id| {
+        let (unseen, no_view) = (Some(Refusal::NotInControl), Some(Refusal::Unavailable));
+        [(10, unseen), (9, unseen), (11, no_view), (11, unseen), (8, None)].map(
+            |(sequence, veto)| {
+                let mut operation =
+                    change_to(ObjectId(id), sequence, Edit::Update(claim.clone()), Lead::Unknown);
+                let Operation::Change(it) = &mut operation else { unreachable!() };
+                (it.veto, it.player) = (veto, player(ADA).map(Box::new));
+                serve(&mut stage.regions, 7, operation).outcome().unwrap().0
+            },
+        )
+    };
+    assert_eq!(answers(GEM), answers(77));
+}
+
+#[test]
+fn a_rider_goes_back_to_its_layer_with_a_hat_of_its_own_that_a_service_made() {
+    let stage = &mut town();
+    stage.hang(ADA + 1, ADA, 0).unwrap();
+    for patch in [put_on(ROOM), attach(CART), Patch::detach()] {
+        by(stage, ADA, |it| it.update(ADA, patch)).unwrap();
+    }
+    assert_eq!(state(stage, ADA), (0, ROOM));
+}
+
+#[test]
+fn passengers_do_not_use_up_what_a_vehicles_owner_may_carry() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B))).unwrap();
+    by(stage, BOB, |it| it.hang(BOB + 1, BOB, 0).and(it.update(BOB, attach(ADA + 1)))).unwrap();
+    stage.player = player(ADA).map(|it| Player { most_carried: Some(1), ..it });
+    stage.update(ADA, attach(ADA + 1)).unwrap();
+    let hung =
+        [(2, ADA + 1), (3, ADA), (4, ADA + 1), (5, ADA)].map(|(n, on)| stage.hang(ADA + n, on, 0));
+    assert_eq!(hung, [Ok(()), Ok(()), Err(Refusal::OverLimit), Err(Refusal::OverLimit)]);
+}
+
+#[test]
 fn a_passenger_never_sends_the_vehicle_to_another_region() {
     let stage = &mut town();
     by(stage, ADA, |it| it.update(ADA, attach(CART)).and(it.edit(ADA + 1, create_in(A)))).unwrap();
@@ -267,6 +313,20 @@ fn a_vehicle_has_no_teleports_of_its_own() {
     by(stage, BOB, |it| it.update(BOB, attach(ADA + 1))).unwrap();
     capped(stage);
     assert_eq!(stage.edit(ADA + 1, move_to(A)), Err(Refusal::OverLimit));
+}
+
+#[test]
+fn a_rider_gains_no_distance_by_being_passed_from_vehicle_to_vehicle() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B))).unwrap();
+    by(stage, BOB, |it| it.update(BOB, attach(ADA + 1))).unwrap();
+    capped(stage);
+    // Each vehicle has saved up 5 mm.
+    let moves = [2, 3].map(|n| {
+        stage.edit(ADA + n, create_in(B)).and(stage.update(ADA + 1, attach(ADA + n))).unwrap();
+        stage.update(ADA + n, Patch { place: Some(Place::new(1004, 0, 0)), ..Patch::default() })
+    });
+    assert_eq!(moves, [Ok(()), Err(Refusal::OverLimit)]);
 }
 
 #[test]

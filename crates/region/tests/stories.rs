@@ -215,3 +215,14 @@ fn a_session_that_has_stood_still_for_an_hour_is_told_when_its_avatar_is_taken_o
     fresh(&mut world[A.index()], 4, change(1, login()));
     assert_eq!(serve(world, 2, Operation::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
 }
+
+#[test]
+fn a_follower_ends_up_like_the_owner_though_it_answers_no_scan() {
+    let world = &mut regions();
+    outcome(world, 2, change(1, create_in(A))).unwrap();
+    let entry = batch(2, [change(2, move_to(B)), Operation::Scan, change(3, move_to(A))]);
+    let mut follower = world[A.index()].clone();
+    commit(&mut world[A.index()], &entry);
+    follower.apply(&Entry::encode(Stamp(0), &entry.encode()), &mut Unheard);
+    assert_eq!(follower, world[A.index()]);
+}

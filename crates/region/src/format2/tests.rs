@@ -1,8 +1,10 @@
 //! `recorded.bin` has entries that b2a2ed5 applied, each with its region's snapshot before and after.
 //! They are from its simulator and from its tests of this crate, one for each kind of outcome.
 
+use meridian_world::Stamp;
+
 use super::Region;
-use crate::{Entry, format::Stored};
+use crate::{Command, Entry, Unheard, format::Stored};
 
 fn decode(snapshot: &[u8]) -> Region {
     let Some(Stored::Format2(state)) = Stored::of(snapshot) else { panic!("not in format 2") };
@@ -35,4 +37,24 @@ fn an_upgrade_keeps_every_object_with_its_version() {
         [&mut old, &mut new].into_iter().for_each(|all| all.sort_by_key(|it| it.0));
         assert_eq!(old, new);
     }
+}
+
+/// A visitor comes out of an upgrade without its request, and goes back with no new version.
+#[test]
+fn a_visitor_that_is_sent_back_leaves_a_newer_pointer_than_it_came_with() {
+    let mut visitors = 0;
+    for [_, _, snapshot] in recorded() {
+        let mut source = crate::Region::restore(&snapshot);
+        source.apply(&Entry::encode(Stamp(0), &[]), &mut Unheard);
+        for (target, _) in source.targets().filter(|(_, confirmed)| *confirmed == 0) {
+            let mut region = crate::Region::new(target, decode(&snapshot).land);
+            let admit = Command::Admit(source.ship(target, 0).unwrap());
+            region.apply(&Entry::encode(Stamp(0), &admit.encode()), &mut Unheard);
+            for id in region.departed().map(|it| it.id) {
+                visitors += 1;
+                assert!(region.trail(id).unwrap().1 > source.trail(id).unwrap().1, "{id}");
+            }
+        }
+    }
+    assert!(visitors > 0);
 }
