@@ -311,3 +311,13 @@ They now allow the viewer's own events, and an event whose object has been in ra
 The kit in `crates/server/tests/server` skips pongs, which one new test provokes.
 
 **Not yet read by a second person.**
+
+## The region's tests, with format 3
+
+- The command `Sweep` is gone. The tests that used it now send a roll call in which their one avatar is absent, which is what a sweep did.
+- `Operation::Change` has become a struct, so the tests build their requests in a new way. Their stage for groups has moved into the kit, and a player with an avatar now writes under a player's id.
+- `a_group_that_a_census_takes_apart_is_put_together_again` is now `a_group_comes_through_a_census_whole`, with the same steps and assertions.
+- The unit tests of `gait.rs` call `walk` and `teleport` where they called `try_move`, with the same moves and outcomes. The test of a snapshot's parts restores the records alone, and not a whole region.
+- The test of upgrades runs for two formats, and moves only the objects that have no parent. All those of format 1 have none.
+
+**Not yet read by a second person.**

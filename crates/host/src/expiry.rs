@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::{Attendance, Command, Region, SWEEPS_PER_GRACE, WriterId};
+use meridian_region::{Attendance, Command, ROLL_CALLS_PER_GRACE, Region, WriterId};
 use meridian_world::{HashMap, Moment, ObjectId, RegionId, ServerId, timing};
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,7 @@ pub(crate) enum Chore {
 
 impl Expiry {
     pub fn new(now: Moment, grace: Duration) -> Self {
-        let next_at = now + grace / u32::from(SWEEPS_PER_GRACE);
+        let next_at = now + grace / u32::from(ROLL_CALLS_PER_GRACE);
         Self { grace, next_at, current: None, counted_at: now, held_at: HashMap::default() }
     }
 
@@ -95,14 +95,14 @@ impl Expiry {
     }
 
     pub fn poll(&mut self, now: Moment, region: &Region, reach: &Reach) -> Option<Chore> {
-        let interval = self.grace / u32::from(SWEEPS_PER_GRACE);
+        let interval = self.grace / u32::from(ROLL_CALLS_PER_GRACE);
         if now >= self.next_at {
             if self.current.take().is_some() {
                 // Nobody is marked absent, but the region still checks on holders of control.
                 return Some(Chore::Propose(Command::RollCall(Vec::new())));
             }
             self.next_at = now + interval;
-            if !region.wants_sweep() {
+            if !region.wants_roll_call() {
                 self.counted_at = now;
                 return None;
             }

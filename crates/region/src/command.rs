@@ -59,9 +59,6 @@ pub enum Command {
     },
     /// Tell homes where their objects went. After a forced recovery, this also paces the census.
     Report,
-    /// Count one more round of silence against each avatar, and remove those past their grace.
-    /// Check on each holder of control.
-    Sweep,
     /// Serve a batch that is about one object, or send it on after the object.
     ///
     /// A gateway that follows pointers by itself can stay one step behind another writer for ever.
@@ -119,7 +116,7 @@ impl Command {
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
-            Self::Report | Self::Sweep | Self::Collect | Self::RollCall(_) => true,
+            Self::Report | Self::Collect | Self::RollCall(_) => true,
         }
     }
 }

@@ -10,9 +10,9 @@ use crate::{
     record::Login,
 };
 
-/// An owner sweeps this often in each grace period. Counting sweeps rather than reading a clock
+/// An owner calls the roll this often in each grace period. Counting roll calls rather than reading a clock
 /// means that an outage doesn't use the grace up.
-pub const SWEEPS_PER_GRACE: u8 = 4;
+pub const ROLL_CALLS_PER_GRACE: u8 = 4;
 
 /// What all the servers in reach have said of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub enum Attendance {
 /// The avatars that the region has not heard from since the last roll call, with their sessions.
 pub(crate) fn silent_avatars(forest: &Forest) -> Vec<(ObjectId, WriterId)> {
     let logins = forest.iter().filter_map(|(id, it)| Some((id, it.body.as_ref()?.login?)));
-    let silent = logins.filter(|(_, login)| login.silent_sweeps > 0);
+    let silent = logins.filter(|(_, login)| login.silent_rounds > 0);
     let mut silent = Vec::from_iter(silent.map(|(id, login)| (id, login.writer)));
     silent.sort_unstable();
     silent
@@ -36,12 +36,12 @@ pub(crate) fn silent_avatars(forest: &Forest) -> Vec<(ObjectId, WriterId)> {
 
 /// Counts one roll call, which may not have asked about this login. Returns whether its grace is over.
 fn count(login: &mut Login, attendance: Option<Attendance>) -> bool {
-    login.silent_sweeps = match attendance {
-        None => login.silent_sweeps.max(1),
+    login.silent_rounds = match attendance {
+        None => login.silent_rounds.max(1),
         Some(Attendance::Present) => 1,
-        Some(_) => login.silent_sweeps.saturating_add(1),
+        Some(_) => login.silent_rounds.saturating_add(1),
     };
-    attendance == Some(Attendance::Absent) && login.silent_sweeps > SWEEPS_PER_GRACE
+    attendance == Some(Attendance::Absent) && login.silent_rounds > ROLL_CALLS_PER_GRACE
 }
 
 /// Counts a roll call against each avatar, and deletes those that are past their grace.
@@ -57,7 +57,7 @@ pub(crate) fn call_roll(commit: &mut Commit<impl Effects>, roll: Vec<(ObjectId, 
     // Replicas' tables differ in order, and their outboxes must not.
     vanished.sort_unstable();
     for id in vanished {
-        // One that hung from another of them may have been handed off, and goes at a later sweep.
+        // One that hung from another of them may have been handed off, and goes at a later roll call.
         let Some(record) = commit.forest.get_mut(id) else { continue };
         if record.is_in_group() {
             let before = Before::of(commit.forest, id);

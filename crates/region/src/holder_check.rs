@@ -1,7 +1,7 @@
 //! Ending the control of a player that has gone.
 //!
 //! Control lasts as long as its holder's avatar does, and the two may be in different regions. At
-//! each sweep a region sends one check for each holder of any of its objects. The check follows the
+//! each roll call a region sends one check for each holder of any of its objects. The check follows the
 //! pointers to the avatar, and comes back only if there is no such avatar. So a lost check, or a
 //! stopped region, makes control last longer and never ends it.
 

@@ -65,7 +65,7 @@ pub use census::Affected;
 pub use command::{Batch, Command, Entry};
 pub use effects::{Departure, Effects, InGroup, Transition, Unheard};
 pub use encoding::append;
-pub use expiry::{Attendance, SWEEPS_PER_GRACE};
+pub use expiry::{Attendance, ROLL_CALLS_PER_GRACE};
 pub use gait::Pace;
 pub use handoff::Shipment;
 pub use holder_check::HolderCheck;

@@ -90,7 +90,7 @@ fn put(record: &mut Record, state: State, attempt: Attempt) {
             let login = Login {
                 writer: attempt.writer,
                 is_player: attempt.player().is_some(),
-                silent_sweeps: 0,
+                silent_rounds: 0,
             };
             let login = matches!(edit, Edit::Login(..)).then_some(login);
             *body = Some(Body { pose, data: data.unwrap_or_default(), login });

@@ -41,7 +41,8 @@ pub(crate) struct Body {
 pub(crate) struct Login {
     pub writer: WriterId,
     pub is_player: bool,
-    pub silent_sweeps: u8,
+    /// How many roll calls there have been since its session was last known to be there.
+    pub silent_rounds: u8,
 }
 
 /// What a record keeps once it has been in a group.
@@ -211,7 +212,7 @@ impl Record {
     pub fn touch(&mut self, writer: WriterId) -> Result<(), Refusal> {
         let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
         let login = body.login.as_mut().filter(|login| login.writer == writer);
-        login.ok_or(Refusal::Superseded)?.silent_sweeps = 0;
+        login.ok_or(Refusal::Superseded)?.silent_rounds = 0;
         Ok(())
     }
 
@@ -231,10 +232,10 @@ impl Record {
 
 impl From<format2::Record> for Record {
     fn from(old: format2::Record) -> Self {
-        let login = |(writer, silent_sweeps): (WriterId, u8)| Login {
+        let login = |(writer, silent_rounds): (WriterId, u8)| Login {
             writer,
             is_player: writer.is_player(),
-            silent_sweeps,
+            silent_rounds,
         };
         // Format 2 didn't say who had attached an object. Only these two cases are clear.
         let is_players_avatar = old.body.iter().flat_map(|it| it.login).any(|it| it.0.is_player());

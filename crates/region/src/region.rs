@@ -94,12 +94,6 @@ impl Region {
             Command::Confirm { target, admitted } => commit.exchange.confirm(target, admitted),
             Command::Report => commit.exchange.report(commit.forest),
             Command::Recover { lineage } => commit.exchange.recover(lineage, commit.forest),
-            Command::Sweep => {
-                let avatars = commit.forest.iter().filter(|(_, it)| it.is_avatar());
-                let roll = avatars.map(|(id, _)| (id, crate::Attendance::Absent)).collect();
-                expiry::call_roll(commit, roll);
-                HolderCheck::start_all(commit);
-            }
             Command::RollCall(roll) => {
                 expiry::call_roll(commit, roll);
                 HolderCheck::start_all(commit);
@@ -263,7 +257,7 @@ impl Region {
     }
 
     /// Whether a [`Command::RollCall`] would do anything.
-    pub fn wants_sweep(&self) -> bool {
+    pub fn wants_roll_call(&self) -> bool {
         self.forest.iter().any(|(_, record)| record.is_avatar() || record.tenure().is_some())
     }
 

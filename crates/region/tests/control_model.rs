@@ -74,7 +74,7 @@ impl Model for Contest {
         for region in LAND.regions() {
             steps.extend((0..self.rivals.len()).map(|rival| Step::Serve(region, rival)));
             steps.extend(
-                (state.sweeps < self.sweeps).then_some(Step::Commit(region, Command::Sweep)),
+                (state.sweeps < self.sweeps).then_some(Step::Commit(region, absence_of(ADA))),
             );
         }
         let decode = |command| postcard::from_bytes(command).unwrap();
@@ -91,7 +91,7 @@ impl Model for Contest {
                 Some(rival),
             ),
         };
-        state.sweeps += u8::from(command == Command::Sweep);
+        state.sweeps += u8::from(command == absence_of(ADA));
         let region = &mut state.regions[at.index()];
         (self.plant)(region);
         let heard = commit(region, &command);
@@ -215,7 +215,7 @@ fn a_late_check_on_a_holder_that_is_gone_takes_nothing_from_the_next() {
 fn control_ends_at_the_first_sweep_after_its_holder_has_gone() {
     for (holder, after_sweep) in [(ADA, Some(ADA)), (BOB, None)] {
         let mut regions = after([create_in(B), give(holder, B)]);
-        let mut pending = vec![(B, Command::Sweep)];
+        let mut pending = vec![(B, absence_of(ADA))];
         while let Some((at, command)) = pending.pop() {
             pending.extend(commit(&mut regions[at.index()], &command).passed_on);
         }

@@ -85,7 +85,10 @@ fn only_an_avatar_is_listed_as_one_and_swept() {
         let world = &mut regions();
         serve(world, 1, change(1, edit));
         let region = &world[A.index()];
-        assert_eq!((scan(region).avatars == [CUP], region.wants_sweep()), (is_avatar, is_avatar));
+        assert_eq!(
+            (scan(region).avatars == [CUP], region.wants_roll_call()),
+            (is_avatar, is_avatar)
+        );
         assert!(region.owned().map(|it| it.id).eq([CUP]) && region.owned_under(CUP).count() == 1);
         assert_eq!((scan(&world[HOME.index()]).away, scan(region).away), (vec![CUP], vec![]));
     }
@@ -144,7 +147,7 @@ fn a_command_or_an_answer_that_does_not_fit_the_land_is_unsound() {
         shipment(B, A),
         Command::Confirm { target: B, admitted: 5 },
     ] {
-        let encoded = [Command::Sweep.encode(), command.encode()].concat();
+        let encoded = [absence_of(CUP).encode(), command.encode()].concat();
         let soundness = [LAND, narrow].map(|land| Command::is_sound(&encoded, &land));
         assert_eq!(soundness, [true, false], "{command:?}");
     }

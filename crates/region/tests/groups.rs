@@ -110,8 +110,8 @@ fn an_avatar_that_expires_leaves_its_vehicle_and_drops_what_it_carries() {
     let mut stage = Stage::new();
     stage.board(1, CART).unwrap();
     stage.hang(2, 1, -1).unwrap();
-    (0..=meridian_region::SWEEPS_PER_GRACE)
-        .for_each(|_| _ = commit(&mut stage.regions[1], &Command::Sweep));
+    (0..=meridian_region::ROLL_CALLS_PER_GRACE)
+        .for_each(|_| _ = commit(&mut stage.regions[1], &absence_of(ObjectId(1))));
     settle(&mut stage.regions);
     assert_eq!([1, 2].map(|id| stage.at(id)), [None, Some((A, 0, [999, 0]))]);
     stage.edit(CART, move_to(A)).unwrap();

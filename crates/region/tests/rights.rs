@@ -180,7 +180,7 @@ fn what_a_player_has_attached_comes_off_however_its_control_ends() {
             "a release" => as_holder(stage, GEM, ControlChange::Release, Patch::default()).unwrap(),
             _ => {
                 by(stage, ADA, |it| it.edit(ADA, Edit::Delete)).unwrap();
-                let mut commands = vec![(B, Command::Sweep)];
+                let mut commands = vec![(B, absence_of(ObjectId(ADA)))];
                 while let Some((at, command)) = commands.pop() {
                     commands.extend(commit(&mut stage.regions[at.index()], &command).passed_on);
                 }

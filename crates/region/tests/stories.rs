@@ -4,8 +4,8 @@ mod kit;
 
 use kit::*;
 use meridian_region::{
-    Admission, Answer, Batch, COLLECTION_INTERVAL, Command, Entry, Operation, Region,
-    SWEEPS_PER_GRACE, Submission, Unheard,
+    Admission, Answer, Batch, COLLECTION_INTERVAL, Command, Entry, Operation, ROLL_CALLS_PER_GRACE,
+    Region, Submission, Unheard,
 };
 use meridian_world::{Change, Data, Edit, Outcome, Refusal, Stamp, Version};
 
@@ -120,10 +120,10 @@ fn an_avatar_lasts_a_whole_grace_after_its_last_sign_of_life() {
     outcome(world, 1, change(1, login())).unwrap();
     for _ in 0..2 {
         serve(world, 1, Operation::Touch(CUP));
-        (0..SWEEPS_PER_GRACE).for_each(|_| _ = commit(&mut world[A.index()], &Command::Sweep));
+        (0..ROLL_CALLS_PER_GRACE).for_each(|_| _ = commit(&mut world[A.index()], &absence_of(CUP)));
         assert_eq!(owners(world), [A.0]);
     }
-    commit(&mut world[A.index()], &Command::Sweep);
+    commit(&mut world[A.index()], &absence_of(CUP));
     settle(world);
     assert_eq!(serve(world, 1, Operation::Read(CUP)), Answer::Read(None));
     assert_eq!(outcome(world, 2, change(1, login())), Ok(Version(3)));

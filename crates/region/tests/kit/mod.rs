@@ -5,8 +5,8 @@
 pub mod stage;
 
 use meridian_region::{
-    Admission, Answer, Batch, Command, Contents, Effects, Entry, Lead, Operation, Region, Request,
-    Submission, Transition, WriterId,
+    Admission, Answer, Attendance, Batch, Command, Contents, Effects, Entry, Lead, Operation,
+    Region, Request, Submission, Transition, WriterId,
 };
 use meridian_world::{
     Blob, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId,
@@ -97,6 +97,11 @@ pub fn create_in(region: RegionId) -> Edit {
 
 pub fn move_to(region: RegionId) -> Edit {
     Edit::Update(Patch { place: Some(pose_in(region).place), ..Patch::default() })
+}
+
+/// A roll call at which no server has this avatar's session.
+pub fn absence_of(avatar: ObjectId) -> Command {
+    Command::RollCall(vec![(avatar, Attendance::Absent)])
 }
 
 /// What a region holds, without committing anything.
