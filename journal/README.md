@@ -83,5 +83,5 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
 
-Two pages are lists rather than decisions: [the bugs found](bugs-found.md), with what found each, and
+Three pages are lists rather than decisions: [past runs](past-runs.md), [the bugs found](bugs-found.md), with what found each, and
 [the changes to fault tests](test-changes.md), with a second reader's verdicts.

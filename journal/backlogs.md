@@ -25,7 +25,7 @@ a queue between two threads. Those stayed short. The backlog was in three other 
 | Heartbeats on a thread of their own | No server lost another in any `surge` since. | not built |
 
 The kept ones were measured together, and with [a cheaper write path](write-path.md). `surge --servers 4
---server-cores 3 --seconds 160`, three runs each in turn ([conditions](../docs/benchmarks.md#overload)):
+--server-cores 3 --seconds 160`, three runs each in turn ([conditions](past-runs.md#overload)):
 
 | | MB through the surge | logins refused a second | afterwards |
 | --- | --- | --- | --- |

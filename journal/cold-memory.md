@@ -45,7 +45,7 @@ All but huge pages and the longer tick. Huge pages would put `city` 700 MB over 
 at 100 ms. The longer one saves 7% or more, but misses both goals for latency, and its 30 ms are the slack on which failovers, planned moves and crowds draw.
 
 With the first two rows and the bots' change, the concert's 20,000 fans held for the first time, on 15.2 cores.
-[docs/benchmarks.md](../docs/benchmarks.md) has the runs against the baseline, and where the CPU goes now.
+[past-runs.md](past-runs.md) has the runs against the baseline, and where the CPU goes now.
 
 A later round went after arrivals, which are what a sudden crowd and a server's return cost. Packing an enter where it is to go took it from 28 ns to 22. Brought objects are found
 by key, and not by a search. A branch-free decoder of varints gained nothing (40 ns an enter against 39), and was dropped. Huge pages were tried again on `crowd-sudden`, once: 4% less CPU,

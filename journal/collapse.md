@@ -43,7 +43,7 @@ All four (45a78e9, 7c83322). A team also counts the helpers that are on their wa
 where 16 may. With about 24, the owner was deposed again and again. With the limit kept it wasn't, in one run.
 
 **What remains**, besides [what the whole world showed](whole-world.md), is the owner's one thread, and its network. It sends every change of the crowd to each server that mirrors it, and in a city of 64 servers it is full.
-[The concert is stable there, but late](../docs/benchmarks.md#the-concert). Helpers that pass the feed on to each other would lift that, and are the next thing to build.
+[The concert is stable there, but late](past-runs.md#the-concert). Helpers that pass the feed on to each other would lift that, and are the next thing to build.
 Taking on ground is the other lump: 70,000 objects stop a helper's steps for 150 to 500 ms, and should come a few thousand a step. [Both were built later](feed-tree.md).
 
 ## Wrong guesses

@@ -62,7 +62,7 @@ more times, and a larger cell has a longer mask.
 - Floating point filters, and the exact rule decides whatever is within two parts in a million.
 
 This is two to ten times as fast as a tuned point grid that keeps sets. It is no faster than one
-that keeps none, and answers less: see [the benchmarks](../docs/benchmarks.md#the-index).
+that keeps none, and answers less: see [the benchmarks](past-runs.md#the-index).
 
 ## Wrong guesses
 

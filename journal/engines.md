@@ -51,7 +51,7 @@ To repeat it, build `libmeridian_c.so` at each commit, and give `scripts/decode`
 Putting what drawing needs in an array of its own took the whole program, with every pose at 60 Hz, from 122 ms to about 35, in separate runs.
 
 In the same runs, writing out an object's fields in place of spreading them took TypeScript from 40 and 33 ms to 34 and 27. With an `Interpolator`, whose angles also lost a floating-point remainder, it went from 92 and 83 to 61 and 52.
-[The benchmarks](../docs/benchmarks.md#decoding-in-each-sdk) have the current figures. C# is still over its goal, by the 3 to 5 ms that it adds to C. We didn't profile that.
+[The benchmarks](past-runs.md#decoding-in-each-sdk) have the current figures. C# is still over its goal, by the 3 to 5 ms that it adds to C. We didn't profile that.
 
 ## Wrong guesses
 

@@ -83,7 +83,7 @@ The bench called all four invalid, since its bots fell behind, and they were slo
 ## Spending the budget
 
 A crowded viewer's far objects get their turns just often enough to keep the promise. With `spend_all`, each frame also spends half of what the viewer has saved up. That needs no estimate of the crowd, since
-the savings settle wherever spending equals the budget. [The median fan's far objects](../docs/benchmarks.md#the-concert-in-slowed-time) then come every 0.5 s and not every 1.6.
+the savings settle wherever spending equals the budget. [The median fan's far objects](past-runs.md#the-concert-in-slowed-time) then come every 0.5 s and not every 1.6.
 
 ## Wrong guesses
 

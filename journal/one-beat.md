@@ -44,7 +44,7 @@ What was next in the profile, and what was done about it:
 After that the profile is flat. For `city`: the kernel's socket work 34%, the front's own code 39%
 (of which the index is a quarter), regions and Raft 19%, the disk 6%. No function has over 4%.
 The whole gain is smaller than the parts promised: against the baseline, in turn, `city` went from 10.9 to 9.75
-cores, and `storm` and `border` gained nothing. [docs/benchmarks.md](../docs/benchmarks.md) has the runs.
+cores, and `storm` and `border` gained nothing. [past-runs.md](past-runs.md) has the runs.
 
 ## Wrong guesses
 

@@ -73,7 +73,7 @@ That is before the rule that nobody judges itself just after starting or after a
 | `squeeze:0.125:10` | **7.1 s** | 3.0 s | **7.5 s** | 1.04 | 585% | 2 `stale` |
 | `squeeze:0.125:30` | **6.2 s** | 3.3 s | **22.9 s** | 1.10 | 664% | 1 `late` |
 
-![Recovery against the depth and length of a squeeze, under the old rules and the new](../docs/recovery.svg)
+![Recovery against the depth and length of a squeeze, under the old rules and the new](recovery.svg)
 
 The second column is `recovery_ms`. The third is `longest_pause_ms` less the squeeze's length, and leaves out misses that began over 5 s after the end. Three runs had one or two of those. `--links internet`
 has such single misses with no fault too, but we did not trace these, so they count against us. No avatar was lost, no region moved, at most 83 views were displaced, and the largest mirror stayed as it was.

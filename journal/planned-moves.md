@@ -75,7 +75,7 @@ What is not known:
   region for 16 s. That fits three abandoned transfers, 5 s apart, or a disk too slow for the successor to
   be trusted. None since has taken over 9 s, and an abandoned transfer now logs a warning.
 - **The slow rebuild** wasn't seen again, and nothing was changed for it.
-- **The rest after an absence** answers the second pause [on separate machines](../docs/benchmarks.md), whose
+- **The rest after an absence** answers the second pause [on separate machines](past-runs.md), whose
   bouts began 1.5 to 2 s after a return, when probation ends. That pause doesn't show on one machine, so
   the cure rested on this reasoning alone. [The cause was another](separate-machines.md).
 

@@ -3,7 +3,7 @@
 ## Problem
 
 On one machine a burst costs little: loopback is quick, and idle cores are lent to whoever needs them.
-On [machines of four cores](../docs/benchmarks.md#on-separate-machines), bursts broke promises.
+On [machines of four cores](past-runs.md#on-separate-machines), bursts broke promises.
 We found each by reading every server's counters once or four times a second, beside the checker's times.
 
 1. **A rebalance that helped nobody.** Thirty seconds into every `city`, the planner moved about 30% of all

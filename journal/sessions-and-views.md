@@ -57,4 +57,4 @@ The code did not get shorter, since relaying, adopting a view and reading by id 
 - **That the redirect was all that distance broke.** [One server missed too](distance.md#one-server-misses-too), by a round trip in the login and by 10 ms inside the cluster.
 - **That a view which opens at once is always good.** Twenty thousand of them [stalled the concert's server](arrivals.md), which the slow redirects had prevented by accident.
 - **That a view may end as soon as its avatar is seen elsewhere.** A player who teleported out and straight back had its next view end at the first of the two versions. A view now waits for the version that the last move will make.
-- **That it would cost no CPU on loopback.** See [the benchmarks](../docs/benchmarks.md).
+- **That it would cost no CPU on loopback.** See [the benchmarks](past-runs.md).

@@ -31,7 +31,7 @@ But an owner whose commits take over 250 ms now counts no silence, since then it
 
 ## Choice
 
-All of them (4a5eac6). [docs/benchmarks.md](../docs/benchmarks.md#overload) has the full runs.
+All of them (4a5eac6). [past-runs.md](past-runs.md#overload) has the full runs.
 
 ## Wrong guesses
 

@@ -23,7 +23,7 @@ Sight lag, with state age beside it, checked against brute force in every benchm
 1,172 viewers a server, and the goal is 3,000 a core.
 
 The 250 ms were shared out before any code was written (these are estimates; what was measured is
-in [docs/benchmarks.md](../docs/benchmarks.md)):
+in [past-runs.md](past-runs.md)):
 
 | stage | at worst |
 | --- | --- |

@@ -18,7 +18,7 @@ over 200 fsyncs a second on each server, for 50 steps.
 | The owner's **front**: all 70 of `stampede`'s writers stayed on it, each too small to be shed | Small writers are shed too, and faster (64a1f12) | See below |
 
 The nanoseconds are from a throwaway loop over 4,000 warm records, and the first row's moves set no size. Altogether,
-in three runs each in turn ([all the figures](../docs/benchmarks.md#the-write-path)), hosts and disks went from
+in three runs each in turn ([all the figures](past-runs.md#the-write-path)), hosts and disks went from
 3.3 to 2.4 cores in `city`, from 1.66 to 1.12 in `storm` and from 1.15 to 0.72 in `border`.
 
 `stampede --fans 200 --scale 1.4 --servers 8`, with about 720,000 changes a second in one region:

@@ -6,7 +6,8 @@ use std::{
     num::NonZeroU32,
     ops::Range,
     path::{Path, PathBuf},
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,7 +16,9 @@ use meridian_bots::{
     Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, Page, ServerCores,
     TargetCluster, Witnesses,
 };
+use meridian_directory::{Directory, Error};
 use meridian_workloads::{Links, Recipe, Script, Wobble, Workload};
+use meridian_world::World;
 use tempfile::TempDir;
 
 use crate::{directory::Location, progress::ProgressLine};
@@ -147,6 +150,9 @@ struct Elsewhere {
     /// none to ask its directory.
     #[arg(long, value_name = "URL", value_delimiter = ',', num_args = 0..=1)]
     join: Vec<String>,
+    /// First wait for this many servers at the directory, and create the script's world on them.
+    #[arg(long, value_name = "N", requires = "join")]
+    create_on: Option<usize>,
     /// The shared secret with which to make that cluster's login tokens.
     #[arg(long, value_name = "FILE", conflicts_with = "servers")]
     token_key: Option<PathBuf>,
@@ -182,6 +188,9 @@ pub fn run(args: Args) -> Result<()> {
     let data = Folder::new(args.local.data.as_deref(), folder_on_a_real_disk)?;
     let Elsewhere { listen, workers, meters, real_round_trip, .. } = args.elsewhere;
     let real_round_trip = Duration::from_millis(real_round_trip.into());
+    if let Some(servers) = args.elsewhere.create_on {
+        create_world(&args.directory.open()?, &script.world, servers)?;
+    }
     let target = args.target(&data.path)?;
     let expects_faults = target.local().is_some_and(|it| it.faults.has_steps());
     let bench = Bench {
@@ -299,6 +308,33 @@ impl Args {
             faults: faults.unwrap_or_default(),
         }))
     }
+}
+
+/// Waits for the directory and the servers to start, and then until they are all ready.
+fn create_world(directory: &Directory, world: &World, servers: usize) -> Result<()> {
+    const PATIENCE: Duration = Duration::from_secs(300);
+    const PAUSE: Duration = Duration::from_millis(500);
+    eprintln!("waiting for {servers} servers");
+    let deadline = Instant::now() + PATIENCE;
+    let ledger = loop {
+        match directory.create(world, servers, PAUSE) {
+            Err(error @ Error::WorldExists(_)) => return Err(error.into()),
+            Err(_) if Instant::now() < deadline => thread::sleep(PAUSE),
+            created => break created?,
+        }
+    };
+    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(4 * PAUSE));
+    let agent: ureq::Agent = config.build().into();
+    for url in ledger.listings.values().map(|it| format!("{}/ready", it.profile.admin_url)) {
+        while let Err(error) = agent.get(&url).call() {
+            ensure!(
+                Instant::now() < deadline,
+                "{url} fails ({error}); see that server's log, and its --admin"
+            );
+            thread::sleep(PAUSE);
+        }
+    }
+    Ok(())
 }
 
 /// An empty folder: the one that the user named, or else one that is removed with this.

@@ -1,4 +1,4 @@
-//! Yardsticks for Meridian. docs/benchmarks.md has their results.
+//! Yardsticks for Meridian. journal/past-runs.md has their results.
 
 mod floor;
 mod index;

@@ -41,6 +41,7 @@ pub struct Cause {
     pub servers: Servers,
     pub network_ms: f64,
     pub stages: Option<Stages>,
+    pub machine_stall_ms: f64,
     pub delays: Vec<String>,
 }
 
@@ -84,7 +85,10 @@ impl Evidence {
         on_the_way.dedup();
         let mut delays =
             Vec::from_iter(on_the_way.iter().flat_map(|&it| self.delays_of(it, &span)));
-        delays.extend(self.stall_beside(&on_the_way, &span));
+        let stall = self.stall_beside(&on_the_way, &span);
+        delays.extend(
+            stall.map(|it| format!("another process on the machine woke {:.0} ms late", ms(it))),
+        );
         for (whose, connection) in [("writer", writer), ("viewer", viewer)] {
             let longest = connection.and_then(|(worker, _)| longest(worker.hold_ups.iter(), &span));
             delays.extend(
@@ -104,6 +108,7 @@ impl Evidence {
             servers,
             network_ms: ms((change.round_trip + miss.viewer_round_trip) / 2),
             stages: followed.map(|(_, stages)| stages),
+            machine_stall_ms: stall.map_or(0.0, ms),
             delays,
         }
     }
@@ -139,15 +144,14 @@ impl Evidence {
         steps.chain(hiccups.map(stop)).collect()
     }
 
-    /// What a separate process, on the machine of one of these servers, saw of that machine.
-    fn stall_beside(&self, servers: &[usize], span: &Range<Moment>) -> Option<String> {
+    /// The longest stall that a separate process saw, on the machine of one of these servers.
+    fn stall_beside(&self, servers: &[usize], span: &Range<Moment>) -> Option<Duration> {
         let is_beside = |worker: &&Whereabouts| {
             let is_metered = |&it: &usize| worker.metered_urls.contains(&self.urls[it]);
             self.is_one_machine || servers.iter().any(is_metered)
         };
         let hold_ups = self.workers.iter().filter(is_beside).flat_map(|it| &it.hold_ups);
-        let stall = longest(hold_ups.filter(|it| it.is_oversleep), span)?;
-        Some(format!("another process on the machine woke {:.0} ms late", ms(stall)))
+        longest(hold_ups.filter(|it| it.is_oversleep), span)
     }
 }
 
