@@ -71,7 +71,7 @@ impl<'a> Assignment<'a> {
     /// placed. An avatar knows no such thing: it connects anywhere.
     pub fn shares(self, urls: &[String], near: impl Fn(RegionId) -> usize) -> Vec<Share> {
         let script = self.script;
-        let mut shares = Vec::new();
+        let (mut shares, described) = (Vec::new(), attached_ids(script));
         for (role, mut actors, workers) in self.roles {
             let entry = |actor: &Actor| match (role, actor[0].keys.first()) {
                 (Role::Writers, Some(key)) => near(script.world.land.region_at(key.place)),
@@ -100,6 +100,7 @@ impl<'a> Assignment<'a> {
                 entries,
                 urls: urls.to_vec(),
                 part: None,
+                described: described.clone(),
                 passes: Default::default(),
                 distances: Default::default(),
                 stays: false,
@@ -109,6 +110,19 @@ impl<'a> Assignment<'a> {
         }
         shares
     }
+}
+
+/// The objects that are ever attached, and their parents.
+fn attached_ids(script: &Script) -> Vec<meridian_world::ObjectId> {
+    let mut ids = std::collections::BTreeSet::new();
+    for track in &script.tracks {
+        for action in track.actions.iter() {
+            if let meridian_workloads::Act::Attach { parent, .. } = action.act {
+                ids.extend([track.id, parent]);
+            }
+        }
+    }
+    ids.into_iter().collect()
 }
 
 /// How many workers write, view and witness. `loads` is how many each role would keep busy, and

@@ -71,6 +71,9 @@ pub struct Share {
     pub lanes: usize,
     /// The name of this worker's part of the history. Without one, nothing is recorded.
     pub part: Option<String>,
+    /// The objects of the whole script that are ever attached, and their parents. The history has
+    /// their states in full.
+    pub described: Vec<meridian_world::ObjectId>,
     pub passes: Passes,
     pub distances: Distances,
     /// Whether clients ignore a server that asks them to follow their views.
@@ -89,6 +92,7 @@ impl Share {
             entries: Vec::new(),
             lanes: 1,
             part: None,
+            described: Vec::new(),
             passes: Passes::default(),
             distances: Distances::default(),
             stays: false,

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, time::SystemTime};
 
 use anyhow::{Context, Result};
 use meridian_access::{Claims, Grant, Role, TokenKey};
+use meridian_checker::Player;
 use meridian_workloads::{Kind, Script, Track};
 use meridian_world::{Edit, Extras, Layer, ObjectId};
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ pub struct Credentials {
 pub struct Passes {
     pub trusted_pem: Option<String>,
     /// By avatar. The one without is the service's, which drives all other objects.
-    tokens: BTreeMap<Option<ObjectId>, String>,
+    tokens: BTreeMap<Option<ObjectId>, (Option<Player>, String)>,
 }
 
 impl Credentials {
@@ -49,7 +50,8 @@ impl Credentials {
         let players = avatars.map(|track| Grant { objects: objects(track.id), ..grant_for(track) });
         for grant in players.chain([Grant::new("bots", Role::Service)]) {
             let claims = Claims { grant, expires_s, starts_s: 0 };
-            passes.tokens.insert(claims.grant.avatar, key.mint(&script.world.name, &claims)?);
+            let token = key.mint(&script.world.name, &claims)?;
+            passes.tokens.insert(claims.grant.avatar, (player_of(&claims.grant), token));
         }
         Ok(passes)
     }
@@ -70,9 +72,39 @@ fn grant_for(track: &Track) -> Grant {
     }
 }
 
+/// The checker's copy of a grant, unless that is not a player's.
+pub(crate) fn player_of(grant: &Grant) -> Option<Player> {
+    Some(Player {
+        avatar: grant.avatar.filter(|_| grant.role == Role::Player)?,
+        objects: grant.objects.map(|(first, last)| first..=last),
+        may_be_camera: grant.camera,
+        layers: grant.layers.iter().map(|layer| layer.0).collect(),
+    })
+}
+
+/// The caps that the checker holds players to. The bench's servers have the defaults.
+pub(crate) fn caps() -> meridian_checker::Caps {
+    let caps = meridian_access::Caps::default();
+    meridian_checker::Caps {
+        speed: caps.speed_mm_per_s.is_some(),
+        least_avatar_size_mm: caps.least_avatar_size_mm,
+        size_mm: caps.size_mm,
+        giant_size_mm: caps.giant_size_mm,
+        giants: caps.giants,
+        objects: caps.objects,
+        carried: caps.carried,
+        property_bytes: caps.property_bytes,
+    }
+}
+
 impl Passes {
+    /// The player that logs in as `avatar`, if the cluster asks for tokens.
+    pub fn player(&self, avatar: Option<ObjectId>) -> Option<Player> {
+        self.tokens.get(&avatar)?.0.clone()
+    }
+
     /// Empty where the cluster asks for none.
     pub fn token(&self, avatar: Option<ObjectId>) -> String {
-        self.tokens.get(&avatar).cloned().unwrap_or_default()
+        self.tokens.get(&avatar).map(|(_, token)| token.clone()).unwrap_or_default()
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct Findings {
     pub timed_changes: u64,
     pub timed_handoffs: u64,
     pub untraced_objects: u64,
+    pub unjudged_leaves: u64,
+    pub false_refusals: u64,
 }
 
 #[derive(Default)]
@@ -116,6 +118,8 @@ impl Findings {
         self.timed_changes += other.timed_changes;
         self.timed_handoffs += other.timed_handoffs;
         self.untraced_objects += other.untraced_objects;
+        self.unjudged_leaves += other.unjudged_leaves;
+        self.false_refusals += other.false_refusals;
         self
     }
 
@@ -173,6 +177,8 @@ impl Findings {
             timed_changes: self.timed_changes,
             timed_handoffs: self.timed_handoffs,
             untraced_objects: self.untraced_objects,
+            unjudged_leaves: self.unjudged_leaves,
+            false_refusals: self.false_refusals,
             timelines: self.timelines,
             worst_misses: self.worst_misses.into_misses().collect(),
         }

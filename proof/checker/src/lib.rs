@@ -5,6 +5,7 @@
 //! witness to that by brute force (`witness`). It knows nothing of how servers find what is
 //! visible, and has its own copy of the rule.
 
+mod choices;
 mod composition;
 mod distance;
 mod findings;
@@ -38,11 +39,11 @@ pub use crate::{
     history::{History, HistoryError},
     misses::{Miss, MissedChange, MissedShare},
     overload::OverloadReport,
-    recorder::{ChangeLog, Recorder, SightLog},
+    recorder::{ChangeLog, Recorder, SightLog, StateLog},
     report::{Percentiles, Promise, Report},
-    run::{Excuse, Fault, Run, Scope},
+    run::{Caps, Excuse, Fault, Run, Scope},
     timeline::{Timeline, Timelines},
-    truth::check_recovered,
+    truth::{Contact, Player, check_recovered},
 };
 
 /// Checks every change, every witness and the stored world, on all cores.

@@ -139,15 +139,9 @@ impl<'a> Normal<'a> {
         }
     }
 
-    /// The earliest time, from `since` on, at which the plan may have kept `avatar`'s client from
-    /// the cluster for as long as it liked.
-    pub fn cut_off_from(&self, avatar: ObjectId, since: Time) -> Option<Time> {
-        (self.run.excuses.iter())
-            .filter(|excuse| excuse.names(avatar) || !excuse.is_of_one_client())
-            .map(Excuse::span)
-            .filter(|span| span.end > since)
-            .map(|span| span.start.max(since))
-            .min()
+    /// When the plan made the client of `avatar` slow, or kept it from the cluster.
+    pub fn isolations(&self, avatar: ObjectId) -> impl Iterator<Item = Span> {
+        self.run.excuses.iter().filter(move |it| it.names(avatar)).map(Excuse::span)
     }
 
     /// Whether a time of trouble for these objects began while their own client was to blame.

@@ -10,11 +10,11 @@ use std::{
 };
 
 use meridian_world::{
-    Access, Attachment, Change, ControlChange, Edit, Moment, Object, ObjectId, Offset, Outcome,
-    RegionId, Tenure, Threshold, Version, ViewSettings,
+    Access, Attachment, Change, ControlChange, Edit, HashSet, Moment, Object, ObjectId, Offset,
+    Outcome, Pose, RegionId, Tenure, Threshold, Version, ViewSettings,
 };
 
-use crate::{History, HistoryError, Run, fingerprint, history::Log};
+use crate::{Contact, History, HistoryError, Player, Run, fingerprint, history::Log};
 
 /// Writes one part of a history: the logs of one process, all on one clock. Clones share the part.
 ///
@@ -23,6 +23,8 @@ use crate::{History, HistoryError, Run, fingerprint, history::Log};
 pub struct Recorder {
     folder: Arc<Path>,
     is_in_memory: bool,
+    /// The objects whose whole states are recorded, whenever they are sent or read back.
+    described: Arc<HashSet<ObjectId>>,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -40,12 +42,33 @@ impl Recorder {
         fs::create_dir_all(folder)
             .and_then(|()| fs::create_dir(&path))
             .map_err(HistoryError::at(&path))?;
-        Ok(Self { folder: path.into(), is_in_memory: false, shared: Arc::default() })
+        Ok(Self {
+            folder: path.into(),
+            is_in_memory: false,
+            described: Arc::default(),
+            shared: Arc::default(),
+        })
     }
 
     /// Starts a history of one part that stays in memory.
     pub fn in_memory() -> Self {
-        Self { folder: Path::new("clients").into(), is_in_memory: true, shared: Arc::default() }
+        Self {
+            folder: Path::new("clients").into(),
+            is_in_memory: true,
+            described: Arc::default(),
+            shared: Arc::default(),
+        }
+    }
+
+    /// Has the logs that are made from now on report each state of these objects in full. The checker
+    /// needs that for every object that may be attached, unless it is told of every commit.
+    pub fn describe(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
+        self.described = Arc::new(ids.into_iter().collect());
+    }
+
+    /// A log of what objects' versions were found to be.
+    pub fn states(&self) -> StateLog {
+        StateLog(self.text("objects.states"))
     }
 
     /// A log for any number of sessions' changes. Use one for each thread.
@@ -57,7 +80,7 @@ impl Recorder {
     pub fn witness(&self, avatar: ObjectId, login_at: Moment) -> SightLog {
         let mut text = self.text(&format!("avatar-{avatar}.sights"));
         text.word("watch").number(login_at.0).number(avatar.0).end_line();
-        SightLog(text)
+        SightLog(text, None)
     }
 
     /// Notes what `region` stores, once changes and faults have stopped.
@@ -66,6 +89,16 @@ impl Recorder {
         text.word("region").number(region.0.into()).end_line();
         owned.iter().for_each(|object| text.word("owned").state(object).end_line());
         departed.iter().for_each(|object| text.word("departed").state(object).end_line());
+        let mut states = None;
+        owned.iter().chain(departed).for_each(|object| self.note(&mut states, object));
+    }
+
+    /// Reports a state of one of the described objects, in a log that is made when first needed.
+    #[inline]
+    fn note(&self, log: &mut Option<StateLog>, object: &Object) {
+        if self.described.contains(&object.id) {
+            log.get_or_insert_with(|| self.states()).found(object);
+        }
     }
 
     /// Says whether all the logs that were dropped so far were written in full.
@@ -113,6 +146,36 @@ impl ChangeLog {
     pub fn round_trip(&mut self, session: u64, at: Moment, round_trip: Duration) {
         let line = self.0.word("round-trip").number(at.0).number(session);
         line.number(round_trip.as_micros() as u64).end_line();
+    }
+
+    /// The token of a session that is a player's, before its first change.
+    pub fn player(&mut self, session: u64, at: Moment, player: &Player) {
+        let objects = player.objects.as_ref().map(|it| [it.start().0, it.end().0]);
+        let line = self.0.word("player").number(at.0).number(session).number(player.avatar.0);
+        let line = line.optional(objects).number(player.may_be_camera.into());
+        player.layers.iter().fold(line, |line, &layer| line.number(layer.into())).end_line();
+    }
+
+    /// How a session stands with its avatar's region from now on. At first it is in touch.
+    pub fn contact(&mut self, session: u64, at: Moment, contact: Contact) {
+        let word = match contact {
+            Contact::InTouch => "in-touch",
+            Contact::Unheard => "unheard",
+            Contact::OutOfTouch => "out-of-touch",
+        };
+        self.0.word(word).number(at.0).number(session).end_line();
+    }
+
+    /// While a change was under way, the session's set lacked the object that it claims or boards. A
+    /// player that keeps no set says this of each such change.
+    pub fn unseen(&mut self, session: u64, sequence: u64, at: Moment) {
+        self.0.word("unseen").number(at.0).number(session).number(sequence).end_line();
+    }
+
+    /// A read was asked for at the start of `wait`, and answered with `found` at its end.
+    pub fn read(&mut self, session: u64, wait: std::ops::Range<Moment>, found: &Object) {
+        let line = self.0.word("read").number(wait.end.0).number(session).number(wait.start.0);
+        line.number(found.id.0).number(found.version.0).end_line();
     }
 
     /// A session's next change, numbered from 1, at the time for which it was *scheduled*.
@@ -169,10 +232,30 @@ impl ChangeLog {
     }
 }
 
+/// What objects' versions were found to be.
+pub struct StateLog(Text);
+
+impl StateLog {
+    /// A client was sent `object`, or read it.
+    pub fn found(&mut self, object: &Object) {
+        self.0.word("state").state(object).details(object).end_line();
+    }
+
+    /// A region has committed this version of `id`, which is `object` unless it deletes. A history
+    /// that has one commit must have them all.
+    pub fn commit(&mut self, at: Moment, id: ObjectId, version: Version, object: Option<&Object>) {
+        let line = self.0.word("commit").number(at.0);
+        match object {
+            Some(object) => line.state(object).details(object).end_line(),
+            None => line.number(id.0).number(version.0).end_line(),
+        }
+    }
+}
+
 /// What one witness was sent, on all the connections of one session.
 ///
 /// Unless it is stopped, the witness is held to the promises until the run's end.
-pub struct SightLog(Text);
+pub struct SightLog(Text, Option<StateLog>);
 
 impl SightLog {
     /// How far away the witness is. One that doesn't say is in the datacentre.
@@ -182,6 +265,7 @@ impl SightLog {
 
     /// An object came into the set.
     pub fn enter(&mut self, object: &Object) {
+        self.0.recorder.note(&mut self.1, object);
         let is_avatar = object.data.extras().is_avatar;
         self.0
             .word("+")
@@ -194,6 +278,7 @@ impl SightLog {
 
     /// An object in the set changed. `object` is its whole new state.
     pub fn update(&mut self, object: &Object) {
+        self.0.recorder.note(&mut self.1, object);
         self.0.word("=").state(object).parent(object).end_line();
     }
 
@@ -268,6 +353,15 @@ impl Text {
 
     fn state(&mut self, object: &Object) -> &mut Self {
         self.number(object.id.0).number(object.version.0).number(fingerprint::of(object).into())
+    }
+
+    fn details(&mut self, object: &Object) -> &mut Self {
+        let Pose { place, size_mm, rotation: turn } = object.pose;
+        let (Offset { x, y, z }, extras) = (place.into(), object.data.extras());
+        self.word(&format!(" {x} {y} {z}"))
+            .optional(Some([size_mm, turn.yaw.into(), turn.pitch.into(), turn.roll.into()]))
+            .number(extras.layer.0.into())
+            .number(extras.parent.map_or(0, |it| it.0))
     }
 
     fn parent(&mut self, object: &Object) -> &mut Self {

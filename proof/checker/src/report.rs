@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{Miss, MissedShare, OverloadReport, Timelines};
 
-/// A promise that can be broken. The first eight hold whatever fails; the rest in normal operation.
+/// A promise that can be broken. The first ten hold whatever fails; the rest in normal operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&str")]
 pub enum Promise {
@@ -27,6 +27,10 @@ pub enum Promise {
     Flicker,
     /// In the end every set is the rule applied to the stored world.
     Diverged,
+    /// No player causes what it has no right to.
+    Exceeded,
+    /// No player is told of an object on a layer that it may not see.
+    Revealed,
     /// What has been visible for 250 ms is in the set.
     Late,
     /// What has been invisible for 250 ms is not.
@@ -39,11 +43,11 @@ pub enum Promise {
 
 impl Promise {
     /// Every promise.
-    pub const ALL: [Self; 12] = {
+    pub const ALL: [Self; 14] = {
         use Promise::*;
         [
-            Lost, TwoOwners, Replayed, Order, Stream, WrongState, Flicker, Diverged, Late, Leaked,
-            Stale, Refused,
+            Lost, TwoOwners, Replayed, Order, Stream, WrongState, Flicker, Diverged, Exceeded,
+            Revealed, Late, Leaked, Stale, Refused,
         ]
     };
 }
@@ -60,6 +64,8 @@ impl From<Promise> for &str {
             Promise::WrongState => "wrong_state",
             Promise::Flicker => "flicker",
             Promise::Diverged => "diverged",
+            Promise::Exceeded => "exceeded",
+            Promise::Revealed => "revealed",
             Promise::Late => "late",
             Promise::Leaked => "leaked",
             Promise::Stale => "stale",
@@ -142,6 +148,10 @@ pub struct Report {
     pub timed_handoffs: u64,
     /// Objects with so many unanswered changes that their later states could not be worked out.
     pub untraced_objects: u64,
+    /// Leaves that may have been caused by an untraced object, or by a pose that nobody reported.
+    pub unjudged_leaves: u64,
+    /// The violations of `refused` that are false answers, which no fault would excuse.
+    pub false_refusals: u64,
     /// The lags again, over time.
     #[serde(skip)]
     pub timelines: Timelines,
@@ -235,6 +245,9 @@ impl fmt::Display for Report {
                 "Objects with too many unanswered changes to trace: {}",
                 self.untraced_objects
             )?;
+        }
+        if self.unjudged_leaves > 0 {
+            writeln!(f, "Leaves whose cause the history can't tell: {}", self.unjudged_leaves)?;
         }
         self.write_violations(f)?;
         if self.is_clean() {

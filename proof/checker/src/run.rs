@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use meridian_world::{Moment, ObjectId, RegionId, World};
 use serde::{Deserialize, Serialize};
 
+use crate::spans::{MS, Time};
+
 /// The contents of `run.toml`. Times are on the run's clock, which may start anywhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,6 +20,9 @@ pub struct Run {
     /// then, no id can have been collected, so every id must start at version 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub founded_at: Option<Moment>,
+    /// For this long, servers must remember how they answered a change, and that an id was deleted.
+    #[serde(default = "Run::usual_retry_limit_ms")]
+    pub retry_limit_ms: u32,
     /// The budget of a viewer that has not lowered its own.
     pub default_budget_bytes_per_s: u32,
     /// By how much two parts' clocks may still differ once their offsets are added.
@@ -26,10 +31,29 @@ pub struct Run {
     pub clock_offsets_us: BTreeMap<String, i64>,
     /// The world that was played in.
     pub world: World,
+    /// What no player may exceed.
+    #[serde(default)]
+    pub caps: Caps,
     /// Every fault that was injected.
     pub faults: Vec<Fault>,
     /// What the plan excuses beyond the 5 s after each fault.
     pub excuses: Vec<Excuse>,
+}
+
+/// The operator's caps on players, as docs/security.md describes them. By default there are none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs, reason = "they are named as the servers' flags are")]
+pub struct Caps {
+    /// Whether there is a cap on speed. Moves that a fault has held up may then pass it.
+    pub speed: bool,
+    pub least_avatar_size_mm: Option<u32>,
+    pub size_mm: Option<u32>,
+    pub giant_size_mm: Option<u32>,
+    pub giants: u64,
+    pub objects: Option<u64>,
+    pub carried: Option<u32>,
+    pub property_bytes: Option<u32>,
 }
 
 /// The start of a failure. It excuses 5 s however long it lasts, and its healing excuses nothing.
@@ -72,12 +96,22 @@ impl Run {
     /// The default budget that Meridian promises.
     pub const DEFAULT_BUDGET_BYTES_PER_S: u32 = 200_000;
 
+    fn usual_retry_limit_ms() -> u32 {
+        600_000
+    }
+
+    pub(crate) fn retry_limit(&self) -> Time {
+        Time::from(self.retry_limit_ms) * MS
+    }
+
     /// A run on one clock, with no faults.
     pub fn new(world: World, timed_from: Moment, end: Moment) -> Self {
         Self {
             timed_from,
             end,
             founded_at: None,
+            retry_limit_ms: Self::usual_retry_limit_ms(),
+            caps: Caps::default(),
             default_budget_bytes_per_s: Self::DEFAULT_BUDGET_BYTES_PER_S,
             clock_error_us: 0,
             clock_offsets_us: BTreeMap::new(),

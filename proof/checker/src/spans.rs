@@ -10,8 +10,6 @@ pub(crate) type Span = Range<Time>;
 
 pub(crate) const MS: Time = 1000;
 pub(crate) const SECOND: Time = 1000 * MS;
-/// For this long, servers must remember how they answered a change, and that an id was deleted.
-pub(crate) const RETRY_LIMIT: Time = 600 * SECOND;
 /// Later than any time in a history, with room left for arithmetic.
 pub(crate) const NEVER: Time = 1 << 60;
 /// How long the cluster has to show a change.

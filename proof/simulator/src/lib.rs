@@ -11,13 +11,13 @@ mod scenario;
 mod simulation;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     ops::RangeInclusive,
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
-use meridian_checker::{History, Report};
+use meridian_checker::{History, Promise, Report};
 pub use meridian_workloads::Links;
 use meridian_world::{Moment, Object, ObjectId};
 
@@ -65,8 +65,6 @@ impl Scenario {
         if let (Some(_), Some(report)) = (&verdict.recovered, &verdict.report) {
             verdict.coverage.insert("recovered: changes accepted afterwards", report.timed_changes);
         }
-        let long_pause = verdict.report.as_ref().and_then(|report| report.overload.complaint());
-        verdict.complaints.extend(long_pause);
         let events = verdict.report.iter().flat_map(|report| {
             [
                 ("events: heard", report.events_checked),
@@ -77,11 +75,62 @@ impl Scenario {
         verdict.coverage.extend(events);
         let untraced = verdict.report.as_ref().map_or(0, |report| report.untraced_objects);
         verdict.coverage.insert("objects that the checker could not trace", untraced);
+        let unjudged = verdict.report.as_ref().map_or(0, |report| report.unjudged_leaves);
+        verdict.coverage.insert("leaves that the checker could not judge", unjudged);
         verdict
     }
 }
 
+/// What kind of thing went wrong in a run, from the least grave to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    /// A promise that holds only in normal operation was broken.
+    MissedDeadline,
+    /// A panic, a cluster that never came to rest, or something else that the checker can't see.
+    Complaint,
+    /// A refusal stated something that was never so.
+    FalseRefusal,
+    /// A player was told of something hidden.
+    ToldSecret,
+    /// A player caused what it had no right to.
+    ExceededRight,
+    /// A promise that holds whatever fails was broken.
+    WrongAnswer,
+}
+
+impl fmt::Display for Harm {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::MissedDeadline => "only missed a deadline",
+            Self::Complaint => "panicked, hung or read an old state",
+            Self::FalseRefusal => "gave a false refusal",
+            Self::ToldSecret => "told something hidden",
+            Self::ExceededRight => "exceeded a right",
+            Self::WrongAnswer => "broke a promise that holds whatever fails",
+        })
+    }
+}
+
 impl Verdict {
+    /// Each kind of thing that went wrong. A missed deadline counts only if nothing else does.
+    pub fn harms(&self) -> BTreeSet<Harm> {
+        let mut harms = BTreeSet::new();
+        if let Some(report) = &self.report {
+            harms.extend(report.broken().filter_map(|promise| match promise {
+                Promise::Late | Promise::Leaked | Promise::Stale | Promise::Refused => None,
+                Promise::Exceeded => Some(Harm::ExceededRight),
+                Promise::Revealed => Some(Harm::ToldSecret),
+                _ => Some(Harm::WrongAnswer),
+            }));
+            harms.extend((report.false_refusals > 0).then_some(Harm::FalseRefusal));
+        }
+        harms.extend((!self.complaints.is_empty()).then_some(Harm::Complaint));
+        if harms.is_empty() && !self.is_clean() {
+            harms.insert(Harm::MissedDeadline);
+        }
+        harms
+    }
+
     /// Whether nothing at all went wrong.
     pub fn is_clean(&self) -> bool {
         self.failures().is_empty()
@@ -90,6 +139,9 @@ impl Verdict {
     /// What went wrong, in a word or a line each.
     pub fn failures(&self) -> Vec<&str> {
         let broken = self.report.iter().flat_map(Report::broken).map(<&str>::from);
+        let has_long_pause =
+            self.report.as_ref().is_some_and(|it| it.overload.complaint().is_some());
+        let broken = broken.chain(has_long_pause.then_some("near_pause"));
         broken.chain(self.complaints.iter().map(String::as_str)).collect()
     }
 }
@@ -97,6 +149,10 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.report.iter().try_for_each(|report| report.fmt(f))?;
-        self.complaints.iter().try_for_each(|complaint| writeln!(f, "FAILED: {complaint}"))
+        let long_pause = self.report.as_ref().and_then(|report| report.overload.complaint());
+        self.complaints
+            .iter()
+            .chain(&long_pause)
+            .try_for_each(|complaint| writeln!(f, "FAILED: {complaint}"))
     }
 }

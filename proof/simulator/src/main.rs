@@ -14,7 +14,7 @@ use std::{
 use clap::Parser;
 use indicatif::ProgressBar;
 use meridian_checker::Scope;
-use meridian_simulator::{Bug, Links, Scenario, Verdict};
+use meridian_simulator::{Bug, Harm, Links, Scenario, Verdict};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -38,9 +38,15 @@ struct Args {
     /// Charge virtual time for work, and draw overload and slow machines as the faults.
     #[arg(long)]
     overload: bool,
+    /// Use every feature, add hostile players, and sometimes stop a region past the retry limit.
+    #[arg(long, conflicts_with = "overload")]
+    hostile: bool,
     /// Make the servers make this mistake. Needs `--features planted-bugs`.
     #[arg(long)]
     bug: Option<Bug>,
+    /// Under each seed that fails, show the first violation of each promise.
+    #[arg(long, requires = "count")]
+    examples: bool,
     /// Write the one seed's history to this folder.
     #[arg(long, conflicts_with = "count")]
     record: Option<PathBuf>,
@@ -60,8 +66,11 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn scenario(seed: u64, args: &Args) -> Scenario {
-    let mut scenario =
-        if args.overload { Scenario::with_overload(seed) } else { Scenario::new(seed) };
+    let mut scenario = match (args.overload, args.hostile) {
+        (true, _) => Scenario::with_overload(seed),
+        (_, true) => Scenario::hostile(seed),
+        _ => Scenario::new(seed),
+    };
     (scenario.bug, scenario.links) = (args.bug, args.links);
     scenario
 }
@@ -96,7 +105,11 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
                         "seed {seed} ({:?}): {}",
                         scenario.weather,
                         verdict.failures().join("; ")
-                    )
+                    );
+                    let examples = verdict.report.iter().flat_map(|it| &it.examples);
+                    for (&promise, examples) in examples.filter(|_| args.examples) {
+                        println!("  {}: {}", <&str>::from(promise), examples[0]);
+                    }
                 });
             }
             totals.lock().expect("no holder panics").add(seed, &verdict);
@@ -105,7 +118,7 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
     });
     bar.finish_and_clear();
 
-    let Totals { failed, changes, paths, broken, pauses, recoveries, near_pauses } =
+    let Totals { failed, harms, changes, paths, broken, pauses, recoveries, near_pauses } =
         totals.into_inner()?;
     println!("\n{:45} {:>12} {:>10}", "path", "times", "in runs");
     paths.iter().for_each(|(path, (times, runs))| println!("{path:45} {times:12} {runs:10}"));
@@ -117,6 +130,11 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
     print_spread("Pauses after one machine's failure", pauses);
     print_spread("Recoveries from overload", recoveries);
     print_spread("Pauses of near objects during overload", near_pauses);
+    for (harm, mut seeds) in harms.into_iter().rev() {
+        seeds.sort_unstable();
+        let more = if seeds.len() > 20 { " and more" } else { "" };
+        println!("{} seeds {harm}: {:?}{more}.", seeds.len(), &seeds[..seeds.len().min(20)]);
+    }
     anyhow::ensure!(failed == 0, "{failed} seeds failed; run one by itself to see why");
     Ok(())
 }
@@ -135,6 +153,8 @@ fn print_spread(what: &str, mut times: Vec<(u64, u64)>) {
 #[derive(Default)]
 struct Totals {
     failed: u64,
+    /// The seeds in which each kind of thing went wrong.
+    harms: BTreeMap<Harm, Vec<u64>>,
     changes: u64,
     /// Each run's longest pause in milliseconds, and its seed, where machines failed one at a time.
     pauses: Vec<(u64, u64)>,
@@ -150,6 +170,7 @@ struct Totals {
 impl Totals {
     fn add(&mut self, seed: u64, verdict: &Verdict) {
         self.failed += u64::from(!verdict.is_clean());
+        verdict.harms().into_iter().for_each(|harm| self.harms.entry(harm).or_default().push(seed));
         if let (Some(history), Some(report)) = (&verdict.history, &verdict.report) {
             self.changes += report.changes_checked;
             for promise in report.broken() {

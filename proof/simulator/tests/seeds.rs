@@ -214,7 +214,7 @@ fn every_seed_with_overload_that_was_fixed_passes() {
 fn the_first_seeds_with_overload_recover() {
     (0..40).into_par_iter().for_each(|seed| {
         let verdict = Scenario::with_overload(seed).run();
-        let long_pause = verdict.report.as_ref().and_then(|report| report.overload.complaint());
-        assert_eq!(verdict.failures(), long_pause.as_deref().as_slice(), "{seed} --overload");
+        let failures = verdict.failures();
+        assert!(failures.is_empty() || failures == ["near_pause"], "{seed} --overload");
     });
 }

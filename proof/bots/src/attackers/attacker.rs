@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, io, net::TcpStream, time::Duration};
 
-use meridian_checker::ChangeLog;
+use meridian_checker::{ChangeLog, Player};
 use meridian_socket::Inbox;
 use meridian_world::{Change, Data, Edit, Moment, ObjectId, Outcome, Place, Pose};
 use mio::{Events, Poll, Token};
@@ -27,6 +27,7 @@ pub struct Attacker {
     attack: Attack,
     avatar: ObjectId,
     token: String,
+    player: Player,
     /// The server of its main connection.
     home: usize,
     poll: Poll,
@@ -46,16 +47,19 @@ pub struct Attacker {
 
 impl Attacker {
     pub fn new(
-        (attack, avatar, token): (Attack, ObjectId, String),
+        attack: Attack,
+        player: Player,
+        token: String,
         home: usize,
         targets: &Targets,
     ) -> io::Result<Self> {
-        let extras = attack.extras();
+        let (extras, avatar) = (attack.extras(), player.avatar);
         let slots = extras.per_server * if extras.have_one_target { 1 } else { targets.len() };
         Ok(Self {
             attack,
             avatar,
             token,
+            player,
             home,
             poll: Poll::new()?,
             main: None,
@@ -190,6 +194,9 @@ impl Attacker {
     fn submit(&mut self, now: Moment, change: Change, log: &mut ChangeLog) {
         let Some(main) = &mut self.main else { return };
         self.session.1 += 1;
+        if self.session.1 == 1 {
+            log.player(self.session.0, now, &self.player);
+        }
         log.submit(self.session.0, self.session.1, now, &change);
         main.submit(&[(self.session.1, change)]);
     }

@@ -87,12 +87,9 @@ impl Attackers {
                 layers: attack.layers(),
                 ..Grant::new(format!("attacker {number}"), Role::Player)
             };
+            let player = crate::passes::player_of(&grant).expect("it is a player's");
             let token = key.mint(&world, &Claims { grant, expires_s, starts_s: 0 })?;
-            attackers.push(Attacker::new(
-                (attack, avatar, token),
-                number % targets.len(),
-                &targets,
-            )?);
+            attackers.push(Attacker::new(attack, player, token, number % targets.len(), &targets)?);
             ids.extend((avatar.0..=avatar.0 + attack::OBJECTS).map(ObjectId));
         }
         // No deadline is promised for an attacker's own changes. All other promises hold for them.

@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_checker::{ChangeLog, Recorder, SightLog};
+use meridian_checker::{ChangeLog, Contact, Player, Recorder, SightLog, StateLog};
 use meridian_client::{CloseReason, Config, ConnectionId, Error, Event, Session, Status};
 use meridian_workloads::{Latency, Terms};
-use meridian_world::{Change, Edit, HashMap, Moment, ObjectId, Outcome, Place, RegionId, Version};
+use meridian_world::{
+    Change, Edit, HashMap, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version,
+};
 
 use super::{eyes::Eyes, lines::News};
 use crate::{link::Share, tally::Tally};
@@ -18,6 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(600);
 pub struct Books {
     pub recorder: Option<Recorder>,
     pub changes: Option<ChangeLog>,
+    /// What bots have read back. It is made when first needed.
+    pub states: Option<StateLog>,
     pub tally: Tally,
     pub is_timed: bool,
     pub broken_sessions: BTreeMap<String, u64>,
@@ -42,6 +46,9 @@ pub struct Bot<E> {
     pub latency: Latency,
     /// What the checker is told, unless it is in the datacentre.
     round_trip: Option<Duration>,
+    player: Option<Player>,
+    /// Its unanswered changes that give an object another parent, and leave it where it is.
+    rehangings: Vec<u64>,
     number: u64,
     sights: Option<SightLog>,
     /// Each server that has welcomed it, and when.
@@ -73,6 +80,8 @@ impl<E: Eyes> Bot<E> {
             timed_bytes: 0,
             latency: share.distances.latency(id),
             round_trip: share.distances.round_trip(id),
+            player: share.passes.player(id),
+            rehangings: Vec::new(),
             number: number as u64,
             sights: None,
             servers: Vec::new(),
@@ -92,7 +101,14 @@ impl<E: Eyes> Bot<E> {
             if let (1, Some(round_trip)) = (sequence, self.round_trip) {
                 log.round_trip(self.number, scheduled, round_trip);
             }
+            if let Some(player) = self.player.take() {
+                log.player(self.number, scheduled, &player);
+            }
             log.submit(self.number, sequence, scheduled, change);
+            let attachment = change.edit.attachment();
+            self.rehangings.extend(
+                (attachment.parent.is_some() && attachment.offset.is_none()).then_some(sequence),
+            );
         }
         if let Edit::Login(..) = change.edit {
             *books.logins.entry(change.id).or_default() += 1;
@@ -151,6 +167,13 @@ impl<E: Eyes> Bot<E> {
                     books.tally.moves +=
                         u64::from(self.servers.last().is_some_and(|it| it.1 != url));
                     self.servers.push((now, url));
+                    self.note_contact(now, Contact::InTouch, books);
+                }
+                Event::Status(Status::Lost) => self.note_contact(now, Contact::OutOfTouch, books),
+                Event::Read { result: Ok(object), .. } => {
+                    if let Some(recorder) = &books.recorder {
+                        books.states.get_or_insert_with(|| recorder.states()).found(&object);
+                    }
                 }
                 Event::Status(Status::TurnedAway { reason, .. }) => {
                     if let Some(log) = &mut books.changes {
@@ -160,6 +183,12 @@ impl<E: Eyes> Bot<E> {
                 Event::Ended(error) => self.note_end(now, &error, books),
                 Event::Status(_) | Event::Read { .. } => {}
             }
+        }
+    }
+
+    fn note_contact(&self, now: Moment, contact: Contact, books: &mut Books) {
+        if let Some(log) = books.changes.as_mut().filter(|_| self.avatar.is_some()) {
+            log.contact(self.number, now, contact);
         }
     }
 
@@ -173,8 +202,16 @@ impl<E: Eyes> Bot<E> {
     ) {
         if let Some(log) = &mut books.changes {
             log.answer(self.number, sequence, now, outcome);
+            // Most bots keep no set, so none can say that it did see what it claimed or boarded.
+            if matches!(outcome, Err(Refusal::NotInControl | Refusal::UnknownParent)) {
+                log.unseen(self.number, sequence, now);
+            }
         }
         books.terms.note_answer((self.number as usize, sequence), id, outcome);
+        // Only the region knows the pose that it gave the object, and no witness may be near.
+        if self.rehangings.extract_if(.., |it| *it == sequence).count() > 0 && outcome.is_ok() {
+            _ = self.session.read(id);
+        }
         if let Ok(version) = outcome {
             books.tally.accepted += 1;
             if let Some(newest) = books.newest.get_mut(&id) {

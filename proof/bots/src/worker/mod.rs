@@ -87,11 +87,12 @@ fn connect(address: &str) -> Result<Link> {
 fn play(share: Share, clock: Clock, history: Option<&Path>, link: &mut Link) -> Result<Totals> {
     const OWN_PART: &str = "part";
     let own_folder = history.is_none().then(crate::history_folder).transpose()?;
-    let recorder = match (&share.part, history, &own_folder) {
+    let mut recorder = match (&share.part, history, &own_folder) {
         (Some(part), Some(folder), _) => Some(Recorder::create(folder, part)?),
         (Some(_), _, Some(folder)) => Some(Recorder::create(folder.path(), OWN_PART)?),
         _ => None,
     };
+    recorder.iter_mut().for_each(|it| it.describe(share.described.iter().copied()));
     let totals = match share.role {
         Role::Meter => run(Metering::new(&share), clock, link),
         Role::Witnesses => run(BotGroup::<Set>::new(share, clock, recorder.clone())?, clock, link),

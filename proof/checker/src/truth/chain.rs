@@ -4,10 +4,12 @@ use meridian_world::{HashSet, ObjectId};
 
 use super::{
     End, Presence, State, Track, Truth,
+    contact::{Contact, expiry_times},
     events::Events,
     guess::{Guess, flaws},
-    ledger::{Quits, Submission, Verb},
-    skips::Skips,
+    ledger::{Sessions, Submission, Verb},
+    reports::{Reports, Versions},
+    skips::{Skips, without_placeholders},
     stored::{Record, Stored},
 };
 use crate::{
@@ -15,36 +17,44 @@ use crate::{
     distance::Allowance,
     findings::Findings,
     normal::RECOVERY,
-    spans::{DEADLINE, MS, NEVER, SECOND, Span, Time, time},
+    spans::{DEADLINE, NEVER, SECOND, Span, Time, time},
 };
 
 /// The most stories that are tried for one version, before the object is reported as untraced.
 const MAX_STORIES: usize = 100_000;
-/// The most poses that are followed for an attached object, before its pose is taken to be unknown.
-const MAX_POSES: usize = 1000;
+
+/// All that a history has about objects, besides their changes and what witnesses were sent.
+pub(super) struct Evidence<'a> {
+    pub sessions: &'a Sessions,
+    pub stored: &'a Stored,
+    pub reports: &'a Reports,
+    pub terms: &'a Terms<'a>,
+}
 
 /// `changes` are by writer, and then in the order written. The gaps in their versions are closed.
 ///
-/// `others` has the track of each avatar that is ever given control of the object, and of its parents.
+/// `others` has the track of each avatar that is ever given control of the object.
 pub(super) fn trace(
     id: ObjectId,
     changes: &mut [Submission],
-    (quits, others): (&Quits, &Truth),
-    stored: &Stored,
-    terms: &Terms,
+    others: &Truth,
+    evidence: &Evidence,
     findings: &mut Findings,
 ) -> Track {
-    let skips = Skips::find(changes, stored.get(id).map(|record| record.version), terms.run);
+    let &Evidence { stored, reports, terms, .. } = evidence;
+    let own = without_placeholders(reports.of(id), changes, terms.run);
+    let skips = match reports.is_complete {
+        true => Skips::find_among_commits(changes, &own, terms.run),
+        false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
+    };
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
+    let reports = own.iter().map(|(&version, it)| (skips.close(version), *it)).collect();
     let mut track = Track::new(id, skips);
     track.events = Events::among(changes);
     if track.skips.is_in_doubt {
         findings.untraced_objects += 1;
         track.untraced_from = 1;
-    }
-    if changes.iter().any(Submission::has_control) {
-        track.tenures.push(Vec::new());
     }
     let is_legal = |change| flaws(id, change, terms).next().is_none();
     let open =
@@ -54,9 +64,9 @@ pub(super) fn trace(
         guesses: vec![Guess::default()],
         allowances: Vec::new(),
         open,
-        is_attached: changes.iter().any(|it| it.more().hanging.named().is_some()),
-        quits,
+        reports,
         others,
+        evidence,
         terms,
         findings,
     };
@@ -78,15 +88,27 @@ pub(super) fn trace(
     // An outbox may still hold what has long since moved on.
     match record.filter(|record| record.is_owned || record.version >= chain.version()) {
         Some(record) => chain.end_stored(record, most),
-        None => chain.end_absent(stored),
+        None => chain.end_absent(most),
     }
-    chain.track.seal(&chain.allowances);
-    chain.track.replaced = replacement_times(&chain.track, changes);
-    chain.track.parents = parents(&chain.track, changes);
-    chain.track
+    let Chain { mut track, allowances, reports, .. } = chain;
+    track.seal(&allowances);
+    if evidence.reports.is_complete {
+        let commit = |version| committed(&reports, version).unwrap_or(NEVER);
+        track.committed =
+            [-NEVER].into_iter().chain((1..track.states.len() as u64).map(commit)).collect();
+    }
+    track.replaced = replacement_times(&track, changes);
+    track.round_trip = changes.iter().map(|it| it.round_trip).max().unwrap_or_default();
+    track.parents = parents(&track, changes);
+    track
 }
 
-/// For each version, when a writer first heard of a later one.
+/// When `version` was committed, if that is known. One that was not reported shares an entry with the next.
+fn committed(reports: &Versions, version: u64) -> Option<Time> {
+    reports.range(version..).next()?.1.committed
+}
+
+/// For each version, when the next was committed, or else when a writer first heard of a later one.
 fn replacement_times(track: &Track, changes: &[Submission]) -> Vec<Time> {
     let mut times = vec![NEVER; track.states.len()];
     for change in changes {
@@ -95,6 +117,10 @@ fn replacement_times(track: &Track, changes: &[Submission]) -> Vec<Time> {
             *time = change.answered;
         }
     }
+    times
+        .iter_mut()
+        .zip(track.committed.iter().skip(1))
+        .for_each(|(time, at)| *time = *at.min(time));
     for version in (1..times.len()).rev() {
         times[version - 1] = times[version - 1].min(times[version]);
     }
@@ -135,10 +161,10 @@ struct Chain<'a> {
     /// The versions that get extra time because their writers are far away.
     allowances: Vec<(usize, Allowance)>,
     open: Vec<(&'a Submission, [u64; 2])>,
-    /// Whether any change names a parent.
-    is_attached: bool,
-    quits: &'a Quits,
+    /// With the gaps in their versions closed.
+    reports: Versions,
     others: &'a Truth,
+    evidence: &'a Evidence<'a>,
     terms: &'a Terms<'a>,
     findings: &'a mut Findings,
 }
@@ -218,13 +244,25 @@ impl Chain<'_> {
             );
             self.broke(Promise::TwoOwners, change.answered, what);
         }
-        if change.more().hanging.parent.is_some() {
-            self.accept_attachment(change);
+        let settings = &mut self.track.settings;
+        if change.has_control()
+            || change.verb == Verb::Login && self.others.is_parent(self.track.id)
+        {
+            let after = self.guesses.iter().flat_map(|it| it.after(change, version + 1, settings));
+            self.guesses = after.collect();
         } else {
-            let settings = &mut self.track.settings;
             self.guesses.iter_mut().for_each(|guess| guess.apply(change, version + 1, settings));
         }
+        if !keep_reported(&mut self.guesses, &self.reports, version + 1) && self.is_traced() {
+            let what =
+                format!("version {} was found to be other than {change} made it", version + 1);
+            self.broke(Promise::WrongState, change.answered, what);
+        }
         self.push(true);
+        self.track.last_known = version + 1;
+        if matches!(change.verb, Verb::Create | Verb::Login) {
+            self.track.births.push((change.writer, change.sequence, version + 1));
+        }
         match change.verb {
             Verb::Login => {
                 self.track.logins.push(change.scheduled);
@@ -235,35 +273,10 @@ impl Chain<'_> {
         }
     }
 
-    fn accept_attachment(&mut self, change: &Submission) {
-        let mut before = std::mem::take(&mut self.guesses);
-        self.guesses = before.iter().flat_map(|guess| self.after(guess, change)).collect();
-        if self.guesses.is_empty() {
-            if self.is_traced() {
-                let what =
-                    format!("{change} was accepted, though a parent that it needs didn't exist");
-                self.broke(Promise::WrongState, change.answered, what);
-            }
-            let version = self.version() + 1;
-            before.iter_mut().for_each(|it| it.apply(change, version, &mut self.track.settings));
-            self.guesses = before.into_iter().map(Guess::blurred).collect();
-        }
-    }
-
-    /// All that `guess` may be once `change` has made the next version.
-    fn after(&mut self, guess: &Guess, change: &Submission) -> Vec<Guess> {
-        let mut changed = guess.clone();
-        changed.apply(change, self.version() + 1, &mut self.track.settings);
-        if change.more().hanging.parent.is_none() {
-            return vec![changed];
-        }
-        changed.placed(&guess.state(), change, (self.others, &self.terms.run.world.land))
-    }
-
     /// Accounts for versions that no writer was told of, though a later one was known `at`.
     fn fill_until(&mut self, version: u64, at: Time) {
         while self.version() < version {
-            if !self.guess_next() && self.is_traced() {
+            if !self.guess_next() && self.is_traced() && !self.lose_avatar() {
                 let what = format!(
                     "no change accounts for the version after {} ({})",
                     self.version(),
@@ -274,6 +287,21 @@ impl Chain<'_> {
             }
             self.push(false);
         }
+        self.track.last_known = self.track.last_known.max(version);
+    }
+
+    /// If nothing else explains the next version, an avatar was removed while its player was there.
+    fn lose_avatar(&mut self) -> bool {
+        let (version, at) = (self.version() + 1, committed(&self.reports, self.version() + 1));
+        let avatars = self.guesses.iter().filter(|it| it.player.is_some());
+        let mut lost = Vec::from_iter(avatars.map(|it| it.expired(at.unwrap_or(it.scheduled))));
+        if !keep_reported(&mut lost, &self.reports, version) {
+            return false;
+        }
+        let what = format!("the avatar was removed at version {version}, before its grace had run");
+        self.broke(Promise::Flicker, at.unwrap_or(self.last().from), what);
+        self.guesses = lost;
+        true
     }
 
     /// Moves the guesses on by one unanswered change, an expiry or a parent's deletion, if there is any that fits.
@@ -287,33 +315,53 @@ impl Chain<'_> {
             return false;
         }
         let (mut next, guesses) = (Vec::new(), std::mem::take(&mut self.guesses));
+        let commit = committed(&self.reports, version + 1);
         for guess in &guesses {
-            next.extend(guess.orphaned((self.others, &self.terms.run.world.land)));
-            next.extend(self.earliest_expiry(guess).map(|earliest| guess.expired(earliest)));
-            next.extend(self.earliest_release(guess).map(|it| guess.released(version + 1, it)));
-            for at in 0..self.open.len() {
-                let (change, [before, after]) = self.open[at];
+            next.extend(guess.orphaned());
+            next.extend(
+                self.earliest_expiry(guess, commit).map(|earliest| guess.expired(earliest)),
+            );
+            next.extend(
+                self.earliest_release(guess)
+                    .into_iter()
+                    .flat_map(|it| guess.released(version + 1, it)),
+            );
+            for &(change, [before, after]) in &self.open {
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, version)
                 {
-                    next.extend(self.after(guess, change));
+                    next.extend(guess.after(change, version + 1, &mut self.track.settings));
                 }
             }
         }
-        let is_found = !next.is_empty();
+        next.retain(|guess| commit.is_none_or(|at| guess.scheduled <= at));
+        let is_found = keep_reported(&mut next, &self.reports, version + 1);
         self.guesses = if is_found { next } else { guesses };
         is_found
     }
 
-    /// When an avatar may first be removed for want of its client, if it ever may.
-    fn earliest_expiry(&self, guess: &Guess) -> Option<Time> {
-        let run = self.terms.run;
-        // Servers count from when they last heard of the client, which a fault may put earlier.
-        let slack = if run.faults.is_empty() { SECOND } else { SECOND + RECOVERY };
-        let grace = Time::from(run.world.avatar_grace_ms) * MS;
-        let abandoned = self.quits.get(&guess.player?).map(|quit| quit + grace - slack);
-        let cut_off = self.terms.normal.cut_off_from(self.track.id, guess.scheduled);
-        abandoned.into_iter().chain(cut_off).min()
+    /// When an avatar may first be removed for want of its client, if it may be by the `commit` of
+    /// the next version.
+    fn earliest_expiry(&self, guess: &Guess, commit: Option<Time>) -> Option<Time> {
+        let (sessions, writer) = (self.evidence.sessions, guess.player?);
+        let mut contacts = sessions.contacts.get(&writer).cloned().unwrap_or_default();
+        // The simulator knows exactly when a client is out of touch. A real client notices late.
+        let mut slack = SECOND;
+        if !self.evidence.reports.is_complete {
+            slack += if self.terms.run.faults.is_empty() { 0 } else { RECOVERY };
+            for Span { start, end } in self.terms.normal.isolations(self.track.id) {
+                contacts
+                    .retain(|(at, it)| *it == Contact::OutOfTouch || !(start..end).contains(at));
+                contacts.extend([(start, Contact::OutOfTouch), (end, Contact::InTouch)]);
+            }
+            if let Some(&quit) = sessions.quits.get(&writer) {
+                contacts.retain(|(at, _)| *at < quit);
+                contacts.push((quit, Contact::OutOfTouch));
+            }
+            contacts.sort_unstable();
+        }
+        let when = commit.map_or(guess.scheduled..NEVER, |at| at..at + 1);
+        expiry_times(&contacts, slack, self.terms).inside(when).next().map(|it| it.start)
     }
 
     /// When control may first be taken from a holder that is gone, if it ever may.
@@ -328,44 +376,29 @@ impl Chain<'_> {
 
     /// Adds what the guesses say as the next version. Only a change that was answered has a sure time.
     fn push(&mut self, is_answered: bool) {
-        if !self.track.tenures.is_empty() {
-            self.track.tenures.push(self.guesses.iter().map(Guess::tenure).collect());
-        }
         let allowance = self.allowance();
         if allowance != Allowance::default() {
             self.allowances.push((self.track.states.len(), allowance));
         }
         let version = self.version() + 1;
-        for loss in self.guesses.iter().filter_map(|guess| guess.loss(version, is_answered)) {
-            if !self
-                .track
-                .losses
-                .iter()
-                .rev()
-                .take_while(|it| it.version == version)
-                .any(|it| *it == loss)
-            {
-                self.track.losses.push(loss);
-            }
+        if self.guesses.len() > 1 {
+            let mut seen = HashSet::default();
+            self.guesses.retain(|guess| seen.insert(guess.clone()));
         }
+        self.note_ways(version);
         if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced())
-            && let state = only.state()
-            && !state.vague.is_any()
+            && let state = with_ties(&mut self.track, only, Guess::state)
+            && !state.unreported.any()
         {
             return self.track.states.push(state);
         }
-        self.drop_repeated_guesses();
-        // Each attachment that leaves an object where it is multiplies the poses that it may have.
-        if self.is_attached && self.guesses.len() > MAX_POSES {
-            self.guesses = self.guesses.drain(..).map(Guess::blurred).collect();
-            self.drop_repeated_guesses();
-        }
-        let states: Vec<State> = self.guesses.iter().map(Guess::state).collect();
+        let states: Vec<State> =
+            self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::state)).collect();
         let outline = |state: &State| {
             (state.presence, state.place, state.size_mm, state.layer, state.settings, state.parent)
         };
-        let is_agreed =
-            states.iter().all(|it| outline(it) == outline(&states[0]) && !it.vague.is_any());
+        let is_known = |it: &State| !it.unreported.place && !it.unreported.layer;
+        let is_agreed = states.iter().all(|it| outline(it) == outline(&states[0]) && is_known(it));
         let state = if is_answered && is_agreed && self.is_traced() {
             states[0]
         } else {
@@ -376,13 +409,26 @@ impl Chain<'_> {
         if states.iter().all(State::is_present) {
             self.track.surely_present.insert(self.version());
         }
-        let sights = self.guesses.iter().map(Guess::sight).filter(State::is_present).collect();
+        let present = self.guesses.iter().filter(|it| it.is_present());
+        let mut sights =
+            Vec::from_iter(present.map(|it| with_ties(&mut self.track, it, Guess::sight)));
+        sights.dedup();
         self.track.alternatives.insert(self.version(), sights);
     }
 
-    fn drop_repeated_guesses(&mut self) {
-        let mut seen = HashSet::default();
-        self.guesses.retain(|guess| seen.insert(guess.clone()));
+    /// Notes what other objects' checks need to know of how `version` may have come about.
+    fn note_ways(&mut self, version: u64) {
+        let (track, guesses) = (&mut self.track, &self.guesses);
+        if guesses.iter().any(|it| it.step.is_some()) {
+            track.steps.insert(version, distinct(guesses.iter().map(|it| &it.step)));
+        }
+        if !guesses.iter().all(Guess::is_present) {
+            let losses = guesses.iter().filter(|it| !it.is_present()).map(|it| &it.loss);
+            track.losses.insert(version, distinct(losses));
+        }
+        if guesses.iter().any(|it| !it.revoked().is_empty()) {
+            track.revoked.insert(version, distinct(guesses.iter().map(Guess::revoked)));
+        }
     }
 
     fn end_stored(&mut self, record: Record, most: u64) {
@@ -399,42 +445,45 @@ impl Chain<'_> {
         if !self.is_traced() {
             return;
         }
-        let fits = |state: State| state.is_present() && state.fits(fingerprint);
-        self.guesses.retain(|guess| fits(guess.state()));
-        let Some(state) = self.guesses.iter().map(Guess::state).min_by_key(|it| it.from) else {
+        self.guesses.retain(|it| it.is_present() && it.state().fingerprint == fingerprint);
+        let states = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::state));
+        let Some(state) = states.min_by_key(|it| it.from) else {
             return self.broke(
                 Promise::Lost,
                 NEVER,
                 format!("{stored}, but not as accepted ({})", self.last()),
             );
         };
-        // If any part of a state is vague, several guesses may fit what is stored.
-        let lies_elsewhere = |guess: &Guess| {
-            let State { place, vague, .. } = guess.state();
-            let land = &self.terms.run.world.land;
-            guess.parent().is_none() && !vague.place && land.region_at(place) != region
-        };
-        if is_owned && self.guesses.iter().all(lies_elsewhere) {
+        if is_owned
+            && state.parent == 0
+            && self.terms.run.world.land.region_at(state.place) != region
+        {
             self.broke(
                 Promise::TwoOwners,
                 NEVER,
                 format!("{stored}, which lies in another ({state})"),
             );
         }
-        if let Some(alternatives) = self.track.alternatives.get_mut(&version) {
-            let sights = self.guesses.iter().map(Guess::sight);
-            *alternatives = match state.vague.is_any() {
-                true => sights.collect(),
-                false => sights.min_by_key(|it| it.from).into_iter().collect(),
-            };
+        if self.track.alternatives.contains_key(&version) {
+            let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
+            let earliest = Vec::from_iter(sights.min_by_key(|it| it.from));
+            self.track.alternatives.insert(version, earliest);
+            self.track.surely_present.insert(version);
+            self.note_ways(version);
         }
         // An unanswered change that was stored is owed on time, unless a fault may have held it up.
         let excused = self.terms.normal.excused(&[&self.track]);
-        if self.guesses.iter().all(|guess| guess.scheduled == self.last().from && !guess.is_release)
-            && !state.vague.is_any()
+        if self.guesses.iter().all(|guess| guess.scheduled == self.last().from && !guess.is_unasked)
             && !excused.touches(state.from..self.allowance().owed_from(state.from) + DEADLINE)
         {
             self.track.states[version as usize] = state;
+        }
+        self.track.end = End::Stored { version, state, may_expire: false, may_be_released: false };
+        if self.evidence.reports.is_complete {
+            if let Some((&last, _)) = self.reports.range(version + 1..).next_back() {
+                self.broke(Promise::Lost, NEVER, format!("{stored}, but {last} was committed"));
+            }
+            return;
         }
         let expiry = self.guesses.iter().filter_map(|guess| self.expiry_after_reading(guess)).min();
         self.track
@@ -442,7 +491,7 @@ impl Chain<'_> {
             .extend(expiry.map(|at| State::bare(at.max(self.last().from), Presence::Doubtful)));
         // Control may yet end before the witnesses stop reading.
         let release = |it: &Guess| Some(it.released(version + 1, self.earliest_release(it)?));
-        let released: Vec<_> = self.guesses.iter().filter_map(release).collect();
+        let released: Vec<_> = self.guesses.iter().filter_map(release).flatten().collect();
         let may_be_released = !released.is_empty();
         if may_be_released {
             self.guesses = released;
@@ -454,11 +503,15 @@ impl Chain<'_> {
 
     /// An avatar that was still stored may yet expire before the witnesses stop reading.
     fn expiry_after_reading(&self, guess: &Guess) -> Option<Time> {
-        let is_abandoned = self.quits.contains_key(&guess.player?);
-        self.earliest_expiry(guess).filter(|at| is_abandoned && *at < time(self.terms.run.end))
+        let is_abandoned = self.evidence.sessions.quits.contains_key(&guess.player?);
+        self.earliest_expiry(guess, None)
+            .filter(|at| is_abandoned && *at < time(self.terms.run.end))
     }
 
-    fn end_absent(&mut self, stored: &Stored) {
+    fn end_absent(&mut self, most: u64) {
+        let (stored, is_complete) = (self.evidence.stored, self.evidence.reports.is_complete);
+        let committed = self.reports.keys().next_back().filter(|_| is_complete);
+        self.fill_until(committed.map_or(0, |&it| it.min(most)), NEVER);
         let (version, last) = (self.version(), self.last());
         let land = &self.terms.run.world.land;
         let is_unread = match last.parent {
@@ -469,9 +522,13 @@ impl Chain<'_> {
             self.track.untraced_from = self.track.untraced_from.min(version + 1);
             return;
         }
-        let is_gone = |guess: &Guess| !guess.state().is_present();
+        let is_gone = |guess: &Guess| !guess.is_present();
         let mut may_be_gone = self.guesses.iter().any(is_gone);
-        while self.guess_next() {
+        // If it was there, it must have had one more version.
+        self.track.last_known += u64::from(!may_be_gone && !is_complete);
+        while !is_complete
+            && (self.guess_next() || !may_be_gone && self.is_traced() && self.lose_avatar())
+        {
             self.push(false);
             may_be_gone |= self.guesses.iter().any(is_gone);
         }
@@ -483,4 +540,24 @@ impl Chain<'_> {
             self.broke(Promise::Lost, NEVER, what);
         }
     }
+}
+
+/// Keeps the guesses that fit what `version` was reported to be, unless none does. Says whether any did.
+fn keep_reported(guesses: &mut Vec<Guess>, reports: &Versions, version: u64) -> bool {
+    let Some(report) = reports.get(&version) else { return !guesses.is_empty() };
+    let fits = Vec::from_iter(guesses.iter_mut().map(|guess| guess.learn(report)));
+    let (is_found, mut fits) = (fits.contains(&true), fits.into_iter());
+    guesses.retain(|_| fits.next() == Some(is_found));
+    is_found
+}
+
+fn with_ties(track: &mut Track, guess: &Guess, state: fn(&Guess) -> State) -> State {
+    State { ties: track.position_of(guess.ties()), ..state(guess) }
+}
+
+fn distinct<'a, T: Clone + PartialEq + 'a>(all: impl Iterator<Item = &'a T>) -> Vec<T> {
+    all.fold(Vec::new(), |mut kept, it| {
+        kept.extend((!kept.contains(it)).then(|| it.clone()));
+        kept
+    })
 }

@@ -1,13 +1,7 @@
 //! The events that one object may have emitted.
 
-use super::{
-    State, Track,
-    ledger::{Answer, Submission, Verb, Writer},
-};
-use crate::{
-    distance::Allowance,
-    spans::{Span, Time},
-};
+use super::ledger::{Answer, Submission, Verb, Writer};
+use crate::{distance::Allowance, spans::Time};
 
 /// An emission that was accepted, or whose writer never learned its fate.
 pub(crate) struct Emitted {
@@ -20,17 +14,9 @@ pub(crate) struct Emitted {
     pub answered: Time,
     pub allowance: Allowance,
     written: (Writer, u32),
-    /// If its object was ever attached: all that its state in the world may have been.
-    in_world: Option<Vec<State>>,
 }
 
 impl Emitted {
-    /// All that its object's state in the world may have been, or nothing if that is unknown.
-    pub fn states<'a>(&'a self, object: &'a Track) -> &'a [State] {
-        let own = || self.version.map_or(&[][..], |version| object.possible(version));
-        self.in_world.as_deref().unwrap_or_else(own)
-    }
-
     /// Whether it is known to have been emitted before `other`.
     pub fn precedes(&self, other: &Self) -> bool {
         let is_written_earlier = self.written.0 == other.written.0 && self.written < other.written;
@@ -60,7 +46,6 @@ impl Events {
             answered: change.answered,
             allowance: change.allowance,
             written: (change.writer, change.sequence),
-            in_world: None,
         };
         let may_have_happened =
             |it: &&Submission| matches!(it.answer, Answer::Accepted(_)) || it.answer.is_open();
@@ -68,16 +53,6 @@ impl Events {
         let mut events: Box<[_]> = emissions.map(emitted).collect();
         events.sort_unstable_by_key(|event| event.payload);
         Self(events)
-    }
-
-    /// For each, the version at which it was emitted and the time in which it was.
-    pub(super) fn occasions(&self) -> impl Iterator<Item = (Option<u64>, Span)> {
-        self.0.iter().map(|event| (event.version, event.scheduled..event.answered))
-    }
-
-    /// Takes the states in the world that go with those.
-    pub(super) fn place(&mut self, states: Vec<Vec<State>>) {
-        self.0.iter_mut().zip(states).for_each(|(event, states)| event.in_world = Some(states));
     }
 
     /// All that have this payload.

@@ -8,7 +8,8 @@ mod hanging;
 use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose, Refusal};
 
 use super::{
-    Presence, State, Vague,
+    Parts, Presence, State, Ties,
+    groups::{Cause, Loss, Step},
     ledger::{Submission, Verb, Writer},
     properties::Properties,
     rights::{CAMERA, Rights, SettingsTable, Tenure},
@@ -21,17 +22,23 @@ pub(super) struct Guess {
     body: Option<(Pose, u32)>,
     /// 0 if it has none. Otherwise the pose is relative to it.
     parent: u64,
-    vague: Vague,
-    /// If it is deleted: whether its children were to be deleted too.
-    with_children: bool,
+    /// The avatar of the player whose change named that parent, unless a service's did.
+    hung_by: Option<ObjectId>,
+    unreported: Parts,
+    /// How the last version came about, if that depends on other objects.
+    pub step: Option<Step>,
+    /// If it is deleted: how.
+    pub loss: Loss,
     rights: Rights,
     properties: Properties,
     /// The session that logged it in, if it is an avatar.
     pub player: Option<Writer>,
+    /// Whether that session has a player's token.
+    is_players_avatar: bool,
     /// When the change that led here was scheduled.
     pub scheduled: Time,
     /// Whether the servers made this version by themselves, for which they have no deadline.
-    pub is_release: bool,
+    pub is_unasked: bool,
     /// The extra time that this change gets.
     pub allowance: Allowance,
     /// When the last of all the changes that led here was scheduled.
@@ -68,8 +75,7 @@ impl Guess {
             && !(is_camera && change.more().hanging.named().is_some());
         let is_past =
             |&(writer, last): &(Writer, u32)| writer == change.writer && change.sequence <= last;
-        fits && change.expected.is_none_or(|expected| expected == version)
-            && !self.progress.iter().any(is_past)
+        fits && change.expects(version) && !self.progress.iter().any(is_past)
     }
 
     /// Whether an update would leave the properties too long.
@@ -82,8 +88,28 @@ impl Guess {
         }
     }
 
-    /// Has `change` make `version`.
+    /// All that it may be once `change` has made `version`.
+    pub fn after(
+        &self,
+        change: &Submission,
+        version: u64,
+        settings: &mut SettingsTable,
+    ) -> Vec<Self> {
+        let mut next = self.clone();
+        next.apply(change, version, settings);
+        if matches!(next.step, Some(Step::LoggedInAgain(_))) {
+            return next.logged_in_again(self);
+        }
+        let names_parent = change.more().hanging.parent.is_some() || change.verb != Verb::Update;
+        if names_parent || next.tenure().holder == self.tenure().holder {
+            return vec![next];
+        }
+        next.changed_hands(change.asked().layer().is_some())
+    }
+
+    /// Has `change` make `version`, and leaves out what a change of holder does to an attachment.
     pub fn apply(&mut self, change: &Submission, version: u64, settings: &mut SettingsTable) {
+        let (old_parent, was, was_live) = (self.parent, self.known_pose(), self.body.is_some());
         let is_present =
             change.verb != Verb::Delete && (self.body.is_some() || change.verb != Verb::Update);
         self.rights.apply(
@@ -98,10 +124,22 @@ impl Guess {
         let (old, old_crc) = self.body.filter(|_| change.verb == Verb::Update).unwrap_or_default();
         let (hanging, is_update) = (change.more().hanging, change.verb == Verb::Update);
         self.parent = hanging.parent.unwrap_or(if is_update { self.parent } else { 0 });
-        self.with_children = hanging.with_children;
-        self.vague.place &= is_update && change.place.or(hanging.offset).is_none();
-        self.vague.rotation &= is_update && change.rotation.is_none();
-        self.vague.layer &= is_update && !change.rights.as_ref().is_some_and(|it| it.sets_layer());
+        if hanging.parent.is_some() || !is_update {
+            self.hung_by = change.player.as_ref().filter(|_| self.parent != 0).map(|it| it.avatar);
+        }
+        self.loss = if hanging.with_children {
+            Loss::WithChildren(change.player.clone())
+        } else {
+            Loss::Alone
+        };
+        let unnamed = Parts {
+            place: is_update && change.place.or(hanging.offset).is_none(),
+            rotation: is_update && change.rotation.is_none(),
+            layer: is_update && change.asked().layer().is_none(),
+        };
+        self.unreported.place &= unnamed.place;
+        self.unreported.rotation &= unnamed.rotation;
+        self.unreported.layer &= unnamed.layer;
         let pose = Pose {
             place: change.place.or(hanging.offset).unwrap_or(old.place),
             size_mm: change.size_mm.unwrap_or(old.size_mm),
@@ -109,13 +147,23 @@ impl Guess {
         };
         let data_crc = change.data.map_or(old_crc, |[_, crc]| crc);
         self.body = is_present.then_some((pose, data_crc));
+        let kept = Parts { layer: unnamed.layer && self.parent == 0, ..unnamed };
+        self.step = None;
+        if self.parent != old_parent && kept.any() {
+            self.step = Some(Step::Rehung { cause: Cause::Asked, kept, was });
+            self.forget(kept);
+        } else if change.verb == Verb::Login {
+            self.is_players_avatar = change.player.is_some();
+            let is_plain = was_live && self.parent == 0 && change.asked().layer().is_none();
+            self.step = change.player.clone().filter(|_| is_plain).map(Step::LoggedInAgain);
+        }
         self.player = match change.verb {
             Verb::Login => Some(change.writer),
             Verb::Update | Verb::Emit => self.player,
             Verb::Create | Verb::Delete => None,
         };
         (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
-        self.is_release = false;
+        self.is_unasked = false;
         self.complete = self.complete.max(Some(change.scheduled));
         self.progress.retain(|(writer, _)| *writer != change.writer);
         if change.is_open() {
@@ -126,9 +174,32 @@ impl Guess {
 
     pub fn expired(&self, earliest: Time) -> Self {
         let allowance = Allowance::default();
-        let (parent, vague, with_children) = Default::default();
-        let gone = Self { body: None, player: None, parent, vague, with_children, ..self.clone() };
+        let (parent, hung_by, unreported, step, loss) = Default::default();
+        let gone = Self {
+            body: None,
+            player: None,
+            parent,
+            hung_by,
+            unreported,
+            step,
+            loss,
+            ..self.clone()
+        };
         Self { scheduled: earliest, allowance, ..gone }
+    }
+
+    pub fn ties(&self) -> Ties {
+        let is_players_avatar = self.is_players_avatar && self.player.is_some();
+        Ties { tenure: self.tenure(), hung_by: self.hung_by, is_players_avatar }
+    }
+
+    pub fn is_present(&self) -> bool {
+        self.body.is_some()
+    }
+
+    /// The layers that are revoked for the avatar with this id.
+    pub fn revoked(&self) -> &std::collections::BTreeSet<u32> {
+        &self.rights.revoked
     }
 
     pub fn tenure(&self) -> Tenure {
@@ -136,12 +207,12 @@ impl Guess {
     }
 
     /// The servers take control from its holder, which makes `version`.
-    pub fn released(&self, version: u64, earliest: Time) -> Self {
+    pub fn released(&self, version: u64, earliest: Time) -> Vec<Self> {
         let mut released =
             Self { scheduled: earliest, allowance: Allowance::default(), ..self.clone() };
-        released.is_release = true;
+        (released.is_unasked, released.step) = (true, None);
         released.rights.release(version);
-        released
+        released.changed_hands(false)
     }
 
     /// Its state, from when a viewer could first be sent it.
@@ -163,7 +234,8 @@ impl Guess {
             place: pose.place,
             rotation: pose.rotation,
             parent: self.parent,
-            vague: self.vague,
+            unreported: self.unreported,
+            ties: 0,
             is_carried: false,
             size_mm: pose.size_mm,
             fingerprint: fingerprint::with_parent(

@@ -1,6 +1,9 @@
 //! The writers' logs, read and sorted by object.
 
-use std::{fmt, sync::LazyLock};
+use std::{
+    fmt,
+    sync::{Arc, LazyLock},
+};
 
 use meridian_world::{HashMap, ObjectId, Place, Refusal, Rotation};
 use rayon::prelude::*;
@@ -9,13 +12,15 @@ use serde::{
     de::value::{self, StrDeserializer},
 };
 
-use super::{groups::Hanging, properties::Properties, rights::Asked};
+use super::{
+    contact::Contact, groups::Hanging, players::Player, properties::Properties, rights::Asked,
+};
 use crate::{
     HistoryError,
     distance::{Allowance, RoundTrip},
     history::Log,
     line::{Line, Problem, UNKNOWN_WORD},
-    spans::{NEVER, Time, seconds},
+    spans::{NEVER, Span, Time, seconds},
 };
 
 /// A session: which log it is in, and its number there.
@@ -62,6 +67,8 @@ pub(super) struct More {
 #[derive(Clone, Debug)]
 pub(super) struct Submission {
     pub writer: Writer,
+    /// Unless the writer is a service.
+    pub player: Option<Arc<Player>>,
     pub sequence: u32,
     pub scheduled: Time,
     pub allowance: Allowance,
@@ -77,12 +84,25 @@ pub(super) struct Submission {
     more: Option<Box<More>>,
     pub answer: Answer,
     pub answered: Time,
+    /// Whether its writer's set lacked what it claims or boards, while it was under way.
+    pub was_unseen: bool,
 }
 
 impl Submission {
     pub fn more(&self) -> &More {
         static NONE: LazyLock<More> = LazyLock::new(More::default);
         self.more.as_deref().unwrap_or(&NONE)
+    }
+
+    /// What it says of layers, control and a viewer's settings.
+    pub fn asked(&self) -> &Asked {
+        static NONE: LazyLock<Asked> = LazyLock::new(Asked::default);
+        self.rights.as_deref().unwrap_or(&NONE)
+    }
+
+    /// Whether it expects no other version than this one.
+    pub fn expects(&self, version: u64) -> bool {
+        self.expected.is_none_or(|it| it == version)
     }
 
     /// The version that it made.
@@ -97,7 +117,9 @@ impl Submission {
     pub fn is_lone_access(&self) -> bool {
         let is_empty =
             (self.place, self.size_mm, self.rotation, self.data) == (None, None, None, None);
-        is_empty && self.more.is_none() && self.rights.as_ref().is_some_and(|it| it.has_access())
+        is_empty
+            && self.more.is_none()
+            && self.rights.as_ref().is_some_and(|it| it.is_only_access())
     }
 
     pub fn has_control(&self) -> bool {
@@ -123,15 +145,32 @@ pub(super) struct TurnedAway {
     pub why: String,
 }
 
-/// When each session that quit did so.
-pub(super) type Quits = HashMap<Writer, Time>;
+/// A player's read that was answered with an object.
+pub(super) struct Reading {
+    pub player: Arc<Player>,
+    pub under_way: Span,
+    pub id: ObjectId,
+    pub version: u64,
+}
+
+/// What is known of sessions, besides their changes.
+#[derive(Default)]
+pub(super) struct Sessions {
+    /// When each session that quit did so.
+    pub quits: HashMap<Writer, Time>,
+    /// In order of time.
+    pub contacts: HashMap<Writer, Vec<(Time, Contact)>>,
+    pub turned_away: Vec<TurnedAway>,
+    pub readings: Vec<Reading>,
+    /// By avatar.
+    pub players: HashMap<ObjectId, Arc<Player>>,
+}
 
 #[derive(Default)]
 pub(super) struct Ledger {
     /// Each object's submissions, by writer and then in the order written.
     pub objects: Vec<(ObjectId, Vec<Submission>)>,
-    pub quits: Quits,
-    pub turned_away: Vec<TurnedAway>,
+    pub sessions: Sessions,
     slots: HashMap<ObjectId, usize>,
 }
 
@@ -149,8 +188,12 @@ impl Ledger {
         let parts: Result<Vec<Self>, _> = logs.par_iter().enumerate().map(read_one).collect();
         let mut whole = Self::default();
         for part in parts? {
-            whole.quits.extend(part.quits);
-            whole.turned_away.extend(part.turned_away);
+            let Sessions { quits, contacts, turned_away, readings, players } = part.sessions;
+            whole.sessions.quits.extend(quits);
+            whole.sessions.contacts.extend(contacts);
+            whole.sessions.turned_away.extend(turned_away);
+            whole.sessions.readings.extend(readings);
+            whole.sessions.players.extend(players);
             for (id, changes) in part.objects {
                 let slot = whole.slot(id);
                 match &mut whole.objects[slot].1 {
@@ -185,6 +228,7 @@ struct Reader {
 #[derive(Default)]
 struct Session {
     avatar: Option<ObjectId>,
+    player: Option<Arc<Player>>,
     login_at: Option<Time>,
     round_trip: RoundTrip,
     /// For each sequence number, where in the ledger its submission is, if it is wanted.
@@ -210,20 +254,12 @@ impl Reader {
                 return self.answer(writer, line.number()?, at, Answer::Accepted(line.number()?));
             }
             b"no" => return self.answer(writer, line.number()?, at, refusal(line.word())?),
-            b"quit" => {
-                self.ledger.quits.entry(writer).or_insert(at);
+            b"unseen" => {
+                let change = self.submission(writer, line.number()?)?;
+                change.into_iter().for_each(|it| it.was_unseen = true);
                 return Ok(());
             }
-            b"round-trip" => {
-                let round_trip = RoundTrip { microseconds: line.number()? };
-                self.sessions.entry(writer.session).or_default().round_trip = round_trip;
-                return Ok(());
-            }
-            b"turned-away" => {
-                self.turned_away.push((writer.session, at, line.remark()));
-                return Ok(());
-            }
-            _ => return Err(UNKNOWN_WORD),
+            _ => return self.take_note(word, writer, at, line),
         };
         let (sequence, id) = (line.number()?, ObjectId(line.number()?));
         let session = self.sessions.entry(writer.session).or_default();
@@ -243,6 +279,7 @@ impl Reader {
         session.submissions.push(Some((slot as u32, changes.len() as u32)));
         let change = changes.push_mut(Submission {
             writer,
+            player: session.player.clone(),
             sequence,
             scheduled: at,
             allowance: session.round_trip.allowance(session.login_at.map(|login| at - login)),
@@ -257,8 +294,49 @@ impl Reader {
             more: None,
             answer: Answer::None,
             answered: NEVER,
+            was_unseen: false,
         });
         (change.rights, change.more) = read_ending(line)?;
+        if let (Verb::Login, Some(player)) = (verb, &session.player) {
+            change.rights.get_or_insert_default().start_with(&player.layers);
+        }
+        Ok(())
+    }
+
+    /// Takes a line that is about a session, and not about one change.
+    fn take_note(
+        &mut self,
+        word: &[u8],
+        writer: Writer,
+        at: Time,
+        line: &mut Line,
+    ) -> Result<(), Problem> {
+        let (all, session) =
+            (&mut self.ledger.sessions, self.sessions.entry(writer.session).or_default());
+        let mut note = |contact| all.contacts.entry(writer).or_default().push((at, contact));
+        match word {
+            b"in-touch" => note(Contact::InTouch),
+            b"out-of-touch" => note(Contact::OutOfTouch),
+            b"unheard" => note(Contact::Unheard),
+            b"quit" => _ = all.quits.entry(writer).or_insert(at),
+            b"round-trip" => session.round_trip = RoundTrip { microseconds: line.number()? },
+            b"turned-away" => self.turned_away.push((writer.session, at, line.remark())),
+            b"player" => {
+                let player = session.player.insert(Player::read(line)?.into());
+                all.players.insert(player.avatar, player.clone());
+            }
+            b"read" => {
+                let (under_way, id) = (line.time()?..at + 1, ObjectId(line.number()?));
+                let (version, player) = (line.number()?, session.player.clone());
+                all.readings.extend(player.map(|player| Reading {
+                    player,
+                    under_way,
+                    id,
+                    version,
+                }));
+            }
+            _ => return Err(UNKNOWN_WORD),
+        }
         Ok(())
     }
 
@@ -269,11 +347,7 @@ impl Reader {
         at: Time,
         answer: Answer,
     ) -> Result<(), Problem> {
-        let position = (self.sessions.get(&writer.session))
-            .and_then(|session| session.submissions.get(sequence.wrapping_sub(1)))
-            .ok_or("this answers a change that was not submitted")?;
-        if let Some((slot, index)) = *position {
-            let change = &mut self.ledger.objects[slot as usize].1[index as usize];
+        if let Some(change) = self.submission(writer, sequence)? {
             if change.answer == Answer::None {
                 (change.answer, change.answered) = (answer, at);
             } else if change.answer != answer {
@@ -283,10 +357,22 @@ impl Reader {
         Ok(())
     }
 
+    /// A change that was submitted earlier, unless it is not wanted.
+    fn submission(
+        &mut self,
+        writer: Writer,
+        sequence: usize,
+    ) -> Result<Option<&mut Submission>, Problem> {
+        let position = (self.sessions.get(&writer.session))
+            .and_then(|session| session.submissions.get(sequence.wrapping_sub(1)))
+            .ok_or("this answers a change that was not submitted")?;
+        Ok(position.map(|(slot, index)| &mut self.ledger.objects[slot as usize].1[index as usize]))
+    }
+
     fn finish(mut self) -> Ledger {
         for (session, at, why) in self.turned_away {
             let avatar = self.sessions.get(&session).and_then(|session| session.avatar);
-            self.ledger.turned_away.push(TurnedAway { at, avatar, why });
+            self.ledger.sessions.turned_away.push(TurnedAway { at, avatar, why });
         }
         self.ledger
     }

@@ -18,12 +18,12 @@ use super::{
     stored::Stored,
 };
 use crate::{
-    History, HistoryError, Promise, Report,
+    History, HistoryError, Promise, Report, Run,
     composition::Composed,
     findings::Findings,
     fingerprint,
     rule::{Rule, distance_squared},
-    spans::{NEVER, RETRY_LIMIT, Time, time},
+    spans::{NEVER, Time, time},
 };
 
 /// Checks that no change submitted after the last recovery was lost, that each id has one owner at
@@ -42,7 +42,7 @@ pub fn check_recovered<'a>(
     let ledger = Ledger::read(&history.logs_of("changes"), |_| true)?;
     for (id, changes) in &ledger.objects {
         findings.changes += changes.len() as u64;
-        check_answers(*id, changes, forced_at, &mut findings);
+        check_answers(*id, changes, forced_at, &history.run, &mut findings);
         check_changes(*id, changes, forced_at, objects.get(id), &mut findings);
     }
     let changes = ledger.objects.into_iter().collect();
@@ -99,7 +99,13 @@ pub fn check_recovered<'a>(
     Ok(findings.into_report(&history.run))
 }
 
-fn check_answers(id: ObjectId, changes: &[Submission], forced_at: Time, findings: &mut Findings) {
+fn check_answers(
+    id: ObjectId,
+    changes: &[Submission],
+    forced_at: Time,
+    run: &Run,
+    findings: &mut Findings,
+) {
     for (change, [before, _]) in bounded(changes) {
         let (promise, what) = match change.answer {
             Answer::Accepted(version) if version < before && change.scheduled >= forced_at => {
@@ -107,7 +113,7 @@ fn check_answers(id: ObjectId, changes: &[Submission], forced_at: Time, findings
             }
             Answer::Contradictory => (Promise::Replayed, "got two different answers"),
             Answer::Refused(Refusal::Forgotten)
-                if change.answered - change.scheduled < RETRY_LIMIT =>
+                if change.answered - change.scheduled < run.retry_limit() =>
             {
                 (Promise::Refused, "was forgotten before the retry limit")
             }

@@ -13,8 +13,10 @@ use crate::{
     spans::Time,
 };
 
-pub(super) const PUBLIC: u32 = 0;
-pub(super) const CAMERA: u32 = u32::MAX;
+pub(crate) const PUBLIC: u32 = 0;
+pub(crate) const CAMERA: u32 = u32::MAX;
+const MAX_LAYERS: usize = 64;
+const MAX_REVOCATIONS: usize = 256;
 
 /// A subscription's lowest x and y, and its highest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +109,24 @@ impl Asked {
         self.layer.is_some_and(|layer| layer != PUBLIC)
     }
 
+    pub fn layer(&self) -> Option<u32> {
+        self.layer
+    }
+
+    /// A player's login starts with the layers of its token, whatever it names itself.
+    pub fn start_with(&mut self, layers: &BTreeSet<u32>) {
+        self.layers.clone_from(layers);
+    }
+
+    /// The avatar in whose name it acts under control.
+    pub fn actor(&self) -> Option<ObjectId> {
+        if let Some(Control::InTerm { avatar, .. }) = self.control { Some(avatar) } else { None }
+    }
+
+    pub fn is_release(&self) -> bool {
+        matches!(self.control, Some(Control::InTerm { act: Act::Release, .. }))
+    }
+
     pub fn sets_layer(&self) -> bool {
         self.layer.is_some()
     }
@@ -135,6 +155,11 @@ impl Asked {
 
     pub fn has_access(&self) -> bool {
         self.access.is_some()
+    }
+
+    pub fn is_only_access(&self) -> bool {
+        let has_more = self.layer.is_some() || self.threshold.is_some() || self.area.is_some();
+        self.has_access() && !has_more && !self.has_control()
     }
 
     pub fn has_control(&self) -> bool {
@@ -189,12 +214,14 @@ impl Asked {
         is_finer.then_some(Refusal::BadThreshold)
     }
 
-    /// Whether it could earn a refusal that depends on the object's state.
-    pub fn may_earn(&self, refusal: Refusal) -> bool {
-        match refusal {
-            Refusal::BadLayer => self.layer.is_some(),
-            Refusal::TooManyLayers => self.access.is_some() || !self.layers.is_empty(),
-            _ => !self.suits(true) || !self.suits(false),
+    /// Whether it would leave a viewer that `sees` these layers and has those `revoked` with too many.
+    pub fn has_too_many_layers(&self, sees: &BTreeSet<u32>, revoked: &BTreeSet<u32>) -> bool {
+        match self.access {
+            Some((Access::Grant, layer)) => sees.len() >= MAX_LAYERS && !sees.contains(&layer),
+            Some((Access::Revoke, layer)) => {
+                revoked.len() >= MAX_REVOCATIONS && !revoked.contains(&layer)
+            }
+            _ => self.layers.len() > MAX_LAYERS,
         }
     }
 }
@@ -209,6 +236,16 @@ pub(crate) struct Tenure {
     pub since: Time,
 }
 
+/// Who has rights over an object at one version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Ties {
+    pub tenure: Tenure,
+    /// The avatar of the player whose change named its parent. A service's change leaves this empty.
+    pub hung_by: Option<ObjectId>,
+    /// Whether it is an avatar that a player has logged in.
+    pub is_players_avatar: bool,
+}
+
 /// All of this that is known of one id at one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Rights {
@@ -216,7 +253,7 @@ pub(super) struct Rights {
     pub tenure: Tenure,
     /// Its position in the track's [`SettingsTable`].
     pub settings: u32,
-    revoked: BTreeSet<u32>,
+    pub revoked: BTreeSet<u32>,
 }
 
 impl Rights {

@@ -5,10 +5,13 @@
 //! But in a world that is younger than that limit, no home has forgotten anything.
 //! The rest of the checker counts versions with these gaps closed, and allows no others.
 
-use super::ledger::{Answer, Submission, Verb};
+use super::{
+    ledger::{Answer, Submission, Verb},
+    reports::Versions,
+};
 use crate::{
     Run,
-    spans::{RETRY_LIMIT, time},
+    spans::{Time, time},
 };
 
 #[derive(Default)]
@@ -23,8 +26,6 @@ impl Skips {
     /// `stored` is the version that was read back.
     pub(super) fn find(changes: &[Submission], stored: Option<u64>, run: &Run) -> Self {
         let [start, end] = [run.timed_from, run.end].map(time);
-        let is_creation =
-            |it: &Submission| matches!(it.verb, Verb::Create | Verb::Login) || it.is_lone_access();
         let mut known: Vec<_> =
             changes.iter().filter_map(|it| Some((it.version()?, Some(it)))).collect();
         known.sort_by_key(|(version, _)| *version);
@@ -34,8 +35,8 @@ impl Skips {
         for (version, change) in known {
             let at = change.map_or(end, |it| it.answered);
             if version.saturating_sub(last) > 1
-                && run.founded_at.is_none_or(|founded| at - time(founded) >= RETRY_LIMIT)
-                && previous.is_none_or(|it| at - it.scheduled >= RETRY_LIMIT)
+                && run.founded_at.is_none_or(|founded| at - time(founded) >= run.retry_limit())
+                && previous.is_none_or(|it| at - it.scheduled >= run.retry_limit())
             {
                 let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
                 let is_created = change.is_some_and(is_creation);
@@ -45,13 +46,46 @@ impl Skips {
                     skips.gaps.extend(is_created.then_some([last + expiry, version]));
                 } else if version - last > 2 * open().count() as u64 + 2
                     && (is_created || open().any(is_creation))
-                    && at - start >= RETRY_LIMIT
+                    && at - start >= run.retry_limit()
                 {
                     skips.gaps.push([last, version]);
                     skips.is_in_doubt = true;
                 }
             }
             (last, previous) = (version, change);
+        }
+        skips
+    }
+
+    /// The same, from a report of every commit. A region reports only the last of the versions that
+    /// one entry makes, so the changes must tell the rest.
+    pub(super) fn find_among_commits(
+        changes: &[Submission],
+        commits: &Versions,
+        run: &Run,
+    ) -> Self {
+        let (mut skips, mut last) = (Self::default(), (0, false));
+        let made = || changes.iter().filter_map(|it| Some((it.version()?, it)));
+        for (&version, report) in commits {
+            let (before, was_present) =
+                std::mem::replace(&mut last, (version, report.body.is_some()));
+            if was_present || version == before + 1 {
+                continue;
+            }
+            let at = report.committed.unwrap_or_default();
+            if !may_skip(changes, before, at, run) {
+                continue;
+            }
+            let first = made().filter(|(it, _)| *it > before).min_by_key(|(it, _)| *it);
+            match first.filter(|(it, _)| *it <= version) {
+                Some((first, change)) if is_creation(change) => skips.gaps.push([before, first]),
+                _ => {
+                    skips.gaps.push([before, version]);
+                    let open = changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
+                    skips.is_in_doubt |=
+                        open.count() > 1 || first.is_some_and(|(it, _)| it <= version);
+                }
+            }
         }
         skips
     }
@@ -75,4 +109,38 @@ impl Skips {
             change.rights.iter_mut().for_each(|rights| rights.renumber_term(renumber));
         }
     }
+}
+
+fn is_creation(change: &Submission) -> bool {
+    matches!(change.verb, Verb::Create | Verb::Login) || change.is_lone_access()
+}
+
+/// Whether an id that had no object at version `before` may have been forgotten `at` some time.
+fn may_skip(changes: &[Submission], before: u64, at: Time, run: &Run) -> bool {
+    let earlier = changes.iter().filter(|it| it.version().is_some_and(|it| it <= before));
+    let mut times = earlier.map(|it| it.scheduled);
+    times.all(|it| at - it >= run.retry_limit())
+}
+
+/// `commits` without the versions that no change made. The record of a forgotten id gets one, with no
+/// object, when it sets out for the region of its parent.
+pub(super) fn without_placeholders(
+    commits: &Versions,
+    changes: &[Submission],
+    run: &Run,
+) -> Versions {
+    let (mut kept, mut last) = (Versions::new(), (0, false));
+    for (&version, report) in commits {
+        let (before, was_present) = last;
+        let is_made = |it: &Submission| it.version().is_some_and(|it| before < it && it <= version);
+        let is_placeholder = !was_present
+            && report.body.is_none()
+            && report.committed.is_some_and(|at| may_skip(changes, before, at, run))
+            && !changes.iter().any(is_made);
+        if !is_placeholder {
+            last = (version, report.body.is_some());
+            kept.insert(version, *report);
+        }
+    }
+    kept
 }

@@ -3,14 +3,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    ops::Range,
 };
 
 use meridian_world::{Land, ObjectId, Offset, Place, RegionId, Rotation};
 
 use super::{
     events::Events,
-    groups::{Loss, Stance},
-    rights::{Area, SettingsTable, Tenure},
+    groups::{Loss, Step},
+    ledger::Writer,
+    rights::{Area, CAMERA, SettingsTable, Ties},
     skips::Skips,
 };
 use crate::{
@@ -30,20 +32,21 @@ pub(crate) enum Presence {
     Doubtful,
 }
 
-/// The parts of a state that depend on another object, and are unknown. Such a state fits any other.
+/// The parts of a state that can depend on other objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Vague {
+pub(crate) struct Parts {
     pub place: bool,
     pub rotation: bool,
     pub layer: bool,
 }
 
-impl Vague {
-    const NOTHING: Self = Self { place: false, rotation: false, layer: false };
+impl Parts {
+    pub const ALL: Self = Self { place: true, rotation: true, layer: true };
+    const NONE: Self = Self { place: false, rotation: false, layer: false };
 
     #[inline]
-    pub fn is_any(self) -> bool {
-        self != Self::NOTHING
+    pub fn any(self) -> bool {
+        self != Self::NONE
     }
 }
 
@@ -57,7 +60,10 @@ pub(crate) struct State {
     pub rotation: Rotation,
     /// 0 if it has none.
     pub parent: u64,
-    pub vague: Vague,
+    /// What no change names and no report tells. Such a version was neither sent nor read back.
+    pub unreported: Parts,
+    /// The position of its [ties](Track::ties) in its track's table.
+    pub ties: u32,
     /// In a track in the world: only an ancestor has changed.
     pub is_carried: bool,
     pub size_mm: u32,
@@ -78,7 +84,8 @@ impl State {
             place: Place::new(0, 0, 0),
             rotation: Rotation { yaw: 0, pitch: 0, roll: 0 },
             parent: 0,
-            vague: Vague::NOTHING,
+            unreported: Parts::NONE,
+            ties: 0,
             is_carried: false,
             size_mm: 0,
             layer: 0,
@@ -93,17 +100,6 @@ impl State {
     #[inline]
     pub fn is_present(&self) -> bool {
         self.presence == Presence::Present
-    }
-
-    /// Whether a state with this fingerprint may be this one.
-    #[inline]
-    pub fn fits(&self, fingerprint: u32) -> bool {
-        self.fingerprint == fingerprint || self.vague.is_any()
-    }
-
-    /// The same with the place and the layer that `stance` gives it, if it gives both.
-    pub fn standing(&self, stance: &Stance, land: &Land) -> Option<Self> {
-        Some(Self { place: stance.composed?.place(land), layer: stance.layer?, ..*self })
     }
 }
 
@@ -173,15 +169,26 @@ pub(crate) struct Track {
     /// The version that each accepted login made, and when that was answered.
     pub answered_logins: Vec<(u64, Time)>,
     pub settings: SettingsTable,
-    /// If it was ever under control: by version, all that its control may be.
-    pub tenures: Vec<Vec<Tenure>>,
+    /// All the different ties that it has had, but for the default.
+    ties: Vec<Ties>,
+    /// By version, the layers that may be revoked for it. Versions that have none are left out.
+    pub revoked: BTreeMap<u64, Vec<BTreeSet<u32>>>,
+    /// The last version that it is known to have reached. Unanswered changes may have made more.
+    pub last_known: u64,
     /// Nothing is known from this version on.
     pub untraced_from: u64,
     pub end: End,
     pub events: Events,
-    /// For each version, when a writer first heard of a later one.
+    /// For each version, a time by which a later one was committed.
     pub replaced: Vec<Time>,
-    pub losses: Vec<Loss>,
+    /// When each version was committed, if the history says.
+    pub committed: Vec<Time>,
+    /// For each version that may have deleted it, how.
+    pub losses: BTreeMap<u64, Vec<Loss>>,
+    /// For each version that may depend on other objects, how. `None` is a way that doesn't.
+    pub steps: BTreeMap<u64, Vec<Option<Step>>>,
+    /// Each accepted creation or login: its writer, its sequence number and its version.
+    pub(super) births: Vec<(Writer, u32, u64)>,
     /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
     pub round_trip: RoundTrip,
     /// Each parent that a change named, and when the object may have hung from it or tried to.
@@ -208,12 +215,17 @@ impl Track {
             logins: Vec::new(),
             answered_logins: Vec::new(),
             settings: SettingsTable::default(),
-            tenures: Vec::new(),
+            ties: Vec::new(),
+            revoked: BTreeMap::new(),
+            last_known: 0,
             untraced_from: u64::MAX,
             end: End::Unknown,
             events: Events::default(),
             replaced: Vec::new(),
-            losses: Vec::new(),
+            committed: Vec::new(),
+            losses: BTreeMap::new(),
+            steps: BTreeMap::new(),
+            births: Vec::new(),
             round_trip: RoundTrip::default(),
             parents: Vec::new(),
             inherited_excuses: Spans::default(),
@@ -295,16 +307,88 @@ impl Track {
         }
     }
 
-    /// Whether it may be stored in several ways. A fingerprint doesn't tell vague states apart.
-    pub fn has_several_ends(&self) -> bool {
-        let End::Stored { version, state, .. } = self.end else { return false };
-        let stand = |it: &State| (it.parent, it.place, it.rotation, it.size_mm);
-        state.vague.is_any() && self.possible(version).iter().any(|it| stand(it) != stand(&state))
+    /// From the first time at which `version` may have been committed to the last at which it may
+    /// have been current. The clocks may differ by `error`.
+    pub fn era(&self, version: u64, error: Time) -> Span {
+        let Some(state) = self.states.get(version as usize) else { return NEVER..NEVER };
+        let start = self.committed.get(version as usize).copied().unwrap_or(state.from);
+        start - error..self.replaced.get(version as usize).unwrap_or(&NEVER) + 1 + error
+    }
+
+    /// When `version` may have been committed.
+    pub fn commit(&self, version: u64, error: Time) -> Span {
+        self.era(version, error).start..self.era(version - 1, error).end
+    }
+
+    /// The versions whose eras overlap `span`.
+    pub fn versions_in(&self, span: &Span, error: Time) -> Range<u64> {
+        let first = self.replaced.partition_point(|at| at + error < span.start);
+        let end = match self.committed.is_empty() {
+            true => self.states.partition_point(|it| it.from - error < span.end),
+            false => self.committed.partition_point(|at| at - error < span.end),
+        };
+        first as u64..end as u64
+    }
+
+    pub fn ties(&self, position: u32) -> Ties {
+        position.checked_sub(1).map(|at| self.ties[at as usize]).unwrap_or_default()
+    }
+
+    pub(super) fn position_of(&mut self, ties: Ties) -> u32 {
+        let known = (0..=self.ties.len() as u32).rev().find(|&it| self.ties(it) == ties);
+        known.unwrap_or_else(|| {
+            self.ties.push(ties);
+            self.ties.len() as u32
+        })
+    }
+
+    /// Whether `layer` may be revoked at `version`, or with `is_enough` false, whether it must be.
+    pub fn may_find_revoked(&self, version: u64, layer: u32, is_enough: bool) -> bool {
+        let Some(ways) = self.revoked.get(&version) else { return false };
+        let has_it = |way: &BTreeSet<u32>| way.contains(&layer);
+        if is_enough { ways.iter().any(has_it) } else { ways.iter().all(has_it) }
+    }
+
+    /// Gives a version that no change of its own made the time of the change that caused it.
+    pub(super) fn date(&mut self, version: usize, from: Time, cause: Start) {
+        let next = self.states.get(version + 1).map_or(NEVER, |it| it.from);
+        let from = from.min(next).max(self.states[version - 1].from);
+        self.states[version].from = from;
+        if self.starts.is_empty() && cause.owed <= from {
+            return;
+        } else if self.starts.is_empty() {
+            self.starts = self.states.iter().map(|it| Start::at(it.from)).collect();
+        }
+        let (last, next) = (self.starts[version - 1], self.starts.get(version + 1).copied());
+        let next = next.unwrap_or(Start::at(NEVER));
+        self.starts[version] = Start {
+            counted: cause.counted.max(last.counted).min(next.counted),
+            owed: cause.owed.max(last.owed).min(next.owed),
+        };
+    }
+
+    /// Holds an unanswered version to the deadlines after all, if it can be only one thing.
+    pub(super) fn make_sure(&mut self, version: u64) {
+        let from = self.states[version as usize].from;
+        self.states[version as usize] = match (self.possible(version), self.may_be_absent(version))
+        {
+            _ if version > self.last_known || version >= self.untraced_from => return,
+            ([], true) => State::bare(from, Presence::Absent),
+            ([only], false) if !only.unreported.any() => State { from, ..*only },
+            _ => return,
+        };
+    }
+
+    /// One version, for people.
+    pub fn describe(&self, version: u64) -> String {
+        let absent = State::bare(self.states[version as usize].from, Presence::Absent);
+        self.possible(version).first().unwrap_or(&absent).to_string()
     }
 
     /// Whether `version` may be a deletion or an expiry.
     pub fn may_be_absent(&self, version: u64) -> bool {
-        !self.states[version as usize].is_present() && !self.surely_present.contains(&version)
+        self.states.get(version as usize).is_some_and(|it| !it.is_present())
+            && !self.surely_present.contains(&version)
     }
 
     /// Whether this avatar, in the state `eye`, sees `object` in the state `state`. `rule` is the world's.
@@ -316,6 +400,13 @@ impl Track {
         let rule = self.settings.rule(eye.settings).unwrap_or(rule);
         rule.is_visible(state.size_mm, distance_squared(state.place, eye.place))
             && (self.settings.allows(eye.settings, state.layer) || object == self.id)
+    }
+
+    /// Whether this avatar, in the state `eye`, may see what is on `layer`.
+    #[inline]
+    pub fn may_see_layer(&self, eye: &State, layer: u32) -> bool {
+        self.settings.allows(eye.settings, layer)
+            || layer != CAMERA && self.settings.area(eye.settings).is_some()
     }
 
     /// The first time, from `since` on, at which a server may find that this is no avatar.

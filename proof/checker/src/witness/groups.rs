@@ -4,7 +4,7 @@ use meridian_world::{HashMap, Land, ObjectId};
 
 use crate::{
     spans::{NEVER, Spans, Time},
-    truth::{MAX_DEPTH, Stance, State, Truth},
+    truth::{MAX_DEPTH, State, compose},
 };
 
 /// One object as the client has it.
@@ -81,14 +81,17 @@ impl HeldGroups {
 
     /// Where the set puts an object that is in `state`, unless that can't be told.
     pub fn place(&self, state: &State, land: &Land) -> Option<State> {
-        if state.vague.is_any() || state.parent == 0 {
-            return Some(*state).filter(|it| !it.vague.is_any());
+        if state.parent == 0 {
+            return Some(*state);
         }
-        let chain: Option<Vec<_>> =
-            self.upward(ObjectId(state.parent)).map(|it| it.state).collect();
-        let chain = chain.filter(|it| it.last().is_some_and(|root| root.parent == 0))?;
-        let above = chain.iter().rfold(None, |above, it| Some(Stance::of(it, above.as_ref())));
-        state.standing(&Stance::of(state, above.as_ref()), land)
+        let above = self.upward(ObjectId(state.parent)).map(|it| it.state.as_ref());
+        let chain: Vec<_> = [Some(state)].into_iter().chain(above).collect::<Option<_>>()?;
+        compose(&chain, land).filter(|_| chain[chain.len() - 1].parent == 0)
+    }
+
+    /// Whether the set has `id` hanging from `ancestor`, directly or not.
+    pub fn hangs_from(&self, id: ObjectId, ancestor: ObjectId) -> bool {
+        self.upward(id).any(|it| it.parent == ancestor.0)
     }
 
     /// Whether the set has the parent that `state` names, if it names one.
@@ -96,43 +99,8 @@ impl HeldGroups {
         state.parent == 0 || self.held.contains_key(&ObjectId(state.parent))
     }
 
-    /// Each state in the world that an object which has just left may have, by any versions of it and
-    /// its ancestors from those held until `at`. `None` if one of those is a cause by itself.
-    pub fn since_held(
-        &self,
-        id: ObjectId,
-        at: Time,
-        (truth, land): (&Truth, &Land),
-    ) -> Option<Vec<State>> {
-        let mut chain = vec![self.states_since(id, at, truth)?];
-        while let Some(parent) = chain.last()?.first().map(|it| it.parent).filter(|&it| it != 0) {
-            chain.push(
-                self.states_since(ObjectId(parent), at, truth)
-                    .filter(|_| chain.len() <= MAX_DEPTH)?,
-            );
-        }
-        let mut above = vec![None];
-        for states in chain[1..].iter().rev() {
-            let stances = above
-                .iter()
-                .flat_map(|above| states.iter().map(|it| Stance::of(it, Option::as_ref(above))));
-            above = Stance::distinct(stances.collect()).into_iter().map(Some).collect();
-        }
-        let own = above.iter().flat_map(|above| chain[0].iter().map(move |it| (it, above)));
-        own.map(|(it, above)| it.standing(&Stance::of(it, above.as_ref()), land)).collect()
-    }
-
-    /// The states from the one held on, unless it may have been deleted or had another parent since.
-    fn states_since(&self, id: ObjectId, at: Time, truth: &Truth) -> Option<Vec<State>> {
-        let (held, track) = (self.before.get(&id).or(self.held.get(&id))?, truth.track(id)?);
-        let newest = held.version.max(track.version_at(at) as u64);
-        let mut states = vec![held.state.filter(|_| track.untraced_from > newest + 1)?];
-        for version in held.version + 1..=newest {
-            states.extend(track.possible(version));
-            if track.may_be_absent(version) {
-                return None;
-            }
-        }
-        states.iter().all(|it| it.parent == held.parent).then_some(states)
+    /// The version of `id` that the set had before the last frame, or else has now, or else 0.
+    pub fn version_held(&self, id: ObjectId) -> u64 {
+        self.before.get(&id).or(self.held.get(&id)).map_or(0, |it| it.version)
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     findings::Findings,
     rule::{Rule, distance_squared},
     spans::{MS, SECOND, Span, Time, seconds, time},
-    truth::{Emitted, State, Track},
+    truth::{Emitted, Pairing, Placement, Placements, Presence, State, Track, Truth},
 };
 
 /// Events have a quarter of the budget, and half a second of that may be saved up.
@@ -48,18 +48,20 @@ impl EventFrame {
 }
 
 impl<'a> Hearing<'a> {
-    /// Takes one event of a frame that is seen from one of `eyes`, or says what is wrong with it.
+    /// Takes one event of a frame that `listener` was sent, or says what is wrong with it.
     pub fn take(
         &mut self,
         frame: &mut EventFrame,
-        (viewer, eyes, rule, clock_error): (Option<&Track>, &[State], &Rule, Time),
-        (object, is_parent, payload): (&'a Track, bool, [u32; 2]),
+        listener: &Listener,
+        seen: &Seen<'a>,
+        payload: [u32; 2],
     ) -> Result<(), (Promise, &'static str)> {
+        let object = seen.track;
         frame.bytes += payload[0] + OVERHEAD_BYTES;
         let alike = object.events.like(payload);
         let count = &mut self.heard.entry((object.id, payload)).or_insert((frame.at, 0)).1;
         *count += 1;
-        if alike.iter().all(|event| event.scheduled > frame.at + clock_error) {
+        if alike.iter().all(|event| event.scheduled > frame.at + listener.truth.clock_error) {
             return Err((Promise::WrongState, "that it had not emitted"));
         } else if *count > alike.len() {
             return Err((Promise::Order, "that had come before"));
@@ -68,43 +70,20 @@ impl<'a> Hearing<'a> {
         if self.last.insert(object.id, event).is_some_and(|last| event.precedes(last)) {
             return Err((Promise::Order, "after a later one"));
         }
-        let states = event.states(object);
-        let Some(viewer) = viewer.filter(|_| !states.is_empty() && !eyes.is_empty()) else {
+        let Some(version) = event.version.filter(|&it| it < object.untraced_from) else {
             return Ok(());
         };
-        let is_audible = |eye: &State, state: &State| {
-            // A parent may be in the set only for what hangs from it.
-            let at_hand = State { place: eye.place, ..*state };
-            let is_seen = |state| viewer.sees(eye, (object.id, state), rule);
-            let is_subscriber = viewer.settings.area(eye.settings).is_some();
-            (is_seen(state) || is_parent && (is_subscriber || is_seen(&at_hand)))
-                && carries(event, state, (viewer, eye))
-        };
-        // Any other event is ranked by where its object is now.
-        if let ([state], [eye]) = (states, eyes)
-            && object.id != viewer.id
-            && is_audible(eye, state)
+        // A viewer's own events, and those that it hears by their objects' later places, count as near.
+        if let ([state], [eye], Some(viewer)) =
+            (object.possible(version), listener.eyes, listener.viewer)
+            && state.parent == 0
+            && viewer.id != object.id
+            && viewer.sees(eye, (object.id, state), listener.rule)
+            && carries(event, state, (viewer, eye))
         {
             frame.farthest = frame.farthest.max(distance_squared(state.place, eye.place));
         }
-        // The two may have travelled together since, but the event stays on the layer that it had.
-        let since = object.states.get(event.version.unwrap_or(0) as usize..).unwrap_or_default();
-        let is_for = |eye: &State| {
-            let at_hand = |state: &State| State { place: eye.place, ..*state };
-            let is_allowed =
-                states.iter().any(|it| viewer.sees(eye, (object.id, &at_hand(it)), rule));
-            let has_moved = viewer.states.iter().any(|it| it.is_present() && it.place != eye.place);
-            let is_own = object.id == viewer.id && viewer.settings.area(eye.settings).is_none();
-            let is_with_it =
-                || !object.parents.is_empty() || since.iter().any(|it| is_audible(eye, it));
-            is_own
-                || states.iter().any(|it| is_audible(eye, it))
-                || is_allowed && has_moved && is_with_it()
-        };
-        if !eyes.iter().any(is_for) {
-            return Err((Promise::WrongState, "from out of sight, or beyond its radius"));
-        }
-        Ok(())
+        listener.check(seen, event, version, frame.at)
     }
 
     pub fn end_frame(&mut self, frame: EventFrame) {
@@ -123,6 +102,62 @@ impl<'a> Hearing<'a> {
             it.from.is_none_or(|from| distance_squared(place, from) >= it.farthest)
         };
         self.frames_in(span).iter().any(|frame| frame.dropped > 0 && is_beyond(frame))
+    }
+}
+
+/// A viewer, as one frame has it.
+pub(super) struct Listener<'a> {
+    pub viewer: Option<&'a Track>,
+    /// Where it may be in the world.
+    pub eyes: &'a [State],
+    pub truth: &'a Truth,
+    pub rule: &'a Rule,
+}
+
+impl Listener<'_> {
+    /// An event must have been emitted on one of the viewer's layers. Its object must have been in
+    /// sight and within the radius, at the emission, or else later if the viewer has come with it. The frame was read `at`.
+    fn check(
+        &self,
+        seen: &Seen,
+        event: &Emitted,
+        version: u64,
+        at: Time,
+    ) -> Result<(), (Promise, &'static str)> {
+        let object = seen.track;
+        let Some(viewer) = self.viewer.filter(|_| !self.eyes.is_empty()) else { return Ok(()) };
+        let holds = |placement, test: &dyn Fn(&State, &State) -> bool| match placement {
+            Placement::At(state) => self.eyes.iter().any(|eye| test(eye, &state)),
+            Placement::Absent => false,
+            Placement::Unknown => true,
+        };
+        let is_own = viewer.id == object.id;
+        let is_open = |eye: &State, state: &State| is_own || viewer.may_see_layer(eye, state.layer);
+        let emission = Placements::during(self.truth, event.scheduled..event.answered.min(at) + 1);
+        if !emission.any_of_version(object, version, |it| holds(it, &is_open)) {
+            return Err((Promise::Revealed, "that was emitted on a hidden layer"));
+        }
+        let is_audible = |eye: &State, state: &State| {
+            let is_subscriber = viewer.settings.area(eye.settings).is_some();
+            // A parent may be in the set only for what hangs from it.
+            let is_seen =
+                self.truth.is_parent(object.id) || viewer.sees(eye, (object.id, state), self.rule);
+            is_own && !is_subscriber || is_seen && carries(event, state, (viewer, eye))
+        };
+        let floor = |id| if id == object.id { version } else { 0 };
+        let since = Placements { truth: self.truth, span: event.scheduled..at + 1, floor: &floor };
+        let has_moved = || {
+            let mut before = viewer.in_world().states.iter().take_while(|it| it.from <= at);
+            before.any(|it| it.presence != Presence::Absent && it.place != self.eyes[0].place)
+        };
+        let is_for_it = emission.any_of_version(object, version, |it| holds(it, &is_audible))
+            || seen.was_held_before(at)
+                && has_moved()
+                && since.any(object, |it| holds(it, &is_audible));
+        match is_for_it {
+            true => Ok(()),
+            false => Err((Promise::WrongState, "from out of sight, or beyond its radius")),
+        }
     }
 }
 
@@ -179,8 +214,14 @@ impl Witness<'_> {
                 broke(findings, Promise::Leaked, format!("came to a latecomer at {}", seconds(at)));
             }
             let is_normal = !excused.touches(window.clone());
-            let Some(states) = self.owed_as(pair, event, &window).filter(|_| is_normal) else {
+            // The pairings of attached objects are many, and matter only if the event is overdue.
+            let is_prompt = pair.is_attached && heard_at.is_some_and(|at| at <= due);
+            if !is_normal || !is_prompt && !self.is_owed(pair, event, &window) {
                 continue;
+            }
+            let states = match event.version.filter(|_| pair.versions.parents.is_empty()) {
+                Some(version) => pair.versions.possible(version),
+                None => pair.object.during(window),
             };
             let counted = event.allowance.counted_from(event.scheduled);
             heard_at.into_iter().for_each(|at| findings.event_lag.record(at - counted));
@@ -198,29 +239,33 @@ impl Witness<'_> {
         lacking
     }
 
-    /// The states in which `event` may have been emitted, if it is owed wherever the viewer was in
-    /// `window`. For an object that is never attached there is one.
-    fn owed_as<'a>(&self, pair: &Pair<'a>, event: &Emitted, window: &Span) -> Option<&'a [State]> {
+    /// Whether `event` is owed wherever the viewer was in `window`.
+    fn is_owed(&self, pair: &Pair, event: &Emitted, window: &Span) -> bool {
         let filled_at = self.sights.login_at + self.sights.round_trip.login_deadline();
-        let version = event.version.filter(|&version| version < pair.versions.untraced_from)?;
-        // An attached object may have been anywhere that its ancestors took it meanwhile.
-        let is_attached = !pair.versions.parents.is_empty();
-        let version =
-            if is_attached { pair.object.version_at(window.end) } else { version as usize };
-        let [first_eye, first] =
-            [pair.viewer, pair.object].map(|it| it.version_owed_at(window.start));
-        let eyes = &pair.viewer.states[first_eye..=pair.viewer.version_at(window.end)];
-        let states = pair.object.states.get(first.min(version)..=version)?;
-        let emitter = if is_attached { states } else { std::slice::from_ref(states.last()?) };
-        let is_owed = |eye: &State| {
-            eye.is_present()
-                && states.iter().all(|it| {
-                    it.is_present() && pair.viewer.sees(eye, (pair.object.id, it), &pair.rule)
-                })
-                && emitter.iter().all(|it| carries(event, it, (pair.viewer, eye)))
-        };
         let is_watching = event.scheduled >= filled_at && window.end <= self.span.end;
-        (is_watching && eyes.iter().all(is_owed)).then_some(emitter)
+        let version = event.version.filter(|&it| is_watching && it < pair.versions.untraced_from);
+        let Some(version) = version.map(|it| it as usize) else { return false };
+        let (viewer, id) = (pair.viewer, pair.object.id);
+        let is_in_sight = |eye: &State, state: &State| {
+            eye.is_present() && state.is_present() && viewer.sees(eye, (id, state), &pair.rule)
+        };
+        let recent = |it: &Track| it.version_owed_at(window.start)..=it.version_at(window.end);
+        let first = pair.versions.version_owed_at(window.start).min(version);
+        // Objects that travel together, or a viewer and its own avatar, stay as near as they are.
+        if pair.is_attached || viewer.id == id {
+            let is_owed =
+                |eye: &State, it: &State| is_in_sight(eye, it) && carries(event, it, (viewer, eye));
+            let versions = |it: &Track| match recent(it) {
+                own if it.id == id => first..=version.max(*own.end()),
+                other => other,
+            };
+            return Pairing::all(self.truth, &versions, [viewer.id, id], is_owed);
+        }
+        let Some(states) = pair.object.states.get(first..=version) else { return false };
+        viewer.states[recent(viewer)].iter().all(|eye| {
+            states.iter().all(|it| is_in_sight(eye, it))
+                && carries(event, &states[version - first], (viewer, eye))
+        })
     }
 
     /// Events may be dropped only from a viewer that has had its share of them.

@@ -48,10 +48,10 @@ pub(crate) fn check(log: &Log, truth: &Truth, terms: &Terms) -> Result<Findings,
 
 struct Witness<'a> {
     viewer: &'a Track,
+    truth: &'a Truth,
     sights: &'a Sights<'a>,
     /// The time that is looked at.
     span: Span,
-    truth: &'a Truth,
     terms: &'a Terms<'a>,
 }
 
@@ -59,7 +59,16 @@ impl Witness<'_> {
     fn pair<'a>(&'a self, object: &'a Track) -> Pair<'a> {
         let deadline = self.sights.round_trip.deadline();
         let (viewer, rule) = (self.viewer.in_world(), self.terms.rule);
-        Pair { viewer, object: object.in_world(), versions: object, rule, deadline }
+        let is_attached = !self.viewer.parents.is_empty() || !object.parents.is_empty();
+        Pair {
+            viewer,
+            object: object.in_world(),
+            versions: object,
+            truth: self.truth,
+            is_attached,
+            rule,
+            deadline,
+        }
     }
 
     fn check_convergence(&self, findings: &mut Findings) {

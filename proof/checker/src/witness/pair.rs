@@ -3,7 +3,7 @@
 use crate::{
     rule::{Rule, distance_squared},
     spans::{NEVER, Span, Time},
-    truth::{Presence, Start, State, Track},
+    truth::{Pairing, Presence, Start, State, Track, Truth},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,9 @@ pub(super) struct Pair<'a> {
     pub object: &'a Track,
     /// The object's own track, whose states are its versions.
     pub versions: &'a Track,
+    pub truth: &'a Truth,
+    /// Whether either of the two is ever attached.
+    pub is_attached: bool,
     pub rule: Rule,
     /// The 250 ms, and what this viewer gets for being far away.
     pub deadline: Time,
@@ -106,9 +109,12 @@ impl Pair<'_> {
     }
 
     fn is_beyond_doubt(&self, at: Time, verdict: Verdict) -> bool {
-        let [eyes, states] = [self.viewer, self.object].map(|track| {
-            &track.states[track.version_owed_at(at - self.deadline)..=track.version_at(at)]
-        });
+        let window = |it: &Track| it.version_owed_at(at - self.deadline)..=it.version_at(at);
+        if self.is_attached {
+            let agrees = |eye: &State, state: &State| self.verdict(eye, state) == verdict;
+            return Pairing::all(self.truth, &window, [self.viewer.id, self.object.id], agrees);
+        }
+        let [eyes, states] = [self.viewer, self.object].map(|it| &it.states[window(it)]);
         // An avatar is always where its viewer is, whichever version that is.
         let is_own = self.viewer.id == self.object.id;
         eyes.iter().all(|eye| {

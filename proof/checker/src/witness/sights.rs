@@ -4,7 +4,7 @@ use meridian_world::{HashMap, ObjectId};
 
 use super::{
     groups::{Held, HeldGroups},
-    hearing::{EventFrame, Hearing},
+    hearing::{EventFrame, Hearing, Listener},
 };
 use crate::{
     HistoryError, Promise, Terms,
@@ -13,7 +13,7 @@ use crate::{
     history::Log,
     line::{Line, Problem, UNKNOWN_WORD},
     spans::{NEVER, Spans, Time},
-    truth::{End, Settings, State, Track, Truth},
+    truth::{End, Placement, Placements, Settings, State, Track, Truth},
 };
 
 /// All that one witness was sent.
@@ -32,7 +32,7 @@ pub(super) struct Sights<'a> {
 
 /// All that it was sent about one object.
 pub(super) struct Seen<'a> {
-    track: &'a Track,
+    pub track: &'a Track,
     /// When each version came, or when the object left.
     pub events: Vec<(Time, Option<u32>)>,
     /// The lowest version that may come next.
@@ -47,6 +47,12 @@ impl Seen<'_> {
     /// Whether it is in the set, or has only left in the frame that was read `at`.
     fn is_held_in_frame(&self, at: Time) -> bool {
         self.events.last().is_some_and(|&(then, version)| version.is_some() || then == at)
+    }
+
+    /// Whether it was in the set before the frame that was read `at`. Frames may share a time.
+    pub fn was_held_before(&self, at: Time) -> bool {
+        let mut last = self.events.iter().rev().take(2);
+        last.any(|&(then, version)| version.is_some() && (then < at || self.events.len() > 1))
     }
 
     /// When it was in the set. Leaving and entering in one frame is a flicker, and leaves a gap.
@@ -171,7 +177,7 @@ impl Reader<'_, '_> {
             let track = self.truth.track(id);
             let version = track.map_or(version, |it| it.skips.close(version));
             let mut possible = track.into_iter().flat_map(|it| it.possible(version));
-            let state = possible.find(|it| it.fingerprint == fingerprint && !it.vague.is_any());
+            let state = possible.find(|it| it.fingerprint == fingerprint);
             Held { version, parent, state: state.copied() }
         };
         let events = self.events.iter().map(|&(id, event)| match event {
@@ -236,16 +242,12 @@ impl Reader<'_, '_> {
             return;
         }
         let mut events = EventFrame::new(at, eyes, std::mem::take(&mut self.dropped));
-        let terms = (viewer, eyes, &self.terms.rule, self.terms.run.clock_error_us as Time);
+        let listener = Listener { viewer, eyes, truth, rule: &terms.rule };
         frame.findings.events_heard += self.heard.len() as u64;
         for (id, payload) in self.heard.drain(..) {
             let seen = self.sights.seen.get(&id).filter(|seen| seen.is_held_in_frame(at));
             let verdict = match seen {
-                Some(seen) => self.sights.hearing.take(
-                    &mut events,
-                    terms,
-                    (seen.track, truth.is_parent(id), payload),
-                ),
+                Some(seen) => self.sights.hearing.take(&mut events, &listener, seen, payload),
                 None => Err((Promise::Stream, "outside the set")),
             };
             if let Err((promise, what)) = verdict {
@@ -365,22 +367,20 @@ impl Frame<'_> {
     fn check_cause(&mut self, track: &Track, held: u64) {
         // An avatar with no place, or a version that was never accepted, is a violation already.
         let ([eye, ..], Some(state)) = (self.eyes, track.states.get(held as usize)) else { return };
-        let is_hidden = |state: &State| self.eyes.iter().any(|eye| !self.sees(eye, track, state));
-        let is_cause = |version: u64| {
-            track.may_be_absent(version) && version > held
-                || track.possible(version).iter().any(is_hidden)
-        };
-        let newest = track.version_at(self.at + self.terms.run.clock_error_us as Time) as u64;
-        let newest = newest.max(held);
-        let has_cause = if track.parents.is_empty() {
-            (held..=newest).any(is_cause)
-        } else {
-            let (at, land) =
-                (self.at + self.terms.run.clock_error_us as Time, &self.terms.run.world.land);
-            let states = self.groups.since_held(track.id, at, (self.truth, land));
-            states.is_none_or(|states| states.iter().any(is_hidden))
-        };
-        if track.untraced_from > newest + 1 && !has_cause {
+        let until = self.at + self.truth.clock_error + 1;
+        let floor = |id| if id == track.id { held } else { self.groups.version_held(id) };
+        let since_held = Placements { truth: self.truth, span: -NEVER..until, floor: &floor };
+        let mut is_unknown = false;
+        let has_cause = since_held.any(track, |placement| match placement {
+            Placement::Absent => true,
+            Placement::At(state) => self.eyes.iter().any(|eye| !self.sees(eye, track, &state)),
+            Placement::Unknown => {
+                is_unknown = true;
+                false
+            }
+        });
+        self.findings.unjudged_leaves += u64::from(is_unknown && !has_cause);
+        if !has_cause && !is_unknown {
             let what = format!(
                 "left at version {held} ({state}), though it stayed in sight of version {} of the avatar ({eye})",
                 self.version
@@ -397,7 +397,7 @@ impl Frame<'_> {
         let possible = track.possible(version);
         // Several unanswered changes may each have given this very state.
         let alike = possible.iter().filter(|state| {
-            state.fits(fingerprint)
+            state.fingerprint == fingerprint
                 && state.parent == parent
                 && is_avatar.is_none_or(|it| it == state.is_avatar)
         });
@@ -416,13 +416,14 @@ impl Frame<'_> {
                 format!("came at version {version}, {what}"),
             );
         };
-        if possible.len() > 1 || state.vague.is_any() {
+        if possible.len() > 1 {
             self.findings.doubtful_sightings.insert((track.id, version, fingerprint));
         }
         if state.from > self.at + self.terms.run.clock_error_us as Time {
             let what = format!("came at version {version} before that was written ({state})");
             self.broke(Promise::WrongState, track.id, what);
         }
+        self.check_secrecy(track, version, state);
         if let [eye, ..] = self.eyes
             && !self.groups.has_children(track.id)
             && let Some(state) = &self.groups.place(state, &self.terms.run.world.land)
@@ -433,6 +434,28 @@ impl Frame<'_> {
                 self.version
             );
             self.broke(Promise::WrongState, track.id, what);
+        }
+    }
+
+    /// A version may be sent only if it was on one of the viewer's layers while it was current. A
+    /// viewer is always sent its own avatar, and what that rides.
+    fn check_secrecy(&mut self, track: &Track, version: u64, state: &State) {
+        let Some(viewer) = self.viewer.filter(|_| !self.eyes.is_empty()) else { return };
+        let allows = |layer| self.eyes.iter().any(|eye| viewer.may_see_layer(eye, layer));
+        let era = track.era(version, self.truth.clock_error);
+        let was_open = match state.parent {
+            0 => allows(state.layer),
+            _ => self.truth.at_some_instant(
+                &(era.start..era.end.min(self.at + 1 + self.truth.clock_error)),
+                |at| {
+                    at.limit(track.id, version..version + 1);
+                    at.seen_layer(track.id).is_some_and(allows)
+                },
+            ),
+        };
+        if !was_open && track.id != self.avatar && !self.groups.hangs_from(self.avatar, track.id) {
+            let what = format!("came at version {version} ({state}), which was hidden from it");
+            self.broke(Promise::Revealed, track.id, what);
         }
     }
 }

@@ -67,7 +67,7 @@ fn a_hidden_object_may_not_be_shown_even_for_one_frame() {
     let hidden = story.version(CART, 2);
     story.frame(4000).events.push(Event::Enter(hidden));
     story.frame(4100).events.push(Event::Leave(ObjectId(CART)));
-    story.check(&[WrongState, Leaked]);
+    story.check(&[WrongState, Revealed, Leaked]);
 }
 
 #[test]

@@ -232,7 +232,7 @@ fn an_avatar_may_expire_only_once_its_client_has_gone() {
     story.write(2000, GUEST, login(300_000));
     story.happen(9000, GUEST, &Edit::Delete);
     let mut story = story.serve();
-    story.check(&[Lost]);
+    story.check(&[Flicker]);
     story.quits.push((GUEST, 5000));
     story.check(&[]);
 }

@@ -6,6 +6,7 @@
 mod chatter;
 pub(crate) mod faults;
 mod groups;
+pub(crate) mod hostile;
 pub(crate) mod overload;
 pub(crate) mod players;
 pub(crate) mod rights;
@@ -14,10 +15,12 @@ pub(crate) mod workload;
 
 use std::{fmt, ops::Range, time::Duration};
 
+use meridian_access::Caps;
+use meridian_placement::{Map, Member, Standing};
 use meridian_workloads::{Latency, Links};
-use meridian_world::{Land, Moment, World};
+use meridian_world::{Land, Moment, ServerId, World};
 
-use self::{faults::Fault, overload::Overload, workload::Role};
+use self::{faults::Fault, hostile::LongStop, overload::Overload, workload::Role};
 use crate::dice::Dice;
 
 /// By then a new cluster is ready, and clients begin.
@@ -62,6 +65,8 @@ pub struct Scenario {
     pub(crate) luck: u64,
     /// Without this, work takes no time.
     pub(crate) overload: Option<Overload>,
+    pub(crate) caps: Caps,
+    pub(crate) long_stop: Option<LongStop>,
 }
 
 /// How bad things get, which decides what is promised.
@@ -117,18 +122,36 @@ pub enum Bug {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn new(seed: u64) -> Self {
+        Self::draw(seed, seed, None)
+    }
+
+    /// It has those features that a seed as high as `features` has.
+    fn draw(seed: u64, features: u64, long_stop: Option<LongStop>) -> Self {
         let mut dice = Dice::new(seed);
         let server_count = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7]);
-        let machine_count = if server_count > 3 && dice.chance(30) { 3 } else { server_count };
+        let server_count = if long_stop.is_some() { 5 } else { server_count };
+        let machine_count = if server_count > 3 && dice.chance(30) && long_stop.is_none() {
+            3
+        } else {
+            server_count
+        };
         let machines: Vec<usize> = (0..server_count).map(|server| server % machine_count).collect();
         let weather = match dice.roll(0..=9) {
+            _ if long_stop.is_some() => Weather::Storm,
             0 => Weather::Calm,
             1..=3 if machine_count >= 3 => Weather::Showers,
             _ => Weather::Storm,
         };
-        let world = draw_world(&mut dice, weather);
+        let mut world = draw_world(&mut dice, weather);
+        if long_stop.is_some() {
+            (world.land.columns, world.land.rows) = dice.pick(&[(2, 2), (3, 2), (5, 1)]);
+        }
         let mut faults = faults::draw(&mut Dice::new(dice.any()), weather, &machines);
-        let has_recovery = seed >= FIRST_SEED_WITH_FORCED_RECOVERY
+        if let Some(stop) = &long_stop {
+            faults = stop.faults(&world, &machines, faults);
+        }
+        let has_recovery = long_stop.is_none()
+            && features >= FIRST_SEED_WITH_FORCED_RECOVERY
             && weather == Weather::Storm
             && server_count > 1
             && dice.chance(50);
@@ -142,6 +165,7 @@ impl Scenario {
             Weather::Showers => {
                 (healed + Duration::from_secs(3)).max(last_began + Duration::from_secs(7))
             }
+            Weather::Storm if long_stop.is_some() => healed + Duration::from_secs(6),
             Weather::Storm if has_recovery => healed + Duration::from_secs(dice.pick(&[3, 7])),
             // A storm's damage may show best with nothing written over it.
             Weather::Storm => healed + Duration::from_secs(dice.pick(&[0, 0, 1, 7])),
@@ -163,30 +187,39 @@ impl Scenario {
             quiet,
             luck: dice.any(),
             overload: None,
+            caps: Caps::NONE,
+            long_stop,
         };
-        if seed >= FIRST_SEED_WITH_CROWDS && dice.chance(15) {
-            scenario.roles.extend(workload::draw_crowd(&mut dice, &scenario.world, OPENING..quiet));
-            scenario.comfortable_load_bytes = Some(dice.scale(10_000..=100_000).into());
+        scenario.add_features(&mut dice, seed, features);
+        scenario
+    }
+
+    fn add_features(&mut self, dice: &mut Dice, seed: u64, features: u64) {
+        let quiet = self.quiet;
+        if features >= FIRST_SEED_WITH_CROWDS && dice.chance(15) && self.long_stop.is_none() {
+            self.roles.extend(workload::draw_crowd(dice, &self.world, OPENING..quiet));
+            self.comfortable_load_bytes = Some(dice.scale(10_000..=100_000).into());
         }
         // These have dice of their own, so that all else that a seed draws stays as it was.
         let mut dice = Dice::new(!seed);
-        scenario.roles.iter_mut().for_each(|role| role.ignores_transfers = dice.chance(30));
-        if seed >= FIRST_SEED_WITH_FEATURES {
-            let Self { world, roles, luck, .. } = &mut scenario;
+        self.roles.iter_mut().for_each(|role| role.ignores_transfers = dice.chance(30));
+        if features >= FIRST_SEED_WITH_FEATURES {
+            let Self { world, roles, luck, .. } = self;
             rights::add(&mut Dice::new(*luck ^ 1), world, OPENING..quiet, roles);
-            if seed % FIRST_SEED_WITH_LARGE_FEEDS >= FIRST_SEED_WITH_GROUPS {
+            if features % FIRST_SEED_WITH_LARGE_FEEDS >= FIRST_SEED_WITH_GROUPS {
                 groups::add(&mut Dice::new(*luck ^ 4), world, OPENING..quiet, roles);
             }
             subscriptions::add(&mut Dice::new(*luck ^ 3), &world.land, OPENING..quiet, roles);
             chatter::add(&mut Dice::new(*luck ^ 2), world, roles);
             players::add(&mut Dice::new(*luck ^ 9), world, OPENING..quiet, roles);
         }
-        if seed >= FIRST_SEED_WITH_LARGE_FEEDS {
-            let mut dice = Dice::new(scenario.luck ^ 18);
-            scenario.feed.slice_bytes = dice.scale(200..=4000) as usize;
-            scenario.feed.fan_out = dice.pick(&[1, 1, 2, 3]);
+        if features >= FIRST_SEED_WITH_LARGE_FEEDS {
+            let mut dice = Dice::new(self.luck ^ 18);
+            self.feed.slice_bytes = dice.scale(200..=4000) as usize;
+            self.feed.fan_out = dice.pick(&[1, 1, 2, 3]);
         }
-        scenario
+        let (stop, world) = (self.long_stop.as_ref(), &self.world);
+        self.roles.extend(stop.map(|stop| stop.role(world, quiet)));
     }
 
     /// Whether any client is a player, so that the servers ask for tokens.
@@ -199,6 +232,24 @@ impl Scenario {
         let avatar = self.roles.get(client).and_then(|role| role.avatar);
         avatar.map(|_| self.links.latency(self.luck, client as u64)).unwrap_or_default()
     }
+}
+
+pub(crate) fn url(server: usize) -> String {
+    format!("ws://{server}")
+}
+
+/// The map that a cluster on these `machines` starts with.
+pub(crate) fn founding_map(world: &World, machines: &[usize], dice: &mut Dice) -> Map {
+    let member = |server: usize| Member {
+        peer_address: String::new(),
+        client_url: url(server),
+        domain: machines[server].to_string(),
+        standing: Standing::Serving,
+    };
+    let ids = || (0..machines.len()).map(|server| (ServerId(server as u32), server));
+    let members = ids().map(|(id, server)| (id, member(server))).collect();
+    let founders = ids().map(|(id, _)| (id, dice.any())).collect();
+    Map::found(dice.any(), world.clone(), members, founders)
 }
 
 fn draw_world(dice: &mut Dice, weather: Weather) -> World {

@@ -84,6 +84,8 @@ impl Scenario {
             quiet,
             luck: dice.any(),
             overload: Some(overload),
+            caps: meridian_access::Caps::NONE,
+            long_stop: None,
         }
     }
 }

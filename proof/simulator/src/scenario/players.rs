@@ -13,7 +13,7 @@ use crate::dice::Dice;
 
 /// Both are free to claim, but no player may see the second.
 const BALL: ObjectId = ObjectId(700_001);
-pub(crate) const HIDDEN: ObjectId = ObjectId(700_002);
+const HIDDEN: ObjectId = ObjectId(700_002);
 const AVATARS: [ObjectId; 2] = [ObjectId(700_010), ObjectId(700_020)];
 /// The players' tokens grant the first, and nothing grants the second.
 const LAYERS: [Layer; 2] = [Layer(9), Layer(10)];

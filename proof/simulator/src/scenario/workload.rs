@@ -8,6 +8,7 @@ use meridian_world::{
     World,
 };
 
+use super::hostile::{self, Stage};
 use crate::dice::Dice;
 
 /// One session's part.
@@ -33,7 +34,11 @@ impl Role {
             Cue::Submit(change) | Cue::SubmitGuarded(change) => Some(change.id),
             _ => None,
         });
-        ids.collect::<BTreeSet<_>>().into_iter().collect()
+        let improvises = self.cues.iter().any(|(_, cue)| matches!(cue, Cue::Improvise(..)));
+        ids.chain(hostile::ids().filter(|_| improvises))
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .collect()
     }
 }
 
@@ -43,6 +48,8 @@ pub(crate) enum Cue {
     /// Submits on condition that the object is at the newest version that any client has heard of.
     SubmitGuarded(Change),
     Read(ObjectId),
+    /// Does whatever a hostile player, or its service, would with this luck.
+    Improvise(Stage, u64),
     SetBudget(u32),
     /// Goes without logging out.
     Vanish,

@@ -20,6 +20,8 @@ pub(super) enum Event {
     /// A client's next cue.
     Cue(usize),
     ClientTimeout(usize),
+    /// It is time to note which clients are in touch.
+    Contacts,
     /// The operator looks for stopped regions.
     Operator,
     /// These name a fault by its position in the scenario.

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_checker::{ChangeLog, Recorder, Run, SightLog};
+use meridian_checker::{ChangeLog, Contact, Player, Recorder, Run, SightLog};
 use meridian_client::{
-    Action, CloseReason, Config, ConnectionId, Error, Event as News, Session, Status,
+    Action, CloseReason, Config, ConnectionId, Error, Event as News, Scan, Session, Status,
 };
 use meridian_protocol::frame::Event as Sight;
 use meridian_workloads::Terms;
 use meridian_world::{
-    Change, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId, Version,
+    Change, ControlChange, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId, Version,
 };
 
 use super::{
@@ -18,7 +18,9 @@ use super::{
     pipes::{Segment, Way},
     url,
 };
+use crate::dice::Dice;
 use crate::scenario::{
+    hostile::{Deed, Improviser},
     players,
     workload::{Cue, Role},
 };
@@ -32,6 +34,8 @@ pub(super) struct Clients<'a> {
     terms: Terms,
     /// The regions whose scans are awaited, by request.
     scans: BTreeMap<u64, RegionId>,
+    /// What each region was last found to store.
+    scanned: BTreeMap<RegionId, Box<Scan>>,
 }
 
 #[derive(Default)]
@@ -41,8 +45,15 @@ struct Client<'a> {
     session: Option<Session>,
     sights: Option<SightLog>,
     pipes: BTreeMap<ConnectionId, usize>,
-    /// For each read that is awaited, the oldest version that it may find.
-    reads: BTreeMap<u64, Version>,
+    /// For each read that is awaited, when it was asked for and the oldest version that it may find.
+    reads: BTreeMap<u64, (Moment, Version)>,
+    /// A player's unanswered claims and boardings, each with the object that it must see. An entry goes
+    /// once the set has lacked that.
+    needs: Vec<(u64, ObjectId)>,
+    /// What it has improvised, and may replay.
+    past: Vec<Change>,
+    /// As the history last had it.
+    contact: Option<Contact>,
     budget: Option<u32>,
     /// Its avatar, until its login is answered.
     open_login: Option<ObjectId>,
@@ -62,6 +73,7 @@ impl<'a> Clients<'a> {
             newest: HashMap::default(),
             terms: Terms::default(),
             scans: BTreeMap::new(),
+            scanned: BTreeMap::new(),
         }
     }
 
@@ -81,6 +93,59 @@ impl<'a> Clients<'a> {
     #[cfg(test)]
     pub fn holds(&self, client: usize, id: ObjectId) -> bool {
         self.all[client].session.as_ref().is_some_and(|it| it.set().get(id).is_some())
+    }
+
+    /// The address that a client is reading, and all its pipes.
+    pub fn connections(&self, client: usize) -> Option<(&str, impl Iterator<Item = usize>)> {
+        let client = &self.all[client];
+        Some((client.session.as_ref()?.url()?, client.pipes.values().rev().copied()))
+    }
+
+    pub fn note_contact(&mut self, client: usize, now: Moment, contact: Contact) {
+        if self.all[client].contact.replace(contact) != Some(contact) {
+            self.log.contact(client as u64, now, contact);
+        }
+    }
+
+    pub fn record_scans(&self, recorder: &Recorder) {
+        self.scanned
+            .iter()
+            .for_each(|(region, it)| recorder.stored(*region, &it.owned, &it.departed));
+    }
+
+    fn submit(&mut self, index: usize, now: Moment, change: &Change) {
+        let client = &mut self.all[index];
+        let avatar = client.role.and_then(|role| role.avatar);
+        client.has_logged_out |=
+            change.edit.is_deletion() && avatar.is_some_and(|(id, _)| id == change.id);
+        if let Some(Ok(sequence)) = client.session.as_mut().map(|it| it.submit(change.clone())) {
+            self.log.submit(index as u64, sequence, now, change);
+            self.terms.note_change((index, sequence), change);
+            let claimed =
+                matches!(change.edit.control(), Some(ControlChange::Claim(_))).then_some(change.id);
+            let is_player = client.role.is_some_and(|role| role.grant.is_some());
+            client.needs.extend(
+                claimed.or(change.edit.parent()).filter(|_| is_player).map(|id| (sequence, id)),
+            );
+            self.note_unseen(index, now);
+        }
+    }
+
+    fn note_unseen(&mut self, index: usize, now: Moment) {
+        let Client { needs, session: Some(session), .. } = &mut self.all[index] else { return };
+        for (sequence, _) in needs.extract_if(.., |(_, id)| session.set().get(*id).is_none()) {
+            self.log.unseen(index as u64, sequence, now);
+        }
+    }
+
+    fn read(&mut self, index: usize, now: Moment, id: ObjectId) {
+        let (oldest, client) = (self.newest(id), &mut self.all[index]);
+        let request = client.session.as_mut().and_then(|it| it.read(id).ok());
+        client.reads.extend(request.map(|request| (request, (now, oldest))));
+    }
+
+    fn newest(&self, id: ObjectId) -> Version {
+        self.newest.get(&id).copied().unwrap_or_default()
     }
 
     /// The clients that still wait for an answer.
@@ -110,6 +175,15 @@ impl Simulation<'_> {
         let config = Config { avatar, token, follows_view, patience, ..Config::new(urls) };
         client.session = Some(Session::new(config, self.dice.any(), self.agenda.now));
         client.sights = avatar.map(|(id, _)| self.recorder.witness(id, self.agenda.now));
+        if let Some(grant) = role.and_then(|it| it.grant.as_ref()) {
+            let player = Player {
+                avatar: grant.avatar.unwrap_or_default(),
+                objects: grant.objects.map(|(first, last)| first..=last),
+                may_be_camera: grant.camera,
+                layers: grant.layers.iter().map(|it| it.0).collect(),
+            };
+            self.clients.log.player(index as u64, self.agenda.now, &player);
+        }
         let latency = self.scenario.latency(index);
         if !latency.is_local() {
             client.sights.iter_mut().for_each(|sights| sights.round_trip(latency.round_trip()));
@@ -121,44 +195,69 @@ impl Simulation<'_> {
         if self.clients.all[index].session.is_none() {
             self.start_client(index);
         }
-        let (now, Clients { all, log, newest, terms, .. }) = (self.agenda.now, &mut self.clients);
-        let client = &mut all[index];
-        let (Some(role), Some(session)) = (client.role, &mut client.session) else { return };
+        let client = &mut self.clients.all[index];
+        let Some(role) = client.role else { return };
         let (_, cue) = &role.cues[client.cues_taken];
         client.cues_taken += 1;
-        role.cues
-            .get(client.cues_taken)
-            .into_iter()
-            .for_each(|(at, _)| self.agenda.at(*at, Event::Cue(index)));
-        let newest = |id: &ObjectId| newest.get(id).copied().unwrap_or_default();
+        if let Some((at, _)) = role.cues.get(client.cues_taken) {
+            self.agenda.at(*at, Event::Cue(index));
+        }
+        self.act_on(index, role, cue);
+        self.flush_client(index);
+    }
+
+    fn act_on(&mut self, index: usize, role: &Role, cue: &Cue) {
+        let (now, clients) = (self.agenda.now, &mut self.clients);
         match cue {
             Cue::Submit(change) | Cue::SubmitGuarded(change) => {
-                let expected = matches!(cue, Cue::SubmitGuarded(_)).then(|| newest(&change.id));
-                let change = terms.name_in(Change { expected, ..change.clone() });
-                client.has_logged_out |=
-                    change.edit.is_deletion() && role.avatar.is_some_and(|(id, _)| id == change.id);
-                if let Ok(sequence) = session.submit(change.clone()) {
-                    log.submit(index as u64, sequence, now, &change);
-                    terms.note_change((index, sequence), &change);
-                }
+                let expected =
+                    matches!(cue, Cue::SubmitGuarded(_)).then(|| clients.newest(change.id));
+                let change = clients.terms.name_in(Change { expected, ..change.clone() });
+                clients.submit(index, now, &change);
             }
-            Cue::Read(id) => {
-                client.reads.extend(session.read(*id).map(|request| (request, newest(id))))
+            Cue::Read(id) => clients.read(index, now, *id),
+            &Cue::Improvise(stage, luck) => {
+                let mut improviser = Improviser {
+                    dice: Dice::new(luck),
+                    stage,
+                    world: &self.scenario.world,
+                    grant: role.grant.as_ref(),
+                    find: &|id| self.commits.stock.object(id),
+                    past: &clients.all[index].past,
+                };
+                improviser.deeds().into_iter().for_each(|deed| self.do_deed(index, role, deed));
             }
             Cue::SetBudget(bytes_per_s) => {
-                session.set_budget(*bytes_per_s);
+                let client = &mut clients.all[index];
+                client.session.iter_mut().for_each(|session| session.set_budget(*bytes_per_s));
                 client.budget = Some(*bytes_per_s);
                 client.sights.iter_mut().for_each(|sights| sights.budget(now, *bytes_per_s));
             }
-            Cue::Vanish => session.stop(),
+            Cue::Vanish => clients.all[index].session.iter_mut().for_each(Session::stop),
         }
-        self.flush_client(index);
+    }
+
+    fn do_deed(&mut self, index: usize, role: &Role, deed: Deed) {
+        match deed {
+            Deed::Submit(change) => {
+                self.clients.submit(index, self.agenda.now, &change);
+                self.clients.all[index].past.push(change);
+            }
+            Deed::Read(id) => self.clients.read(index, self.agenda.now, id),
+            Deed::HangUp => {
+                self.mischief.isolate(role, self.agenda.now);
+                self.hang_up(index);
+            }
+        }
     }
 
     pub(super) fn scan_all_regions(&mut self) {
         let auditor = self.clients.all.len() - 1;
-        self.start_client(auditor);
-        let session = self.clients.all[auditor].session.as_mut().expect("it was just started");
+        if self.clients.all[auditor].session.is_none() {
+            self.start_client(auditor);
+        }
+        self.clients.scanned.clear();
+        let session = self.clients.all[auditor].session.as_mut().expect("it has been started");
         for region in self.scenario.world.land.regions() {
             self.clients.scans.extend(session.scan(region).map(|request| (request, region)));
         }
@@ -202,6 +301,7 @@ impl Simulation<'_> {
     }
 
     fn flush_client(&mut self, index: usize) {
+        self.clients.note_unseen(index, self.agenda.now);
         while let Some(news) =
             self.clients.all[index].session.as_mut().and_then(Session::poll_event)
         {
@@ -244,9 +344,7 @@ impl Simulation<'_> {
             News::Read { request, result } => self.take_reading(index, request, result),
             News::Scanned { request, result } => {
                 let region = self.clients.scans.remove(&request).expect("only the auditor scans");
-                result
-                    .iter()
-                    .for_each(|scan| self.recorder.stored(region, &scan.owned, &scan.departed));
+                self.clients.scanned.extend(result.map(|scan| (region, scan)));
             }
             News::Status(status) => {
                 tracing::debug!(client = index, ?status);
@@ -272,38 +370,36 @@ impl Simulation<'_> {
         self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
         self.clients.terms.note_answer((index, sequence), id, outcome);
         let client = &mut self.clients.all[index];
+        client.needs.retain(|(waiting, _)| *waiting != sequence);
         client.open_login.take_if(|_| sequence == 1);
         match outcome {
             Ok(version) => {
-                if client.role.is_some_and(|role| role.grant.is_some()) {
-                    self.count("players' changes accepted", 1);
-                    self.complaints.extend(
-                        (id == players::HIDDEN)
-                            .then(|| "a player has claimed a hidden object".into()),
-                    );
-                }
+                let is_player = client.role.is_some_and(|role| role.grant.is_some());
+                self.count("players' changes accepted", is_player.into());
                 let newest = self.clients.newest.entry(id).or_default();
                 *newest = version.max(*newest);
             }
             // A viewer's first change is its login, without which it has nothing to do.
             Err(_) if sequence == 1 && client.sights.is_some() => {
+                client.has_logged_out = true;
                 client.session.iter_mut().for_each(Session::stop)
             }
             Err(Refusal::Unavailable) => self.count("changes refused by a stopped region", 1),
             Err(Refusal::Forgotten) => self.count("retries too old to recognise", 1),
             Err(Refusal::Superseded) => self.count("changes refused after a takeover", 1),
             Err(Refusal::NotInControl) => self.count("changes refused for want of control", 1),
+            Err(Refusal::Forbidden) => self.count("changes refused as forbidden", 1),
+            Err(Refusal::OverLimit) => self.count("changes refused as over a cap", 1),
             Err(_) => {}
         }
     }
 
     fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>) {
-        if result.as_ref().is_ok_and(|found| found.id == players::HIDDEN) {
-            self.complaints.push("a player has read a hidden object".into());
-        }
-        let oldest = self.clients.all[index].reads.remove(&request);
-        if let Some(Object { id, version, .. }) =
-            result.ok().filter(|found| Some(found.version) < oldest)
+        let asked = self.clients.all[index].reads.remove(&request);
+        let (Ok(found), Some((asked_at, oldest))) = (result, asked) else { return };
+        self.clients.log.read(index as u64, asked_at..self.agenda.now, &found);
+        if let Object { id, version, .. } = found
+            && version < oldest
         {
             self.complaints.push(format!(
                 "a read of {id} found version {version}, older than was acknowledged"

@@ -37,34 +37,35 @@ impl Simulation<'_> {
             (!is_at_rest)
                 .then(|| format!("servers {unready:?}, regions {regions:?}, clients {clients:?}"))
         });
-        // A lowered budget stretches the time that the last changes may take.
-        let stretch = Run::DEFAULT_BUDGET_BYTES_PER_S.div_ceil(self.clients.lowest_budget());
-        let round_trip = self.scenario.links.longest_round_trip();
-        self.play_until(self.agenda.now + (3 + stretch) * GLANCE + round_trip);
+        self.play_until(self.agenda.now + self.settling_time());
     }
 
+    /// How long the last change may take to show. A lowered budget stretches that.
+    fn settling_time(&self) -> Duration {
+        let stretch = Run::DEFAULT_BUDGET_BYTES_PER_S.div_ceil(self.clients.lowest_budget());
+        (3 + stretch) * GLANCE + self.scenario.links.longest_round_trip()
+    }
+
+    /// An abandoned avatar may expire at any time. So the world is read back until nothing has changed
+    /// meanwhile, nor for as long before as a change may take to show.
     pub(super) fn read_back(&mut self) {
-        self.scan_all_regions();
-        self.wait_for("the world could not be read back", |simulation| {
-            Some(simulation.clients.waiting())
-                .filter(|clients| !clients.is_empty())
-                .map(|clients| format!("clients {clients:?}"))
-        });
-        // After a forced recovery the sets are compared with the regions as they are at the very
-        // end. So the run can't end just as an abandoned avatar expires.
         loop {
-            let objects = self.count_objects();
+            let began = self.agenda.now;
+            self.scan_all_regions();
+            let complaints = self.complaints.len();
+            self.wait_for("the world could not be read back", |simulation| {
+                Some(simulation.clients.waiting())
+                    .filter(|clients| !clients.is_empty())
+                    .map(|clients| format!("clients {clients:?}"))
+            });
             self.play_until(self.agenda.now + 2 * GLANCE);
-            if self.operator.forced.is_none() || self.count_objects() == objects {
-                return;
+            let changed_at = self.commits.stock.changed_at;
+            let is_still =
+                changed_at < began && changed_at + self.settling_time() <= self.agenda.now;
+            if is_still || self.complaints.len() > complaints {
+                return self.clients.record_scans(&self.recorder);
             }
         }
-    }
-
-    fn count_objects(&self) -> usize {
-        let hosts = self.servers.iter().flat_map(|server| &server.process).map(|it| &it.host);
-        let records = hosts.flat_map(|host| host.owned_regions()).flat_map(|it| it.owned());
-        records.filter(|record| record.after.is_some()).count()
     }
 
     /// Plays on until `missing` names nothing.
@@ -111,6 +112,17 @@ impl Simulation<'_> {
     pub(super) fn account(&self) -> Run {
         let mut run = Run::new(self.scenario.world.clone(), OPENING, self.agenda.now);
         run.founded_at = Some(Moment(0));
+        let caps = &self.scenario.caps;
+        run.caps = meridian_checker::Caps {
+            size_mm: caps.size_mm,
+            objects: caps.objects,
+            carried: caps.carried,
+            property_bytes: caps.property_bytes,
+            ..Default::default()
+        };
+        if let Some(stop) = &self.scenario.long_stop {
+            run.retry_limit_ms = stop.retry_limit.as_millis() as u32;
+        }
         let failures =
             self.scenario.faults.iter().filter(|(_, fault)| !matches!(fault, Fault::Replan { .. }));
         run.faults = failures

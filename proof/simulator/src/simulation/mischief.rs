@@ -26,11 +26,16 @@ pub(super) struct Mischief {
     backups: BTreeMap<usize, MemoryDisk>,
     /// The server whose disk lied last.
     liar: Option<usize>,
-    /// The clients that dialled a server which only clients can't reach.
+    /// The clients that dialled a server which only clients can't reach, or that hung up themselves.
     pub isolations: Vec<Excuse>,
 }
 
 impl Mischief {
+    /// Excuses one client, and all that it writes.
+    pub fn isolate(&mut self, role: &Role, now: Moment) {
+        self.isolations.push(Excuse { from: now, until: now, scope: Scope::Objects(role.ids()) });
+    }
+
     pub fn active<'a>(
         &self,
         scenario: &'a Scenario,
@@ -168,8 +173,7 @@ impl Simulation<'_> {
             |fault| matches!(fault, Fault::CutFromClients { servers } if servers.contains(&server)),
         );
         if is_hidden.is_some() && self.until(|fault| matches!(fault, Fault::Cut { .. })).is_none() {
-            let (now, scope) = (self.agenda.now, Scope::Objects(role.ids()));
-            self.mischief.isolations.push(Excuse { from: now, until: now, scope });
+            self.mischief.isolate(role, self.agenda.now);
         }
     }
 

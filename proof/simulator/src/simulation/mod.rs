@@ -3,6 +3,8 @@
 mod agenda;
 mod allowances;
 mod clients;
+mod commits;
+mod contacts;
 mod costs;
 mod cpu;
 mod ending;
@@ -21,20 +23,25 @@ use std::{
 };
 
 use meridian_checker::Recorder;
-use meridian_placement::{Map, Member, Standing};
-use meridian_world::{Moment, ServerId};
+use meridian_placement::Map;
+use meridian_world::Moment;
 
 use self::{
     agenda::{Agenda, Event},
     allowances::Usage,
     clients::Clients,
+    commits::Commits,
     mischief::Mischief,
     network::Network,
     operator::Operator,
     pipes::Pipes,
     servers::Server,
 };
-use crate::{Coverage, Scenario, Verdict, dice::Dice, scenario::overload::Overload};
+use crate::{
+    Coverage, Scenario, Verdict,
+    dice::Dice,
+    scenario::{founding_map, overload::Overload, url},
+};
 
 pub(crate) struct Simulation<'a> {
     scenario: &'a Scenario,
@@ -46,6 +53,7 @@ pub(crate) struct Simulation<'a> {
     network: Network,
     pipes: Pipes,
     clients: Clients<'a>,
+    commits: Commits,
     mischief: Mischief,
     operator: Operator,
     usage: Usage,
@@ -55,31 +63,21 @@ pub(crate) struct Simulation<'a> {
     digest: DefaultHasher,
 }
 
-fn url(server: usize) -> String {
-    format!("ws://{server}")
-}
-
 impl<'a> Simulation<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
         let mut dice = Dice::new(scenario.luck);
         let count = scenario.machines.len();
-        let member = |server: usize| Member {
-            peer_address: String::new(),
-            client_url: url(server),
-            domain: scenario.machines[server].to_string(),
-            standing: Standing::Serving,
-        };
-        let members = (0..count).map(|server| (ServerId(server as u32), member(server))).collect();
-        let founders = (0..count).map(|server| (ServerId(server as u32), dice.any())).collect();
+        let map = founding_map(&scenario.world, &scenario.machines, &mut dice);
         let recorder = Recorder::in_memory();
         Self {
             scenario,
             agenda: Agenda::default(),
-            map: Arc::new(Map::found(dice.any(), scenario.world.clone(), members, founders)),
+            map: Arc::new(map),
             servers: (0..count).map(|_| Server::new(&mut dice)).collect(),
             network: Network::new(count),
             pipes: Pipes::default(),
             clients: Clients::new(&scenario.roles, &recorder),
+            commits: Commits::new(recorder.states()),
             mischief: Mischief::default(),
             operator: Operator::default(),
             usage: Usage::default(),
@@ -101,6 +99,7 @@ impl<'a> Simulation<'a> {
             self.start(server.0 as usize, incarnation);
         }
         self.schedule_faults();
+        self.note_contacts();
         for (client, role) in self.scenario.roles.iter().enumerate() {
             self.agenda.at(role.cues[0].0, Event::Cue(client));
         }
@@ -120,7 +119,7 @@ impl<'a> Simulation<'a> {
         let run = self.account();
         (0..self.servers.len()).for_each(|server| self.tally(server));
         let recovered = self.operator.forced.clone().map(|at| (at, self.take_stock()));
-        drop(self.clients);
+        drop((self.clients, self.commits));
         Verdict {
             history: Some(self.recorder.into_history(run)),
             report: None,
@@ -142,6 +141,7 @@ impl<'a> Simulation<'a> {
                 Event::Pipe(pipe, way) => self.pump(pipe, way),
                 Event::Cue(client) => self.take_cue(client),
                 Event::ClientTimeout(client) => self.wake_client(client),
+                Event::Contacts => self.note_contacts(),
                 Event::Operator => self.make_operators_round(),
                 Event::Backup(fault) => self.back_up(fault),
                 Event::Begin(fault) => self.begin(fault),

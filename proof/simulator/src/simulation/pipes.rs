@@ -173,6 +173,29 @@ impl Simulation<'_> {
         }
     }
 
+    /// The server to which `client` has a connection that it reads, and that nothing blocks.
+    pub(super) fn working_server(&self, client: usize) -> Option<usize> {
+        let (url, pipes) = self.clients.connections(client)?;
+        let mut pipes = pipes.map(|pipe| &self.pipes.all[pipe]);
+        let works = |pipe: &&Pipe| {
+            pipe.at_server.is_some()
+                && !pipe.is_closed_by_client
+                && super::url(pipe.server) == url
+                && self.blocked_until(pipe, Way::ToServer).is_none()
+        };
+        pipes.find(works).map(|pipe| pipe.server)
+    }
+
+    /// Breaks all of a client's connections.
+    pub(super) fn hang_up(&mut self, client: usize) {
+        for index in 0..self.pipes.all.len() {
+            if self.pipes.all[index].client == client && self.pipes.all[index].at_server.is_some() {
+                self.snap(index, Way::ToClient);
+                self.snap(index, Way::ToServer);
+            }
+        }
+    }
+
     fn blocked_until(&self, pipe: &Pipe, way: Way) -> Option<Moment> {
         let cut = self.until(|fault| match fault {
             Fault::CutFromClients { servers }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_access::Caps;
 use meridian_node::{Front, Host, Inline, Settings, ToFront, ToHost};
 use meridian_replication::{MemoryDisk, Write};
 use meridian_world::{Moment, ServerId, Stamp};
@@ -89,7 +88,7 @@ impl Simulation<'_> {
         let mut settings = Settings::new(ServerId(server as u32), incarnation, [7; 32]);
         settings.replication.min_log_bytes = self.scenario.min_log_bytes;
         if self.scenario.has_players() {
-            (settings.token_keys, settings.caps) = (vec![players::token_key()], Caps::NONE);
+            (settings.token_keys, settings.caps) = (vec![players::token_key()], self.scenario.caps);
         }
         settings.feed = self.scenario.feed;
         if let Some(bytes) = self.scenario.comfortable_load_bytes {
@@ -97,11 +96,17 @@ impl Simulation<'_> {
         }
         #[cfg(feature = "planted-bugs")]
         self.scenario.bug.into_iter().for_each(|bug| plant(bug, &mut settings));
+        let mut of_host = meridian_host::Config { keeps_commits: true, ..settings.for_host() };
+        if let Some(stop) = &self.scenario.long_stop {
+            of_host.collection_interval = stop.collection_interval;
+        }
+        #[cfg(feature = "planted-bugs")]
+        self.commits.bug.clone_from(&of_host.bug);
         let stored = self.servers[server].disk.stored();
         self.servers[server].process = Some(Process {
             incarnation,
             started_at: self.agenda.now,
-            host: Host::new(&settings.for_host(), self.map.clone(), stored, Moment(0)),
+            host: Host::new(&of_host, self.map.clone(), stored, Moment(0)),
             front: Front::new(&settings, self.map.clone(), Moment(0)),
             saving: None,
             unread_news: Vec::new(),
@@ -118,6 +123,7 @@ impl Simulation<'_> {
     pub(super) fn stop(&mut self, server: usize) {
         tracing::debug!(server, "stops");
         self.tally(server);
+        self.record_commits(server);
         let Some(process) = self.servers[server].process.take() else { return };
         self.servers[server].cpu.drop_work();
         match process.saving {
@@ -208,6 +214,7 @@ impl Simulation<'_> {
 
     /// Sends one of a process's outputs on its way.
     pub(super) fn deliver(&mut self, server: usize, output: Output) {
+        self.record_commits(server);
         let Some(process) = &mut self.servers[server].process else { return };
         let (now, incarnation) = (process.clock(self.agenda.now), Some(process.incarnation));
         match (output, &mut process.threads) {
@@ -224,6 +231,14 @@ impl Simulation<'_> {
                 self.agenda
                     .after(fsync, Event::Server { server, incarnation, input: Input::Saved });
             }
+        }
+    }
+
+    /// Records what a server's replicas have just learnt to be committed.
+    pub(super) fn record_commits(&mut self, server: usize) {
+        let Some(process) = &mut self.servers[server].process else { return };
+        while let Some(event) = process.host.poll_commit() {
+            self.commits.take(self.agenda.now, server, event);
         }
     }
 
@@ -249,6 +264,7 @@ impl Simulation<'_> {
             process.wakes_at = Some(wakes_at);
             self.agenda.at(wakes_at, event(Input::Timeout(wakes_at)));
         }
+        self.record_commits(server);
         packets.into_iter().for_each(|(to, packet)| {
             self.send_packet(server, (to.0 as usize, Lane::Hosts), packet)
         });

@@ -68,6 +68,8 @@ impl Scenario {
             quiet: OPENING,
             luck,
             overload: None,
+            caps: meridian_access::Caps::NONE,
+            long_stop: None,
         }
     }
 

@@ -1,0 +1,134 @@
+//! What a player's view may have said of what the player sees, while one request was under way.
+
+use meridian_world::ObjectId;
+
+use super::{
+    Placement, Placements, State, Track, Truth, ledger::Writer, players::Player, rights::PUBLIC,
+};
+use crate::{
+    Terms,
+    spans::{DEADLINE, Span},
+};
+
+pub(super) struct Eyesight<'a> {
+    truth: &'a Truth,
+    terms: &'a Terms<'a>,
+    avatar: Option<&'a Track>,
+    /// The version that the session's own login made. Its changes wait for that.
+    login: u64,
+    /// From the oldest truth that the view may have shown, until the request was settled.
+    span: Span,
+    /// Whether a fault excuses its set for lacking what it should have.
+    pub may_be_late: bool,
+}
+
+impl<'a> Eyesight<'a> {
+    /// For a request about `object` that was `under_way`.
+    pub fn new(
+        truth: &'a Truth,
+        terms: &'a Terms,
+        player: &Player,
+        object: ObjectId,
+        under_way: Span,
+    ) -> Self {
+        let avatar = truth.track(player.avatar);
+        let tracks = Vec::from_iter(avatar.into_iter().chain(truth.track(object)));
+        // A view is as old as the deadline, or as the fault that excuses it. A distant writer's
+        // change is owed a little later.
+        let excused = terms.normal.excused(&tracks);
+        let recent = under_way.start - 2 * DEADLINE;
+        let fault = excused.iter().find(|it| it.end > recent && it.start < under_way.end);
+        let since = fault.as_ref().map_or(recent, |it| recent.min(it.start - 2 * DEADLINE));
+        Self {
+            truth,
+            terms,
+            avatar,
+            login: 0,
+            may_be_late: fault.is_some(),
+            span: since..under_way.end,
+        }
+    }
+
+    /// The same for a change that `writer` sent after its login.
+    pub fn after_login_of(self, writer: Writer) -> Self {
+        let own = self.avatar.and_then(|it| it.births.iter().find(|birth| birth.0 == writer));
+        Self { login: own.map_or(0, |birth| birth.2), ..self }
+    }
+
+    /// Whether it may have been allowed to see `layer`, or with `false` not allowed.
+    pub fn may_find_layer(&self, layer: u32, is_allowed: bool) -> bool {
+        let Some(avatar) = self.avatar.filter(|_| layer != PUBLIC) else {
+            return is_allowed == (layer == PUBLIC);
+        };
+        self.eyes().iter().any(|eye| match eye {
+            Placement::At(eye) => avatar.settings.allows(eye.settings, layer) == is_allowed,
+            Placement::Absent => !is_allowed,
+            Placement::Unknown => true,
+        })
+    }
+
+    /// Whether `id` may have been in its set, on a layer that it may see.
+    pub fn may_see(&self, id: ObjectId) -> bool {
+        // A parent is in the set for the sake of its children, however far away it is.
+        let is_parent = self.truth.is_parent(id);
+        self.any_pair(id, |pair| {
+            pair.is_some_and(|(eye, state)| {
+                self.sees(
+                    eye,
+                    id,
+                    &State { place: if is_parent { eye.place } else { state.place }, ..*state },
+                )
+            })
+        })
+    }
+
+    /// Whether `id` may have been out of its sight, or not there.
+    pub fn may_miss(&self, id: ObjectId) -> bool {
+        self.any_pair(id, |pair| pair.is_none_or(|(eye, state)| !self.sees(eye, id, state)))
+    }
+
+    /// Whether this `version` of `id` was ever on a layer that it may see.
+    pub fn may_know_of(&self, id: ObjectId, version: u64) -> bool {
+        let Some(track) = self.truth.track(id) else { return false };
+        let version = track.skips.close(version);
+        let is_open = |placement| match placement {
+            Placement::At(state) => self.may_find_layer(state.layer, true),
+            Placement::Absent => false,
+            Placement::Unknown => true,
+        };
+        version >= track.untraced_from
+            || Placements::during(self.truth, self.span.clone())
+                .any_of_version(track, version, is_open)
+    }
+
+    fn sees(&self, eye: &State, id: ObjectId, state: &State) -> bool {
+        self.avatar.is_some_and(|avatar| avatar.sees(eye, (id, state), &self.terms.rule))
+    }
+
+    /// `test` is given a state of the avatar and one of `id`, or nothing if either is absent.
+    fn any_pair(&self, id: ObjectId, test: impl Fn(Option<(&State, &State)>) -> bool) -> bool {
+        let Some(track) = self.truth.track(id) else { return test(None) };
+        let eyes = self.eyes();
+        Placements::during(self.truth, self.span.clone()).any(track, |placement| {
+            eyes.iter().any(|eye| match (eye, &placement) {
+                (Placement::Unknown, _) | (_, Placement::Unknown) => true,
+                (Placement::At(eye), Placement::At(state)) => test(Some((eye, state))),
+                _ => test(None),
+            })
+        })
+    }
+
+    fn eyes(&self) -> Vec<Placement> {
+        let Some(avatar) = self.avatar else { return vec![Placement::Absent] };
+        let mut eyes = Vec::new();
+        Placements::during(self.truth, self.span.clone()).any(avatar, |eye| {
+            eyes.extend(Some(eye).filter(|it| !matches!(it, Placement::Absent)));
+            false
+        });
+        let mut versions = avatar.versions_in(&self.span, self.truth.clock_error);
+        if eyes.is_empty() || versions.any(|it| it >= self.login && avatar.may_be_absent(it)) {
+            eyes.push(Placement::Absent);
+        }
+        eyes
+    }
+}

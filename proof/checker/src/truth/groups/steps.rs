@@ -1,0 +1,240 @@
+//! The versions that depend on other objects. Is each as the documents say that it must be?
+//!
+//! Each object is traced by itself, and takes such a version's pose and layer from a report. Once all
+//! are traced, the version must follow from the world as it was at some instant of its commit.
+
+use std::sync::Arc;
+
+use meridian_world::{ObjectId, Place, Rotation};
+
+use super::{MAX_DEPTH, Stance};
+use crate::{
+    Promise,
+    findings::Findings,
+    truth::{
+        Instant, Parts, Presence, State, Track, Truth,
+        oracle::may_change_seen_layer,
+        players::Player,
+        rights::{CAMERA, PUBLIC},
+    },
+};
+
+/// How a version came about, if that depends on other objects.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Step {
+    /// The object left its parent, took another or both, and `kept` some parts as they were in the world.
+    Rehung { cause: Cause, kept: Parts, was: Option<(Place, Rotation)> },
+    /// It was deleted with its parent.
+    Deleted,
+    /// Its holder changed, and it kept its parent.
+    StayedOn,
+    /// A player logged in over its live avatar, and named no layer.
+    LoggedInAgain(Arc<Player>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Cause {
+    Asked,
+    ParentDeleted,
+    HolderChanged,
+}
+
+/// One way in which a version may have deleted an object.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) enum Loss {
+    /// By a plain deletion, or by expiring.
+    #[default]
+    Alone,
+    /// By a deletion with its children, from a player or else from a service.
+    WithChildren(Option<Arc<Player>>),
+    WithParent,
+}
+
+/// An object that loses its parent takes a version, which is scheduled when the parent's deletion is.
+pub(in crate::truth) fn date_orphans(truth: &mut Truth) {
+    // A parent may have been deleted with its own parent, and so get its date in an earlier round.
+    for _level in 0..MAX_DEPTH {
+        let mut dates = Vec::new();
+        for (at, track) in truth.tracks.iter().enumerate() {
+            for (&version, steps) in &track.steps {
+                if steps.iter().all(|it| it.as_ref().is_some_and(Step::is_orphaning)) {
+                    dates.extend(date(truth, track, version).map(|date| (at, version, date)));
+                }
+            }
+        }
+        for (at, version, (parent, deletion)) in dates {
+            let parent = truth.track(parent).expect("it was deleted");
+            let (state, start) = (parent.states[deletion], parent.start(deletion));
+            truth.tracks[at].date(version as usize, state.from, start);
+            if state.presence == Presence::Absent {
+                truth.tracks[at].make_sure(version);
+            }
+        }
+    }
+}
+
+/// The parent that an object lost at `version`, and the earliest version that may have deleted it.
+fn date(truth: &Truth, track: &Track, version: u64) -> Option<(ObjectId, usize)> {
+    let parent = truth.track(ObjectId(track.possible(version - 1).first()?.parent))?;
+    let commit = track.commit(version, truth.clock_error);
+    let is_near = |&&it: &&u64| {
+        let own = parent.commit(it, truth.clock_error);
+        own.start < commit.end && commit.start < own.end
+    };
+    Some((parent.id, *parent.losses.keys().find(is_near)? as usize))
+}
+
+impl Step {
+    fn is_orphaning(&self) -> bool {
+        matches!(self, Self::Deleted | Self::Rehung { cause: Cause::ParentDeleted, .. })
+    }
+}
+
+pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut Findings) {
+    for (&version, steps) in track.steps.range(..track.untraced_from.min(track.last_known + 1)) {
+        let (commit, id) = (track.commit(version, truth.clock_error), track.id);
+        let holds = |step: &Step, test: fn(&Version, &mut Instant) -> bool| {
+            let states = track.possible(version).iter().map(Some);
+            states.chain(track.may_be_absent(version).then_some(None)).any(|after| {
+                truth.at_some_instant(&commit, |instant| {
+                    instant.limit(id, version - 1..version);
+                    test(&Version { track, step, after }, instant)
+                })
+            })
+        };
+        if steps
+            .iter()
+            .any(|step| step.as_ref().is_none_or(|it| holds(it, |it, at| it.follows(at))))
+        {
+            continue;
+        }
+        let Some(step) = steps.iter().flatten().next() else { continue };
+        let (promise, what) = match step {
+            Step::Deleted if holds(step, |it, at| it.is_under_a_players_deletion(at)) => {
+                (Promise::Exceeded, "was deleted with its parent, by a player with no right to it")
+            }
+            Step::Deleted => (Promise::Lost, "is gone, though nothing deleted it"),
+            Step::StayedOn => (Promise::Exceeded, "changed hands, and stayed on its parent"),
+            Step::LoggedInAgain(_) => (Promise::WrongState, "has the wrong layer after a login"),
+            Step::Rehung { .. } => {
+                (Promise::WrongState, "has a parent, a pose or a layer without cause")
+            }
+        };
+        findings.broke(promise, commit.start, || {
+            let [before, after] = [version - 1, version].map(|it| track.describe(it));
+            format!("object {id} {what}: version {version} ({after}) after ({before}), by {step:?}")
+        });
+    }
+}
+
+/// One version, and one way in which it may have come about.
+struct Version<'a> {
+    track: &'a Track,
+    step: &'a Step,
+    after: Option<&'a State>,
+}
+
+impl Version<'_> {
+    /// Whether the world `before` would lead to it.
+    fn follows(&self, before: &mut Instant) -> bool {
+        let id = self.track.id;
+        match (self.step, self.after) {
+            (Step::Deleted, None) => {
+                losses_above(before, id).iter().any(|loss| takes_along(before, loss, id))
+            }
+            (Step::StayedOn, Some(after)) => !self.must_come_off(before, after),
+            (Step::LoggedInAgain(player), Some(after)) => {
+                let below = before.below(id);
+                let is_free = may_change_seen_layer(before, player, id, &below, PUBLIC);
+                Some(after.layer) == if is_free { Some(PUBLIC) } else { before.seen_layer(id) }
+            }
+            (&Step::Rehung { cause, kept, was }, Some(after)) => {
+                let has_cause = match cause {
+                    Cause::Asked => true,
+                    Cause::HolderChanged => self.must_come_off(before, after),
+                    Cause::ParentDeleted => {
+                        losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
+                    }
+                };
+                has_cause && was.is_none_or(|was| self.is_kept(before, after, kept, was))
+            }
+            _ => false,
+        }
+    }
+
+    fn is_under_a_players_deletion(&self, before: &mut Instant) -> bool {
+        losses_above(before, self.track.id)
+            .iter()
+            .any(|it| matches!(it, Loss::WithChildren(Some(_))))
+    }
+
+    /// An object that changes hands leaves a parent that a player gave it, or another player's avatar.
+    fn must_come_off(&self, before: &mut Instant, after: &State) -> bool {
+        let (id, holder) = (self.track.id, self.track.ties(after.ties).tenure.holder);
+        before.ties(id).hung_by.is_some()
+            || (before.parent(id))
+                .is_some_and(|it| holder.is_some_and(|holder| holder != it) && before.is_avatar(it))
+    }
+
+    /// `was` is the pose that it had under its old parent, or in the world if it had none.
+    fn is_kept(
+        &self,
+        before: &mut Instant,
+        after: &State,
+        kept: Parts,
+        was: (Place, Rotation),
+    ) -> bool {
+        let id = self.track.id;
+        let old = before.parent(id).and_then(|parent| before.stance(parent));
+        let own = Stance::new(was.0, was.1, before.own_layer(id).unwrap_or(PUBLIC), old.as_ref());
+        let new = before.stance(ObjectId(after.parent)).map(|it| it.composed);
+        let (place, rotation) = own.composed.kept_under(new.as_ref(), before.land());
+        let unknown = after.unreported;
+        (!kept.place || unknown.place || after.place == place)
+            && (!kept.rotation || unknown.rotation || after.rotation == rotation)
+            && (!kept.layer || unknown.layer || after.layer == self.layer_alone(before, own.layer))
+    }
+
+    /// The layer that it gets when it is taken off a group that is seen on `layer`.
+    fn layer_alone(&self, before: &mut Instant, layer: u32) -> u32 {
+        let id = self.track.id;
+        let own = before.own_layer(id).unwrap_or(PUBLIC);
+        if layer == CAMERA || layer == own {
+            return own;
+        } else if !before.is_avatar(id) {
+            return layer;
+        }
+        // Going back to its own layer must not do what its player has no right to.
+        let settings = before.state(id, |it| it.settings).unwrap_or(0);
+        let is_barred = !self.track.settings.allows(settings, own)
+            || before.below(id).into_iter().any(|it| {
+                let ties = before.ties(it);
+                ties.tenure.holder.is_some()
+                    || ties.hung_by.is_none() && before.own_layer(it) != Some(own)
+            });
+        if is_barred && before.ties(id).is_players_avatar { layer } else { own }
+    }
+}
+
+/// How the parent of `id` may be deleted by its next version. One that goes with its own parent
+/// stands for that parent's deletion.
+fn losses_above(before: &mut Instant, id: ObjectId) -> Vec<Loss> {
+    let mut all = Vec::new();
+    for ancestor in before.upward(id).split_off(1) {
+        let next = before.ask(ancestor, |version, _| version + 1);
+        let losses = before.truth.track(ancestor).and_then(|it| it.losses.get(&next));
+        let losses = losses.map_or(&[][..], Vec::as_slice);
+        all.extend(losses.iter().filter(|it| **it != Loss::WithParent).cloned());
+        if !losses.contains(&Loss::WithParent) {
+            break;
+        }
+    }
+    all
+}
+
+/// Whether `id` is deleted too, when its parent is lost in this way.
+fn takes_along(before: &mut Instant, loss: &Loss, id: ObjectId) -> bool {
+    let Loss::WithChildren(player) = loss else { return false };
+    !before.is_avatar(id)
+        && (player.as_ref()).is_none_or(|it| it.owns(id) && before.ties(id).tenure.holder.is_none())
+}

@@ -1,0 +1,249 @@
+//! Was there a true cause for a refusal? Was there one against a change that was accepted?
+//!
+//! A refusal that states a fact must be true even while machines fail.
+
+use std::ops::Range;
+
+use meridian_world::{MAX_PROPERTY_BYTES, ObjectId, Refusal};
+
+use super::{
+    Instant, State, Track, Truth,
+    eyesight::Eyesight,
+    guess::flaws,
+    ledger::{Submission, Verb},
+    oracle::{self, Case},
+    rights::CAMERA,
+};
+use crate::{Promise, Terms, spans::Span};
+
+/// One change, among all of its object's.
+pub(super) struct Request<'a> {
+    pub truth: &'a Truth,
+    pub terms: &'a Terms<'a>,
+    pub track: &'a Track,
+    pub changes: &'a [Submission],
+    pub change: &'a Submission,
+    /// The versions that its writer's accepted changes made just before and after.
+    pub bounds: [u64; 2],
+}
+
+impl Request<'_> {
+    fn under_way(&self) -> Span {
+        self.change.scheduled..self.change.answered + 1
+    }
+
+    /// The versions that the object may have been at when the change reached it.
+    pub fn versions_met(&self) -> Range<u64> {
+        let versions = self.track.versions_in(&self.under_way(), self.truth.clock_error);
+        versions.start.max(self.bounds[0])..versions.end.min(self.bounds[1])
+    }
+
+    fn case(&self, until: Span, was_refused: bool) -> Case<'_> {
+        let (id, change) = (self.track.id, self.change);
+        let about = change.more().hanging.named().unwrap_or(id);
+        let player = change.player.as_deref().map(|player| {
+            let sight =
+                Eyesight::new(self.truth, self.terms, player, about, change.scheduled..until.end);
+            (player, sight.after_login_of(change.writer))
+        });
+        Case {
+            id,
+            change,
+            caps: &self.terms.run.caps,
+            player,
+            was_refused,
+            descendant: None.into(),
+        }
+    }
+
+    /// Nothing, and then each object that may have hung from this one at some time in `span`.
+    fn descendants(&self, span: &Span) -> impl Iterator<Item = Option<ObjectId>> + use<> {
+        let (truth, mut found, mut next) = (self.truth, vec![self.track.id], 0);
+        while let Some(&parent) = found.get(next) {
+            next += 1;
+            for track in truth.children_ever(parent).iter().filter_map(|&it| truth.track(it)) {
+                let mut versions = track.versions_in(span, truth.clock_error);
+                let hangs =
+                    |version| track.possible(version).iter().any(|it| it.parent == parent.0);
+                if !found.contains(&track.id)
+                    && (versions.end >= track.untraced_from || versions.any(hangs))
+                {
+                    found.push(track.id);
+                }
+            }
+        }
+        [None].into_iter().chain(found.into_iter().skip(1).map(Some))
+    }
+
+    fn rules(&self) -> impl Iterator<Item = &'static oracle::Rule> + Clone {
+        let of_players = if self.change.player.is_some() { oracle::OF_PLAYERS } else { &[] };
+        oracle::OF_GROUPS.iter().chain(of_players)
+    }
+
+    /// Why the change should not have been accepted, if there is a reason. It was answered `version`.
+    pub fn objection(&self, version: u64) -> Option<(Promise, String)> {
+        let (id, change, caps) = (self.track.id, self.change, &self.terms.run.caps);
+        let accepted = |promise, why: &str| Some((promise, format!("was accepted, though {why}")));
+        if let Some(player) = &change.player {
+            if let Some(why) = player.objection(id, change) {
+                return accepted(Promise::Exceeded, why);
+            } else if let Some(cap) = player.cap_passed(id, change, caps) {
+                return accepted(Promise::Exceeded, &format!("it passed the cap on {cap}"));
+            }
+        } else if change.more().hanging == Default::default() {
+            return None;
+        }
+        let before = version.checked_sub(u64::from(change.verb != Verb::Emit))?;
+        let is_plain = change.rights.is_none() && change.more().hanging == Default::default();
+        let is_free = |it: &State| self.track.ties(it.ties).tenure.holder.is_none();
+        if version >= self.track.untraced_from.min(self.track.states.len() as u64)
+            || is_plain
+                && !self.truth.is_parent(id)
+                && self.track.possible(before).iter().all(is_free)
+        {
+            return None;
+        }
+        let commit = match change.verb {
+            Verb::Emit => self.under_way(),
+            _ => self.track.commit(version, self.truth.clock_error),
+        };
+        let (case, mut against) = (self.case(commit.clone(), false), None);
+        let is_allowed = self.descendants(&commit).all(|descendant| {
+            self.truth.at_some_instant(&commit, |at| {
+                case.descendant.set(descendant);
+                at.limit(id, before..before + 1);
+                let broken = self.rules().position(|(.., is_against)| is_against(&case, at));
+                let reason = match broken.zip(broken.and_then(|it| self.rules().nth(it))) {
+                    Some((at, rule)) if at < oracle::OF_GROUPS.len() => {
+                        Some((Promise::WrongState, rule.1))
+                    }
+                    Some((_, rule)) => Some((Promise::Exceeded, rule.1)),
+                    None => (case.player.is_some() && case.moves_anothers_object(at)).then_some((
+                        Promise::Exceeded,
+                        "it moved an object that has changed hands",
+                    )),
+                };
+                against = reason.or(against);
+                reason.is_none()
+            })
+        });
+        against.filter(|_| !is_allowed).and_then(|(promise, why)| accepted(promise, why))
+    }
+
+    /// Whether the history shows a cause for `refusal`.
+    pub fn has_cause(&self, refusal: Refusal) -> bool {
+        let (id, change, caps) = (self.track.id, self.change, &self.terms.run.caps);
+        let is_earned_alone = match (refusal, &change.player) {
+            (Refusal::Unavailable | Refusal::Forgotten, _) => return false,
+            (Refusal::Superseded, _) => return self.may_be_superseded(),
+            // A player must not learn from a change under control whether an id is in use.
+            (Refusal::UnknownId, _) if change.is_lone_access() || change.asked().has_term() => {
+                return false;
+            }
+            (Refusal::Forbidden, Some(player)) => player.objection(id, change).is_some(),
+            (Refusal::OverLimit, Some(player)) => player.cap_passed(id, change, caps).is_some(),
+            _ => false,
+        };
+        if is_earned_alone || flaws(id, change, self.terms).any(|flaw| flaw == refusal) {
+            return true;
+        }
+        let (span, case) = (self.under_way(), self.case(self.under_way(), true));
+        let may_hold = |test: &dyn Fn(&mut Instant) -> bool| {
+            self.truth.at_some_instant(&span, |at| {
+                at.limit(id, self.bounds[0]..self.bounds[1]);
+                if refusal == Refusal::UnknownParent {
+                    self.limit_to_own_parent(at);
+                }
+                test(at)
+            })
+        };
+        may_hold(&|at| at.ask(id, |version, state| self.is_earned_at(refusal, version, state)))
+            || self.rules().any(|&(given, _, rule)| {
+                given == refusal
+                    && self.descendants(&span).any(|descendant| {
+                        case.descendant.set(descendant);
+                        may_hold(&|at| rule(&case, at))
+                    })
+            })
+            || refusal == Refusal::Forbidden && may_hold(&|at| case.may_send_anothers_group(at))
+    }
+
+    /// A session may create a parent and then name it, without waiting for the answer.
+    fn limit_to_own_parent(&self, at: &mut Instant) {
+        let Submission { writer, sequence, .. } = *self.change;
+        let parent = self.change.more().hanging.named().and_then(|it| self.truth.track(it));
+        let Some(parent) = parent.filter(|it| it.id != self.track.id) else { return };
+        if let Some(&(.., version)) =
+            parent.births.iter().rfind(|it| it.0 == writer && it.1 < sequence)
+        {
+            at.limit(parent.id, version..u64::MAX);
+        }
+    }
+
+    /// Whether the object's own `state` at `version` gives `refusal`.
+    fn is_earned_at(&self, refusal: Refusal, version: u64, state: Option<&State>) -> bool {
+        let (change, asked, track) = (self.change, self.change.asked(), self.track);
+        let is_new = matches!(change.verb, Verb::Create | Verb::Login);
+        let updated = state.filter(|_| change.verb == Verb::Update);
+        let bytes_after = || {
+            let added = change.more().properties.bytes();
+            updated.filter(|_| added > 0).map_or(0, |it| usize::from(it.property_bytes) + added)
+        };
+        match refusal {
+            Refusal::UnknownId => !is_new && state.is_none(),
+            Refusal::DuplicateId => {
+                is_new && state.is_some_and(|it| change.verb == Verb::Create || !it.is_avatar)
+            }
+            Refusal::WrongVersion => !change.expects(version),
+            Refusal::BadArea => updated.is_some_and(|it| {
+                change.place.is_some()
+                    && track.settings.area(it.settings).is_some() != asked.has_area()
+            }),
+            Refusal::PropertiesTooLong => bytes_after() > MAX_PROPERTY_BYTES,
+            Refusal::OverLimit => {
+                let most = self.terms.run.caps.property_bytes.filter(|_| change.player.is_some());
+                most.is_some_and(|most| bytes_after() > most as usize)
+            }
+            Refusal::BadLayer => {
+                asked.layer().is_some() && updated.is_some_and(|it| it.layer == CAMERA)
+            }
+            Refusal::TooManyLayers => {
+                let sees = &track.settings.get(state.map_or(0, |it| it.settings)).layers;
+                let (none, revoked) = (Default::default(), track.revoked.get(&version));
+                revoked
+                    .into_iter()
+                    .flatten()
+                    .chain([&none])
+                    .any(|it| asked.has_too_many_layers(sees, it))
+            }
+            Refusal::WrongKind => {
+                let is_avatar = if is_new {
+                    Some(change.verb == Verb::Login)
+                } else {
+                    state.map(|it| it.is_avatar)
+                };
+                let is_camera = updated.map_or(asked.is_camera(), |it| it.layer == CAMERA);
+                is_avatar.is_some_and(|it| !asked.suits(it))
+                    || is_camera && change.more().hanging.named().is_some()
+            }
+            Refusal::WrongParent => updated.is_some_and(|it| !change.suits_parent(it.parent)),
+            Refusal::NotInControl => {
+                !asked.is_allowed_by(state.map(|it| track.ties(it.ties).tenure).unwrap_or_default())
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether another session's login may have come after the writer's own, and before the change.
+    fn may_be_superseded(&self) -> bool {
+        let change = self.change;
+        let logins = || self.changes.iter().filter(|login| login.verb == Verb::Login);
+        let own = logins().find(|login| login.writer == change.writer);
+        let own_version = own.and_then(Submission::version).unwrap_or(0);
+        logins().any(|other| {
+            other.writer != change.writer
+                && other.version().map_or(other.is_open(), |version| version > own_version)
+                && other.scheduled <= change.answered + self.truth.clock_error
+        })
+    }
+}

@@ -1,0 +1,90 @@
+//! What versions of objects were seen to be, by a witness, by a read, or as a region committed them.
+//!
+//! A change that attaches or detaches an object may leave out its new pose, which then depends on
+//! where other objects were at the commit. The checker takes that pose from a report, and afterwards
+//! [checks it](super::groups) with its own arithmetic.
+
+use std::collections::BTreeMap;
+
+use meridian_world::{HashMap, ObjectId, Place, Rotation};
+
+use crate::{
+    History, HistoryError, Promise,
+    findings::Findings,
+    line::{Line, Problem, UNKNOWN_WORD},
+    spans::{NEVER, Time},
+};
+
+/// One version of one object.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reported {
+    /// When a replica first knew it to be committed. Only the simulator can tell.
+    pub committed: Option<Time>,
+    /// Absent if the id has no object at this version.
+    pub body: Option<Body>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Body {
+    pub fingerprint: u32,
+    /// With a parent, the bits of a signed offset.
+    pub place: Place,
+    pub size_mm: u32,
+    pub rotation: Rotation,
+    pub layer: u32,
+    /// 0 if it has none.
+    pub parent: u64,
+}
+
+/// One object's reports, by version.
+pub(super) type Versions = BTreeMap<u64, Reported>;
+
+#[derive(Default)]
+pub(super) struct Reports {
+    pub objects: HashMap<ObjectId, Versions>,
+    /// Whether the history has every commit, so that no object has a version beyond its reports.
+    pub is_complete: bool,
+}
+
+impl Reports {
+    pub fn read(history: &History, findings: &mut Findings) -> Result<Self, HistoryError> {
+        let mut reports = Self::default();
+        for log in history.logs_of("states") {
+            log.read(|word, line| {
+                let committed = match word {
+                    b"commit" => Some(line.time()?),
+                    b"state" => None,
+                    _ => return Err(UNKNOWN_WORD),
+                };
+                reports.is_complete |= committed.is_some();
+                let (id, version) = (ObjectId(line.number()?), line.number()?);
+                let body = (!line.is_empty()).then(|| Body::read(line)).transpose()?;
+                let versions = reports.objects.entry(id).or_default();
+                if versions.entry(version).or_insert(Reported { committed, body }).body != body {
+                    let describe = || format!("version {version} of {id} has two contents");
+                    findings.broke(Promise::TwoOwners, committed.unwrap_or(NEVER), describe);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(reports)
+    }
+
+    pub fn of(&self, id: ObjectId) -> &Versions {
+        static NONE: Versions = Versions::new();
+        self.objects.get(&id).unwrap_or(&NONE)
+    }
+}
+
+impl Body {
+    fn read(line: &mut Line) -> Result<Self, Problem> {
+        Ok(Self {
+            fingerprint: line.number()?,
+            place: Place::new(line.signed()?, line.signed()?, line.signed()?),
+            size_mm: line.number()?,
+            rotation: Rotation { yaw: line.number()?, pitch: line.number()?, roll: line.number()? },
+            layer: line.number()?,
+            parent: line.number()?,
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! What regions commit, as the history records it.
+//!
+//! A follower puts off applying its entries, and an owner may die before it has told anyone of one. So
+//! each replica has a shadow here, which applies every entry as soon as the replica knows it committed.
+
+use std::collections::BTreeMap;
+
+use meridian_checker::StateLog;
+use meridian_region::{Admission, Answer, Effects, Region, Transition};
+use meridian_replication::Event;
+use meridian_world::{HashMap, Moment, Object, ObjectId, RegionId, ServerId, Version};
+
+pub(super) struct Commits {
+    /// By server and region.
+    shadows: BTreeMap<(usize, RegionId), Region>,
+    pub stock: Stock,
+    #[cfg(feature = "planted-bugs")]
+    pub bug: Option<meridian_region::Bug>,
+}
+
+/// Every version that has been committed so far.
+pub(super) struct Stock {
+    log: StateLog,
+    versions: HashMap<(ObjectId, Version), Option<Object>>,
+    /// Each id's highest version, and the region that has it or is about to.
+    newest: HashMap<ObjectId, (Version, RegionId)>,
+    /// When the last of them was.
+    pub changed_at: Moment,
+}
+
+impl Commits {
+    pub fn new(log: StateLog) -> Self {
+        let (versions, newest, changed_at) = Default::default();
+        Self {
+            shadows: BTreeMap::new(),
+            stock: Stock { log, versions, newest, changed_at },
+            #[cfg(feature = "planted-bugs")]
+            bug: None,
+        }
+    }
+
+    pub fn take(&mut self, now: Moment, server: usize, event: Event) {
+        match event {
+            Event::Restored { region, state } => {
+                self.shadows.insert((server, region), Region::restore(&state));
+                #[cfg(feature = "planted-bugs")]
+                if let Some(bug) = self.bug {
+                    self.shadows.entry((server, region)).and_modify(|it| it.plant(bug));
+                }
+            }
+            Event::Committed { region, entry } => {
+                let shadow = self.shadows.get_mut(&(server, region));
+                let shadow = shadow.expect("a region is restored before its entries");
+                shadow.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Stock {
+    pub fn object(&self, id: ObjectId) -> Option<&Object> {
+        self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
+    }
+
+    pub fn region_of(&self, id: ObjectId) -> Option<RegionId> {
+        self.newest.get(&id).map(|&(_, region)| region)
+    }
+}
+
+struct Listener<'a> {
+    now: Moment,
+    region: RegionId,
+    stock: &'a mut Stock,
+}
+
+impl Effects for Listener<'_> {
+    fn changed(&mut self, Transition { id, version, after, departure, .. }: Transition<'_>) {
+        let (stock, region) = (&mut *self.stock, departure.map_or(self.region, |it| it.target));
+        let object = after.map(|(pose, data)| Object { id, version, pose, data: data.clone() });
+        if version == Version(0) {
+            return;
+        } else if stock.versions.get(&(id, version)) != Some(&object) {
+            stock.log.commit(self.now, id, version, object.as_ref());
+            stock.versions.insert((id, version), object);
+            stock.changed_at = self.now;
+        }
+        // A group changes its region with no new version, when its root moves.
+        let newest = stock.newest.entry(id).or_insert((version, region));
+        if version >= newest.0 {
+            *newest = (version, region);
+        }
+    }
+
+    fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}
+
+    fn received(&mut self, _: RegionId, _: Admission) {}
+}
