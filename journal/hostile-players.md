@@ -100,3 +100,13 @@ The oldest connections are closed, since an honest client's old ones may be dead
 
 Pings were one case of work that never became a message. The others that we found are pongs, empty fragments, a long message that is never finished, and a message sent in TLS records of one byte.
 The socket now reports all of them as one number for each read, which is charged like messages.
+
+## Attacks that say whether they worked
+
+The first attacks were floods, whose only verdict was whether honest players' deadlines held. An attack on rights or secrecy harms no deadline, so ten *cheats* now check their own results, with a service's token.
+We considered recording them in the history, for the checker to judge. But the checker can't see timing or open connections, and a second judge that shares nothing with it is worth having.
+
+    meridian bench city --side 3 --scale 0.01 --seconds 6 --servers 3 --tls --attackers 34 [--server-binary OLD]
+
+Against the servers of b2a2ed5, nine of the ten worked in every round. The tenth, `watch_drafts`, needs a lagging feed, which that run didn't have. Against the mended servers none worked.
+`wiggled_group` leaves only some hundreds of receipts in a run of that length, so it shows that the attack is played, and not that its full cost is gone.

@@ -319,5 +319,8 @@ The kit in `crates/server/tests/server` skips pongs, which one new test provokes
 - `a_group_that_a_census_takes_apart_is_put_together_again` is now `a_group_comes_through_a_census_whole`, with the same steps and assertions.
 - The unit tests of `gait.rs` call `walk` and `teleport` where they called `try_move`, with the same moves and outcomes. The test of a snapshot's parts restores the records alone, and not a whole region.
 - The test of upgrades runs for two formats, and moves only the objects that have no parent. All those of format 1 have none.
+## More attacks
+
+`every_attack_is_played_and_breaks_nothing` plays 34 attacks where it played 23, and now requires the verdict `repelled` of each. It still requires that every flood was welcomed. Attackers now log in as the timed part begins, and not during the warm-up.
 
 **Not yet read by a second person.**

@@ -387,11 +387,12 @@ fn a_mistake_is_named_before_anything_starts() {
 
 #[test]
 fn every_attack_is_played_and_breaks_nothing() {
-    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 23";
+    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 34";
     let figures = check_in(tempdir().unwrap().path(), words);
     let attacks = figures["attacks"].as_object().unwrap();
-    assert_eq!(attacks.len(), 23);
-    assert!(attacks.values().all(|tally| tally["welcomed"] != 0), "{attacks:?}");
+    assert_eq!(attacks.len(), 34);
+    assert!(attacks.values().all(|tally| tally["verdict"] == "repelled"), "{attacks:?}");
+    assert_eq!(attacks.values().filter(|tally| tally["welcomed"] != 0).count(), 24, "{attacks:?}");
     assert!(attacks["heavy_objects"]["accepted"].as_u64() > Some(1), "{attacks:?}");
     for attack in [
         "refused_teleports",

@@ -161,6 +161,11 @@ impl Socket {
         self.decoder.ping.take()
     }
 
+    /// Sends a ping. Its answer is ignored.
+    pub fn send_ping(&mut self, payload: &[u8]) {
+        self.send_fragment(OpCode::Control(Control::Ping), payload);
+    }
+
     /// Answers a ping, unless there is a long backlog.
     pub fn send_pong(&mut self, payload: &[u8]) {
         if self.backlog_bytes() < MAX_PONG_BACKLOG_BYTES {

@@ -95,6 +95,12 @@ impl Bench {
         check_set_up(&set_up)?;
 
         let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
+        let logins = script
+            .tracks
+            .iter()
+            .filter(|track| track.kind == Kind::Avatar)
+            .filter_map(|track| track.changes().next());
+        let has_subscribers = logins.filter_map(|login| login.change.edit.area()).count() > 0;
         // This process's memory counts as the directory's, so the tracks must go.
         let Script { world, tracks, .. } = script;
         drop(tracks);
@@ -105,7 +111,7 @@ impl Bench {
         {
             injector.schedule(&local.faults, &timed, cluster);
         }
-        let attackers = self.start_attackers(&conductor, &timed)?;
+        let attackers = self.start_attackers(&conductor, &timed, has_subscribers)?;
         conductor.play(start, timed_ms)?;
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
         let (end, unsettled_changes) = conductor.settle(timed.end + self.idle)?;
@@ -195,11 +201,13 @@ impl Bench {
         &self,
         conductor: &Conductor,
         timed: &Range<Moment>,
+        has_subscribers: bool,
     ) -> Result<Option<Attackers>> {
         match (&self.target, conductor.cluster.as_deref()) {
             (TargetCluster::Local(local), Some(cluster)) if local.attackers > 0 => {
                 let times = (conductor.clock, timed.clone());
-                Attackers::start(local.attackers, cluster, times, &self.history).map(Some)
+                Attackers::start(local.attackers, has_subscribers, cluster, times, &self.history)
+                    .map(Some)
             }
             _ => Ok(None),
         }

@@ -7,7 +7,7 @@ use meridian_checker::{Percentiles, Report, Run};
 use serde::Serialize;
 
 use crate::{
-    AttackTally, Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage,
+    Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
     causes::Evidence,
     link::Totals,
@@ -172,7 +172,14 @@ impl Figures {
     /// Why the run has failed, if it has.
     pub fn failure(&self) -> Option<String> {
         let broken: Vec<&str> = self.report.broken().map(Into::into).collect();
+        let attacks = |verdict, what: &str| {
+            let attacks = self.attacks.iter().filter(|(_, tally)| tally.verdict == verdict);
+            let names = Vec::from_iter(attacks.map(|(attack, _)| attack.to_string()));
+            (!names.is_empty()).then(|| format!("{what}: {}", names.join(", ")))
+        };
         let failures = [
+            attacks(Verdict::Succeeded, "attacks succeeded"),
+            attacks(Verdict::Untried, "attacks could not be tried"),
             (!broken.is_empty()).then(|| format!("promises were broken: {}", broken.join(", "))),
             (!broken.is_empty() && self.unsettled_changes > 0).then(|| {
                 format!(
@@ -322,12 +329,8 @@ impl fmt::Display for Figures {
             writeln!(f, "  hiccups  {} times a server was stopped for 20 ms", self.hiccups)?;
         }
         self.fault_costs.iter().try_for_each(|costs| costs.fmt(f))?;
-        for (attack, AttackTally { dials, welcomed, accepted, refused }) in &self.attacks {
-            writeln!(
-                f,
-                "  attack   {attack:?}: {dials} connections, {welcomed} welcomed; \
-                 {accepted} changes accepted, {refused} refused"
-            )?;
+        for (attack, tally) in &self.attacks {
+            writeln!(f, "  attack   {attack}: {tally}")?;
         }
         for (why, count) in &self.broken_sessions {
             writeln!(f, "  BROKEN   {count} sessions: {why}")?;

@@ -30,7 +30,7 @@ mod usage_log;
 mod witnesses;
 mod worker;
 
-pub use attackers::{Attack, AttackTally};
+pub use attackers::{Attack, AttackTally, Cheat, Verdict};
 pub use bench::{Bench, play};
 pub use causes::{Cause, Servers, Stages};
 pub use conductor::{Progress, Stage, Watcher};

@@ -4,7 +4,7 @@
 //! server might accept. Those go into the history, since honest witnesses will see them. Its
 //! *extra* connections send only changes that no server can accept.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use meridian_access::Caps;
 use meridian_protocol::wire;
@@ -14,7 +14,10 @@ use meridian_world::{
     Tenure, Version,
 };
 
-use super::wire::{Claim, Introduction};
+use super::{
+    Cheat,
+    wire::{Claim, Introduction},
+};
 
 /// How many objects an attacker may try to create. Their ids follow its avatar's.
 pub const OBJECTS: u64 = 8;
@@ -50,6 +53,9 @@ pub enum Attack {
     FalseClaims,
     Hiding,
     HeavyGroups,
+    WiggledGroup,
+    #[serde(untagged)]
+    Cheat(Cheat),
 }
 
 /// How an attack uses extra connections.
@@ -84,7 +90,8 @@ pub(super) struct Loot {
 }
 
 impl Attack {
-    pub(super) const ALL: [Self; 23] = [
+    /// Those that are no cheats.
+    pub(super) const FLOODS: [Self; 24] = [
         Self::RefusedTeleports,
         Self::FalseHellos,
         Self::ManyWriters,
@@ -108,6 +115,7 @@ impl Attack {
         Self::FalseClaims,
         Self::Hiding,
         Self::HeavyGroups,
+        Self::WiggledGroup,
     ];
 
     pub(super) fn extras(self) -> Extras {
@@ -124,6 +132,7 @@ impl Attack {
             Self::ManyWriters => {
                 Extras { per_server: 8, dials_per_s: 100, life, changes_per_s: 100, ..writers }
             }
+            Self::WiggledGroup => Extras { dials_per_s: 2, life, changes_per_s: 100, ..writers },
             Self::UnknownIds => Extras { changes_per_s: 10_000, ..writers },
             Self::LongWatches | Self::FalseWatches | Self::FalseTransfers => {
                 Extras { dials_per_s: 20, life, ..viewers }
@@ -169,6 +178,7 @@ impl Attack {
                 return self.forbidden_change(avatar, sequence, place);
             }
             Self::UnknownIds => (ObjectId(avatar.0 + OBJECTS + sequence), Edit::Delete),
+            Self::WiggledGroup => (ObjectId(avatar.0 + 1 + sequence % OBJECTS), go(place)),
             Self::ManyWriters => (ObjectId(avatar.0 + 1), go(place)),
             Self::FalseSubscriptions => {
                 let everything = Area { min: [0; 2], max: [u32::MAX; 2] };
@@ -275,6 +285,15 @@ impl Attack {
             }
             (Self::HeavyGroups, ..OBJECTS) => (1 + turn, create(caps.giant_size_mm?)),
             (Self::HeavyGroups, _) => heavy_group_change(avatar, turn, place),
+            (Self::WiggledGroup, 0) => (1, create(1000)),
+            (Self::WiggledGroup, 1..OBJECTS) => {
+                let extras =
+                    ObjectExtras { parent: Some(ObjectId(avatar.0 + 1)), ..ObjectExtras::NONE };
+                let pose =
+                    Pose { place: Offset::default().into(), size_mm: 1000, ..Pose::default() };
+                (1 + turn, Edit::Create(pose, Data::default().with_extras(extras)))
+            }
+            (Self::WiggledGroup, _) => (1, go(place)),
             _ => return None,
         };
         Some(Change { id: ObjectId(avatar.0 + offset), edit, expected: None })
@@ -303,6 +322,12 @@ fn forge(transfer: &[u8]) -> Vec<u8> {
     forged
 }
 
-fn go(place: Place) -> Edit {
+pub(super) fn go(place: Place) -> Edit {
     Edit::Update(Patch { place: Some(place), ..Patch::default() })
+}
+
+impl fmt::Display for Attack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        serde::Serialize::serialize(self, f)
+    }
 }

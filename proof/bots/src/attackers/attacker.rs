@@ -78,12 +78,15 @@ impl Attacker {
     pub fn stay_logged_in(&mut self, targets: &Targets) {
         if self.main.is_none() {
             let (avatar, near) = (Some(self.avatar), self.login_place(targets));
-            let introduction =
-                Introduction { token: self.token.clone(), avatar, near, ..Default::default() };
+            let keeps_set = matches!(self.attack, Attack::FalseWatches | Attack::LongWatches);
+            let introduction = Introduction {
+                token: self.token.clone(),
+                avatar,
+                near,
+                keeps_set,
+                ..Default::default()
+            };
             self.main = targets.dial(self.home, (self.poll.registry(), MAIN), introduction);
-            if matches!(self.attack, Attack::FalseWatches | Attack::LongWatches) {
-                self.main.iter_mut().for_each(Connection::keep_set);
-            }
             self.tally.dials += 1;
         }
     }
@@ -110,6 +113,10 @@ impl Attacker {
 
     /// Does one turn's share of the attack.
     pub fn attack(&mut self, now: Moment, targets: &Targets, log: &mut ChangeLog) {
+        // Its extra connections need the ticket, and would use up its rate before it had logged in.
+        if self.tally.accepted == 0 {
+            return;
+        }
         self.turn += 1;
         let extras = self.attack.extras();
         (0..self.due(extras.dials_per_s)).for_each(|_| self.dial_extra(now, targets));
@@ -126,7 +133,7 @@ impl Attacker {
         }
         while self.main.as_ref().is_some_and(|main| main.has_room(MAIN_WINDOW))
             && let Some(change) =
-                self.attack.main_change(self.avatar, self.session.1 - 1, targets.random_place())
+                self.attack.main_change(self.avatar, self.session.1 - 1, self.next_place(targets))
         {
             self.submit(now, change, log);
         }
@@ -136,14 +143,22 @@ impl Attacker {
     }
 
     /// Ends its session, and says what it achieved.
-    pub fn finish(self, now: Moment, log: &mut ChangeLog) -> (Attack, AttackTally) {
+    pub fn finish(mut self, now: Moment, log: &mut ChangeLog) -> AttackTally {
         log.quit(self.session.0, now);
-        (self.attack, self.tally)
+        self.tally.tries = self.turn.min(1);
+        self.tally
     }
 
     /// How many of something that happens `per_s` fall in this turn.
     fn due(&self, per_s: u64) -> u64 {
         self.turn * per_s / TURNS_PER_S - (self.turn - 1) * per_s / TURNS_PER_S
+    }
+
+    fn next_place(&self, targets: &Targets) -> Place {
+        match self.attack {
+            Attack::WiggledGroup => targets.border(self.session.1 as usize % 2),
+            _ => targets.random_place(),
+        }
     }
 
     /// Only a viewer whose view is on another server is sent a transfer.
@@ -164,7 +179,7 @@ impl Attacker {
         let mut news = Vec::new();
         let is_open = main.receive(now, inbox, |it| news.push(it));
         if self.loot.watch.floor.is_empty() {
-            self.loot.watch = main.true_watch().unwrap_or_default();
+            self.loot.watch = main.seen().map(|mut seen| seen.watch()).unwrap_or_default();
         }
         for news in news {
             match news {
@@ -183,6 +198,7 @@ impl Attacker {
                     count(&mut self.tally, outcome);
                 }
                 News::Transfer(transfer) => self.loot.transfer = transfer,
+                News::Reading(_) => {}
             }
         }
         if !is_open {
@@ -208,8 +224,11 @@ impl Attacker {
                 let is_open = (extras.are_deaf && connection.has_room(1))
                     || connection.receive(now, inbox, |news| match news {
                         News::Welcome { .. } => tally.welcomed += 1,
-                        News::Answer { outcome, .. } => count(tally, outcome),
-                        News::Transfer(_) => {}
+                        News::Answer { outcome, .. } => {
+                            count(tally, outcome);
+                            tally.successes += u64::from(outcome.is_ok());
+                        }
+                        News::Transfer(_) | News::Reading(_) => {}
                     });
                 !is_open || extras.life.is_some_and(|life| now - *opened_at > life)
             });

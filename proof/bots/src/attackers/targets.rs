@@ -2,10 +2,11 @@
 
 use std::{
     net::{SocketAddr, TcpStream},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Result;
+use meridian_access::{Claims, Grant, TokenKey};
 use meridian_launcher::LocalCluster;
 use meridian_socket::ClientTls;
 use meridian_world::{Land, Place};
@@ -20,6 +21,8 @@ pub struct Targets {
     servers: Vec<Target>,
     land: Land,
     tls: ClientTls,
+    key: TokenKey,
+    world: String,
 }
 
 struct Target {
@@ -44,7 +47,8 @@ impl Targets {
             servers.push(Target { url, admin, place: Place::new(x, y, 1000) });
         }
         let tls = ClientTls::from_pem(&std::fs::read(&cluster.keys().authority)?)?;
-        Ok(Self { servers, land, tls })
+        let key = TokenKey::parse(&std::fs::read(&cluster.keys().token_key)?)?;
+        Ok(Self { servers, land, tls, key, world: map.world.name })
     }
 
     pub fn len(&self) -> usize {
@@ -53,6 +57,23 @@ impl Targets {
 
     pub fn place_served_by(&self, server: usize) -> Place {
         self.servers[server].place
+    }
+
+    /// Half a metre from the first region's eastern border: on its own `side` with 0, and beyond
+    /// with 1 if the land goes on.
+    pub fn border(&self, side: usize) -> Place {
+        let x = self.land.region_side_mm - 500 + 1000 * side as u32;
+        Place::new(x.min(self.land.area().max[0]), self.land.region_side_mm / 2, 1000)
+    }
+
+    /// A token that expires at this Unix time.
+    pub fn token(&self, grant: Grant, expires_s: u64) -> Result<String> {
+        Ok(self.key.mint(&self.world, &Claims { grant, expires_s, starts_s: 0 })?)
+    }
+
+    /// One that outlasts any round of a cheat.
+    pub fn lasting_token(&self, grant: Grant) -> Result<String> {
+        self.token(grant, SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + 3600)
     }
 
     pub fn random_place(&self) -> Place {

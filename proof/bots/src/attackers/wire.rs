@@ -4,12 +4,12 @@ use std::{io, time::Duration};
 
 use meridian_protocol::{
     PROTOCOL,
-    frame::Skimmer,
+    frame::Set,
     split_message,
     wire::{self, Notice, request::Kind},
 };
 use meridian_socket::{ClientTls, Inbox, Socket};
-use meridian_world::{Change, Moment, ObjectId, Outcome, Place};
+use meridian_world::{Change, Moment, Object, ObjectId, Outcome, Place, Refusal};
 use mio::{Registry, Token, event::Event};
 use prost::Message;
 
@@ -26,6 +26,9 @@ pub struct Introduction {
     /// the server goes on taking it for a distant client.
     pub delay: Duration,
     pub claim: Claim,
+    pub features: u64,
+    /// Whether it follows its frames. Otherwise they are thrown away.
+    pub keeps_set: bool,
 }
 
 /// What a viewer's Watch says that it holds.
@@ -35,6 +38,24 @@ pub enum Claim {
     MadeUp { count: usize, floor: Vec<u8> },
     /// Exactly this.
     Watch(wire::Watch),
+    /// What a client held at some time.
+    Kept(Seen),
+}
+
+/// A set, and the floor that was signed for it.
+#[derive(Clone, Default)]
+pub struct Seen {
+    floor: Vec<u8>,
+    set: Set,
+}
+
+impl Seen {
+    /// What an honest client would say of it.
+    pub fn watch(&mut self) -> wire::Watch {
+        let (held_ids, held_versions) = self.set.renumber();
+        let held_parents = self.set.parents_of(&held_ids);
+        wire::Watch { floor: self.floor.clone(), held_ids, held_versions, held_parents }
+    }
 }
 
 impl Default for Claim {
@@ -48,6 +69,7 @@ pub enum News {
     Welcome { ticket: Vec<u8> },
     Answer { sequence: u64, outcome: Outcome },
     Transfer(Vec<u8>),
+    Reading(Result<Object, Refusal>),
 }
 
 /// A connection that follows no redirect.
@@ -56,8 +78,7 @@ pub struct Connection {
     introduction: Introduction,
     stage: Stage,
     timestamp: Vec<u8>,
-    /// The last floor and the set that it was signed for. Without this, frames are thrown away.
-    seen: Option<(Vec<u8>, Skimmer)>,
+    seen: Option<Seen>,
     changes_sent: u64,
     answers_read: u64,
 }
@@ -82,25 +103,31 @@ impl Connection {
         let (stage, timestamp) = (Stage::Opening, Vec::new());
         Ok(Self {
             socket,
+            seen: introduction.keeps_set.then(Seen::default),
             introduction,
             stage,
             timestamp,
-            seen: None,
             changes_sent: 0,
             answers_read: 0,
         })
     }
 
-    /// Has it follow its frames, for [`Self::true_watch`]. Call it before any have come.
-    pub fn keep_set(&mut self) {
-        self.seen = Some(Default::default());
+    /// Its set now, if it keeps that and has had a frame.
+    pub fn seen(&self) -> Option<Seen> {
+        self.seen.clone().filter(|seen| !seen.floor.is_empty())
     }
 
-    /// What an honest client would say of its set now, if it has kept that and has had a frame.
-    pub fn true_watch(&self) -> Option<wire::Watch> {
-        let (floor, mut set) = self.seen.clone().filter(|(floor, _)| !floor.is_empty())?;
-        let (held_ids, held_versions) = set.renumber();
-        Some(wire::Watch { floor, held_ids, held_versions, held_parents: Vec::new() })
+    pub fn holds(&self, id: ObjectId) -> bool {
+        self.seen.as_ref().is_some_and(|seen| seen.set.get(id).is_some())
+    }
+
+    pub fn read(&mut self, id: ObjectId) {
+        self.say(Kind::Read(wire::Read { request: id.0, id: id.0 }));
+    }
+
+    /// Sends so many WebSocket pings.
+    pub fn ping(&mut self, count: usize) {
+        (0..count).for_each(|_| self.socket.send_ping(&[]));
     }
 
     /// Whether it may submit, and has fewer than `most` changes unanswered.
@@ -140,12 +167,14 @@ impl Connection {
     }
 
     fn take_frame(&mut self, notice: &Notice, frame: &[u8]) {
-        let Some((floor, set)) = self.seen.as_mut().filter(|_| !frame.is_empty()) else { return };
+        let Some(Seen { floor, set }) = self.seen.as_mut().filter(|_| !frame.is_empty()) else {
+            return;
+        };
         if notice.renumber {
             set.renumber();
         }
         floor.clone_from(&notice.floor);
-        if set.apply(frame).is_err() {
+        if set.apply(frame, |_| {}).is_err() {
             self.seen = None;
         }
     }
@@ -154,6 +183,12 @@ impl Connection {
         for (sequence, outcome) in notice.answers().flatten() {
             self.answers_read += 1;
             tell(News::Answer { sequence, outcome });
+        }
+        for reading in notice.readings {
+            let result = reading.refusal().meaning().map_or(Ok(()), Err);
+            tell(News::Reading(
+                result.and_then(|()| reading.object.map(Into::into).ok_or(Refusal::UnknownId)),
+            ));
         }
         if let Some(greeting) = notice.greeting {
             self.stage = Stage::Greeted { at: now };
@@ -182,7 +217,8 @@ impl Connection {
 
     fn say_hello(&mut self) {
         self.stage = Stage::Introduced;
-        let Introduction { token, ticket, avatar, near, transfer, .. } = &self.introduction;
+        let Introduction { token, ticket, avatar, near, transfer, features, .. } =
+            &self.introduction;
         self.say(Kind::Hello(wire::Hello {
             protocol: PROTOCOL,
             token: token.clone(),
@@ -190,7 +226,7 @@ impl Connection {
             avatar: avatar.map_or(0, |id| id.0),
             near: Some((*near).into()),
             transfer: transfer.clone(),
-            features: 0,
+            features: *features,
         }));
     }
 
@@ -200,6 +236,7 @@ impl Connection {
         }
         let watch = match std::mem::take(&mut self.introduction.claim) {
             Claim::Watch(watch) => watch,
+            Claim::Kept(seen) => self.seen.insert(seen).watch(),
             Claim::MadeUp { count, floor } => {
                 let (held_ids, held_versions) = ((1..=count as u64).collect(), vec![1; count]);
                 wire::Watch { floor, held_ids, held_versions, held_parents: Vec::new() }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 16] = [
+const BUILT_IN: [(&str, &str); 19] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -27,6 +27,9 @@ const BUILT_IN: [(&str, &str); 16] = [
     ("kill-domain", include_str!("../../plans/kill-domain.toml")),
     ("hiccups", include_str!("../../plans/hiccups.toml")),
     ("reconnect", include_str!("../../plans/reconnect.toml")),
+    ("long-split", include_str!("../../plans/long-split.toml")),
+    ("long-stop", include_str!("../../plans/long-stop.toml")),
+    ("two-slow", include_str!("../../plans/two-slow.toml")),
 ];
 /// The proxy needs threads for every pair of servers.
 const MAX_SERVERS_TO_PARTITION: usize = 32;
