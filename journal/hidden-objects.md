@@ -32,5 +32,8 @@ A Watch's list of parents is not signed, so a client could reach the same quick 
 
 ## What else we looked at
 
-Reads, claims and boarding ask the player's view first, which answers alike for a hidden object and an unused id. A refused change still goes to the id's region, in case an earlier copy was made there, so its delay can differ.
-Handles still show roughly how many objects a server mirrors. [The guide](../docs/layers.md#what-a-player-can-learn-of-a-hidden-object) lists both.
+We timed a read, a boarding and a claim, for an unused id and for a hidden object in each of four regions. The first two were alike. The claim was refused after 5 steps for the unused id, and after 11 for an object
+in another region, since a change that names a term must go to the id's region in case an earlier copy was made there. The guide had listed that as a limit. Such refusals are now held back until 250 ms have passed
+(`crates/session/src/padding.rs`). Holding the reply back in the gateway would have been simpler, but the player's later changes to that object would have waited too.
+
+Handles still show roughly how many objects a server mirrors. [The guide](../docs/layers.md#what-a-player-can-learn-of-a-hidden-object) lists that, and what a fault can show.

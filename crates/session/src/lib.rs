@@ -15,6 +15,7 @@ mod farewell;
 mod greeter;
 mod held_changes;
 mod line;
+mod padding;
 mod redirects;
 mod requests;
 mod round_trip;

@@ -5,7 +5,9 @@ use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_mesh::Work;
 use meridian_protocol::wire::{self, Notice, close::Reason};
 use meridian_region::{Contents, Operation, Pace, Player, Submission};
-use meridian_world::{Change, Edit, Layers, Moment, Object, ObjectId, Outcome, Patch, Refusal};
+use meridian_world::{
+    Change, ControlChange, Edit, Layers, Moment, Object, ObjectId, Outcome, Patch, Refusal,
+};
 
 use crate::{
     Context, SessionCounters,
@@ -13,6 +15,7 @@ use crate::{
     context::Shared,
     farewell::Farewell,
     held_changes::{Accepted, Envelope},
+    padding::Padding,
 };
 
 const MAX_READS_WAITING: usize = 256;
@@ -36,6 +39,7 @@ pub(crate) struct Requests {
     last_sequence: u64,
     changes_taken: u64,
     answers_given: u64,
+    padding: Padding,
     reads_waiting: usize,
     /// When it was last weighed, and how many changes had been taken by then.
     weighed: (Moment, u64),
@@ -51,6 +55,7 @@ impl Requests {
             last_sequence: 0,
             changes_taken: 0,
             answers_given: 0,
+            padding: Padding::default(),
             reads_waiting: 0,
             weighed: (now, 0),
             work: 0,
@@ -100,18 +105,19 @@ impl Requests {
 
     /// Tells the gateway what a Submit says, ahead of its changes to these `objects`.
     pub fn begin(
-        &self,
+        &mut self,
         submit: Envelope,
         objects: impl Iterator<Item = ObjectId>,
         cx: &mut Context,
     ) {
-        cx.gateway.begin_submit(self.connection, (submit.answers_read, submit.timestamp), objects);
+        let answers_read = self.padding.answers_read(submit.answers_read);
+        cx.gateway.begin_submit(self.connection, (answers_read, submit.timestamp), objects);
     }
 
     /// Sends a change on to its region, or says why it is refused here and now. With a `veto`
     /// the region refuses it, unless an earlier copy was made.
     pub fn forward(
-        &self,
+        &mut self,
         Sender { who, avatar, layers }: Sender,
         (Accepted { sequence, mut change, submit }, veto): (Accepted, Option<Refusal>),
         cx: &mut Context,
@@ -158,6 +164,11 @@ impl Requests {
             let layers = if as_avatar { Layers::NONE } else { layers.clone() };
             Box::new(Player { avatar, objects, layers, most_carried: caps.carried, pace })
         });
+        let is_seen = |it| matches!(it, ControlChange::Claim(_)) && veto.is_none();
+        if !who.grant().may_read(change.id) && change.edit.control().is_some_and(|it| !is_seen(it))
+        {
+            self.padding.watch(cx.now, sequence);
+        }
         let subject = Subject::Object(change.id);
         let first = Submission::new(change, sequence);
         let operation = Operation::Change(Submission { as_avatar, veto, player, ..first });
@@ -178,10 +189,21 @@ impl Requests {
         notice: &mut Notice,
         counters: &mut SessionCounters,
     ) -> u64 {
-        notice.push_answer(sequence, outcome);
+        let before = self.answers_given;
         counters.count_refusal(outcome.err());
-        self.answers_given += 1;
-        self.answers_given - 1
+        if !self.padding.withholds(sequence, outcome == Err(Refusal::NotInControl), before) {
+            notice.push_answer(sequence, outcome);
+            self.answers_given += 1;
+        }
+        before
+    }
+
+    /// Gives the refusals that were held back, and are due.
+    pub fn release_refusals(&mut self, now: Moment, notice: &mut Notice) {
+        while let Some(sequence) = self.padding.poll(now, self.answers_given) {
+            notice.push_answer(sequence, Err(Refusal::NotInControl));
+            self.answers_given += 1;
+        }
     }
 
     /// Counts a read or a scan until its answer is given.

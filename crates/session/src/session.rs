@@ -504,6 +504,7 @@ impl Session {
             questions.for_each(|id| viewing.ask_if_seen(id, shared));
             self.release_changes(&mut line.notice, cx, shared);
         }
+        self.requests.release_refusals(cx.now, &mut line.notice);
         let work = self.requests.weigh(cx.now);
         cx.balancer.count(None, work);
         if let Some(redirect) =

@@ -1,18 +1,19 @@
 //! Players who try to make a server work for them.
 
 use meridian_access::{Grant, Role};
-use meridian_client::Event;
+use meridian_client::{Event, Session};
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
     PROTOCOL, split_message,
     wire::{self, close::Reason, request::Kind},
 };
 use meridian_world::{
-    Change, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Place, Pose, Refusal,
+    Change, ControlChange, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Place, Pose, Refusal,
+    Tenure, Version,
 };
 use prost::Message;
 
-use super::script::{SERVICE, move_to};
+use super::script::{SERVICE, grant_of, move_to, on_layer};
 use crate::town::{Pipe, Town, pose, token};
 
 const EVE: ObjectId = ObjectId(500);
@@ -247,5 +248,44 @@ fn a_change_of_threshold_is_charged_for_each_view_that_it_refills() {
             submit(&mut town, lines[0], sequence, Edit::Update(extras.into()));
         }
         assert_eq!(town.fronts[0].wants_input(town.now, lines[0].1), is_read);
+    }
+}
+
+/// What a player is told about the gem, and after how many steps. If there is a gem, it is hidden there.
+fn probe(gem_at: Option<[u64; 2]>, ask: fn(&mut Session, ObjectId)) -> (Event, usize) {
+    let (mut town, gem) = (Town::quiet(), ObjectId(50));
+    if let Some([x_m, y_m]) = gem_at {
+        town.submit(SERVICE, gem, Edit::Create(pose(x_m, y_m, 500), on_layer(Layer(7))));
+    }
+    town.run(20);
+    let guest = town.invite(grant_of(EVE));
+    town.submit(guest, EVE, Edit::Login(pose(11, 10, 1800), Data::default()));
+    town.run(100);
+    town.answers(guest);
+    ask(&mut town.guests[guest].session, gem);
+    let told = (1..50).find_map(|steps| {
+        town.step();
+        Some((town.guests[guest].session.poll_event()?, steps))
+    });
+    told.expect("it must be answered")
+}
+
+#[test]
+fn a_read_a_boarding_or_a_claim_is_refused_alike_and_as_soon_for_a_hidden_object_as_for_none() {
+    fn send(session: &mut Session, id: ObjectId, patch: Patch) {
+        session.submit(Change { id, edit: Edit::Update(patch), expected: None }).unwrap();
+    }
+    let asks: [fn(&mut Session, ObjectId); 3] = [
+        |session, gem| _ = session.read(gem),
+        |session, gem| send(session, EVE, Patch::attach(gem)),
+        |session, gem| {
+            let control = Some(ControlChange::Claim(Tenure { avatar: EVE, term: Version(1) }));
+            send(session, gem, ExtrasPatch { control, ..ExtrasPatch::default() }.into());
+        },
+    ];
+    for ask in asks {
+        for place in [[10, 10], [190, 10], [10, 190], [190, 190]] {
+            assert_eq!(probe(Some(place), ask), probe(None, ask), "at {place:?}");
+        }
     }
 }
