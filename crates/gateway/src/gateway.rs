@@ -326,7 +326,17 @@ impl Gateway {
     }
 
     /// Keeps tracks whose region has no owner. Once it has stopped, refuses all that can be.
-    fn hold(&mut self, now: Moment, region: RegionId, keys: Vec<TrackKey>, out: &mut impl Clients) {
+    fn hold(
+        &mut self,
+        now: Moment,
+        region: RegionId,
+        mut keys: Vec<TrackKey>,
+        out: &mut impl Clients,
+    ) {
+        keys.retain(|&key| {
+            let target = self.writers[key].turn_back(now, out);
+            target.inspect(|&it| self.ready.entry(it).or_default().push(key)).is_none()
+        });
         if now - *self.routes[region.index()].ownerless_since.get_or_insert(now)
             < timing::REGION_STOPPED_AFTER
         {
@@ -390,7 +400,7 @@ impl Gateway {
             for &(key, count) in runs {
                 let mut run = answers.by_ref().take(count);
                 match self.writers[key].sought() {
-                    None => self.land_run(key, flight.region, &mut run, clients),
+                    None => self.land_run(now, key, flight.region, &mut run, clients),
                     Some(parent) => self.land_search(key, parent, run.next()),
                 }
                 run.for_each(drop);
@@ -400,6 +410,7 @@ impl Gateway {
 
     fn land_run(
         &mut self,
+        now: Moment,
         key: TrackKey,
         asked: RegionId,
         answers: impl Iterator<Item = Answer>,
@@ -439,6 +450,7 @@ impl Gateway {
                 break;
             }
             if let Some((outcome, region)) = answer.outcome() {
+                track.handed_to = (region != asked).then_some((region, now));
                 track.region = region;
                 track.chased = track.chased.max(outcome.unwrap_or_default());
             }

@@ -5,7 +5,7 @@
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
 use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
-use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version, timing};
 use smallvec::SmallVec;
 
 use crate::{
@@ -68,6 +68,8 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
+    /// Where its last answer said that the record was being handed off to, and when.
+    pub handed_to: Option<(RegionId, Moment)>,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -84,6 +86,7 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
+            handed_to: None,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -100,6 +103,15 @@ impl Track {
         {
             (self.region, self.is_contested, self.chased) = (region, true, version);
         }
+    }
+
+    /// A change that gets to a region ahead of its record is sent on to the id's home. If that has no
+    /// owner, it goes back to where the record is due, for as long as any handoff may take.
+    pub fn turn_back(&mut self, now: Moment, clients: &impl Clients) -> Option<RegionId> {
+        let (target, since) = self.handed_to.filter(|_| self.sought().is_none())?;
+        clients.owner(target).filter(|_| now - since < timing::RECOVERY)?;
+        self.region = target;
+        Some(target)
     }
 
     /// Queues an operation under the timestamp that its client last named, be it new or resent.

@@ -7,7 +7,10 @@ use meridian_world::{Edit, Moment, RegionId};
 use rayon::prelude::*;
 
 use super::{Blow, Simulation, after_opening, assert_kept, judge, spot};
-use crate::{Scenario, scenario::workload::Role};
+use crate::{
+    Scenario,
+    scenario::{faults::Fault, workload::Role},
+};
 
 const STEP: Duration = Duration::from_millis(130);
 const STEPS_PER_STAY: u32 = 9;
@@ -106,4 +109,31 @@ fn check_stopped_region(blow: Blow, survivor: usize) {
 fn a_region_without_a_majority_refuses_writes_and_recovers_while_the_rest_goes_on() {
     let cases: Vec<_> = Blow::ALL.into_iter().flat_map(|blow| [(blow, 0), (blow, 2)]).collect();
     cases.into_par_iter().for_each(|(blow, survivor)| check_stopped_region(blow, survivor));
+}
+
+/// A change can reach a region just ahead of its object, and is then sent on to the id's home.
+#[test]
+fn objects_whose_home_has_stopped_go_on_crossing_borders_elsewhere() {
+    let mut scenario = Scenario::strip(7, 7, 0);
+    let (placement, from) = (scenario.placement(), after_opening(FAULT_AT_MS));
+    let victims = placement[3][..2].to_vec();
+    scenario.strike(Blow::Kill, &victims, from, Duration::from_secs(9));
+    scenario.quiet = scenario.healed;
+    let is_spared = |it: &RegionId| placement[it.index()].iter().all(|it| !victims.contains(it));
+    let going = Vec::from_iter(scenario.world.land.regions().filter(is_spared));
+    // Handoffs from one region are a little slow, well after the failover.
+    let [source, target] = [0, 1].map(|it| vec![placement[going[it].index()][0]]);
+    let delay = Fault::Cut { from: source, to: target, is_both_ways: false, is_held: true };
+    scenario.faults.push((after_opening(6000)..after_opening(6150), delay));
+    for (id, server) in scenario.ids_of(RegionId(3)).zip(0..7).filter(|it| !victims.contains(&it.1))
+    {
+        let mut driver = Role { entrance: Some(server), ..Role::default() };
+        driver.create(after_opening(0), id, spot(going[0], 0), 1000);
+        for ms in (1000..12_000).step_by(50) {
+            driver.move_to(after_opening(ms), id, spot(going[usize::from(ms >= 6000)], ms as u32));
+        }
+        scenario.roles.push(driver);
+    }
+    let verdict = Simulation::new(&scenario).run();
+    assert_eq!(verdict.coverage.get("changes refused by a stopped region"), None);
 }
