@@ -95,12 +95,7 @@ impl Bench {
         check_set_up(&set_up)?;
 
         let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
-        let logins = script
-            .tracks
-            .iter()
-            .filter(|track| track.kind == Kind::Avatar)
-            .filter_map(|track| track.changes().next());
-        let has_subscribers = logins.filter_map(|login| login.change.edit.area()).count() > 0;
+        let has_subscribers = has_subscribers(&script);
         // This process's memory counts as the directory's, so the tracks must go.
         let Script { world, tracks, .. } = script;
         drop(tracks);
@@ -241,6 +236,11 @@ pub fn play(binary: &Path, script: &Script, map: &Map, watcher: Watcher) -> Resu
     conductor.set_up(binary, &Hiring::default(), script, &HashSet::default(), &urls)?;
     let start = conductor.start()?;
     conductor.play(start, 0..script.duration_ms)
+}
+
+fn has_subscribers(script: &Script) -> bool {
+    let avatars = script.tracks.iter().filter(|track| track.kind == Kind::Avatar);
+    avatars.filter_map(|it| it.changes().next()).any(|login| login.change.edit.area().is_some())
 }
 
 fn check_set_up(pulse: &Pulse) -> Result<()> {
