@@ -54,3 +54,12 @@ dropped. The new region's came 0.1 s later.
 Such an object is now an *orphan* (9522631). It stays while other lost feeds may be about to return, for a second at most, and is shown to nobody who has been told of anything later.
 Waiting for every lost feed would have kept deleted objects in sight for as long as any region was down. The next audit, with the same faults, counted **1 and 4**. Four of those five were of
 viewers that had just changed server in a fault, and are [still open](independent-check.md#the-third-round).
+
+## Two faults of a view that is still arriving
+
+The simulator's hostile players found both, each in about 7 of 600 seeds. `crates/node/src/front/resume_tests.rs` has a script for each.
+
+**An object blinked** when it was hung on a parent that the view was still holding back. It already had a handle, so it could only be sent with its new parent or leave. We considered sending no frames until the parent
+was ready, but a parent can wait for a stopped region. Instead the view ends and hands the set on. The next view has no handles, so the object waits as it is, like any other that was brought.
+
+**A read, a claim or a boarding was refused** for an object that the client held, because the new view's mirror had yet to hear of it. The view now says nothing about such an object until it has news, and is asked again.

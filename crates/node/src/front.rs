@@ -9,6 +9,8 @@ mod hostile_tests;
 mod login_tests;
 mod parts;
 #[cfg(test)]
+mod resume_tests;
+#[cfg(test)]
 mod script;
 #[cfg(test)]
 mod tests;

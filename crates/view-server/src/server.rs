@@ -107,12 +107,12 @@ impl ViewServer {
             (ToView::Open(opening), _) => self.open(conditions, session, &opening),
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
-            (ToView::Sees { avatar, id }, _) => {
-                // A mirror that has lost the avatar says nothing, and the next view is asked.
-                self.state
-                    .view
-                    .sight_of(avatar, id)
-                    .map(|(from, is_seen)| FromView::Seen(id, is_seen.then(|| Box::new(from))))
+            (ToView::Sees { avatar, id }, view) => {
+                // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
+                let is_behind = || view.is_some_and(|it| it.viewer().awaits_news_of(id));
+                let sight = self.state.view.sight_of(avatar, id);
+                let sight = sight.filter(|(_, is_seen)| *is_seen || !is_behind());
+                sight.map(|(from, is_seen)| FromView::Seen(id, is_seen.then(|| Box::new(from))))
             }
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {

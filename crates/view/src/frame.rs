@@ -113,6 +113,16 @@ impl View {
         if (is_newcomer || is_riding) && !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
             return Written::default();
         }
+        // Only an object that has no handle can wait for its new parent, so the view must start again.
+        viewer.must_reopen |= self.groups.reparented_since(viewer.looked).any(|key| {
+            self.index.place_of(key).is_some()
+                && !viewer.admission.allows(key, &viewer.eye, &mut gate)
+                && viewer.eye.has(key)
+        });
+        if viewer.must_reopen {
+            viewer.hurry();
+            return Written::default();
+        }
         scratch.moves.clear();
         self.index.look(&mut viewer.eye, &mut scratch.look);
         scratch.moves.leaves.extend(scratch.look.left());

@@ -128,6 +128,11 @@ impl Groups {
         self.longest_ride = u64::MAX;
     }
 
+    /// The objects that have had another parent since step `then`.
+    pub fn reparented_since(&self, then: Step) -> impl Iterator<Item = Key> {
+        self.reparented.iter().rev().take_while(move |(step, ..)| *step > then).map(|it| it.1)
+    }
+
     /// The parent that each object had in step `then`, if it has had another since.
     pub fn parents_at(&self, then: Step) -> HashMap<Key, Option<ObjectId>> {
         let since = self.reparented.iter().rev().take_while(|(step, ..)| *step > then);

@@ -205,6 +205,7 @@ impl View {
             riding_until: 0,
             aimed: 0,
             looked: 0,
+            must_reopen: false,
         }
     }
 
@@ -230,10 +231,11 @@ impl View {
         &mut self.staggers[tick as usize - 1]
     }
 
-    /// Whether the viewer has gone so long without a frame that it must be exported now. A little
+    /// Whether the viewer can have no more frames, or has gone so long without one that it must be
+    /// exported now. A little
     /// later its handles could stand for other objects. The margin is for steps that are skipped.
     pub fn is_overdue(&self, viewer: &Viewer) -> bool {
-        viewer.looked().is_some_and(|looked| self.now - looked >= LINGER / 2)
+        viewer.must_reopen || viewer.looked().is_some_and(|looked| self.now - looked >= LINGER / 2)
     }
 
     /// What the viewer's client holds, for its next view. It has been shown nothing above `floor`.

@@ -40,6 +40,8 @@ pub struct Viewer {
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,
+    /// An object in its set hangs from one that may not be sent yet, so it can have no more frames.
+    pub(crate) must_reopen: bool,
 }
 
 impl Viewer {
@@ -119,6 +121,11 @@ impl Viewer {
     /// The last step in which its set was worked out, unless that has yet to happen.
     pub fn looked(&self) -> Option<Step> {
         (self.looked > 0).then_some(self.looked)
+    }
+
+    /// Whether its client holds this object, of which the view has had no news yet.
+    pub fn awaits_news_of(&self, id: ObjectId) -> bool {
+        self.admission.has_unnamed(id)
     }
 
     /// Whether it has had a frame, and nothing of its set waits for a feed.
