@@ -29,6 +29,12 @@ client's avatar stays until the other is back or removed.
 
 **What we got wrong.** A region with no avatars takes no roll calls. It first took any answer since its *last* roll call for presence, so a vanished rider that kept crossing borders never expired.
 
+A second reader found two more mistakes:
+
+- A failure domain counted as in reach if any one of its servers was. So both sides of a split could be a majority, if the split went through the domains. Each server now has a share of its domain's weight.
+  The same count decides whether a server is cut off.
+- A rider could meet the roll calls of several regions one after another, and so use up its grace in half the time, if its server had died too. A roll call in another region now counts only a whole interval after the last.
+
 ## Logins
 
 Two refusals of legal logins had the same shape: a session was closed for having no avatar, on a timer that ran while it could not have had one. The 10 s for a login now start when the avatar's region first answers,

@@ -10,10 +10,16 @@ to another region, and published it. A mirror that heard the second region first
 | --- | --- |
 | Take a child out of the index while its feed is not its root's | Every handoff of a group would risk a leave with no cause |
 | Keep a child's old layer while its feed is not its root's | A late feed can also bring a *new* version of the child, made while the root was hidden, of which the mirror never hears |
-| Send the whole group whenever its root changes layer | It needs the next option too, for the same reason |
-| **Send the group's layer with each attached state** | Chosen. It costs one byte for each state in a feed, and one to five more for an attached one |
+| Only send the whole group whenever its root changes layer | It needs the next option too, for the same reason |
+| **That, and send the group's layer with each attached state** | Chosen. It costs one byte for each state in a feed, and one to five more for an attached one |
 
-A child is shown only to viewers who may see both its own state's layer and its parent's. A root's new layer passes to its children only if one unbroken feed tells of both.
+A child is shown only to viewers who may see both its own state's layer and its parent's. 
+
+We first had the mirror pass a root's new layer on to its children, if one unbroken feed told of both. A second reader found that a child which the mirror was withholding then kept its old layer for good.
+Now the region tells of the whole group, and the mirror infers nothing.
+
+That reader also found the same leak by way of the viewer's own avatar. A rider is sent its vehicle on any layer, so a former rider whose news was late was sent a hidden version that it had never ridden.
+A viewer that may not see its group's layer now gets frames only while one feed vouches for its avatar and for all that the avatar rides.
 
 One case errs on the safe side. If an old child and its new root are on two different private layers, the child is shown to nobody until its own feed catches up, even to a viewer who may see both layers.
 
@@ -26,7 +32,9 @@ In `crates/node/src/front/hostile_tests.rs` that was step 1 against step 4.
 | --- | --- |
 | Let each floor be used once | Servers would have to share a list of used floors, and a client that loses a connection just after its Watch must send it again |
 | Treat a hidden object as one that the mirror lacks | Needed, but not enough: a read takes one hop for an unused id, and two or three for an object in another region |
-| **That, and drop all such objects 160 ms after the view opened** | Chosen. It applies only to sets that came in a Watch, so a view that moves between servers is as quick as before |
+| **That, and drop all such objects 160 ms after their reads began** | Chosen. It applies only to sets that came in a Watch, so a view that moves between servers is as quick as before |
+
+The wait first began when the view opened, so a client could use it up by logging in late. And a reading was forgotten before the wait was over, so a quick read was made twice. The second reader found both.
 
 A Watch's list of parents is not signed, so a client could reach the same quick path by claiming that the object had a parent. That is closed too.
 

@@ -49,10 +49,8 @@ pub trait Scene {
     fn expect(&self, _key: Self::Key) {}
     /// It has the same version or a newer one. Without `data`, that is unchanged.
     fn update(&mut self, key: Self::Key, to: Version, pose: Pose, data: Option<Data>, from: Source);
-    /// The version just given has a parent, and was made while its root was on this layer.
+    /// The version just given has a parent, and its root was on this layer at that moment.
     fn set_group_layer(&mut self, _key: Self::Key, _layer: Layer) {}
-    /// A snapshot of `region` begins. What the region told before `stamp` may have changed unseen.
-    fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
     fn orphan(&mut self, _key: Self::Key) {}
     /// It was deleted or out of reach at the version `last`, whose stamp is no higher than `stamp`.
@@ -185,9 +183,6 @@ impl<K: Copy> Merge<K> {
     pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = page.kind == PageKind::Snapshot;
-        if is_snapshot {
-            scene.begin_snapshot(page.region, page.stamp);
-        }
         let progress = &mut self.regions[page.region.index()];
         progress.snapshots += u32::from(is_snapshot);
         let is_of_snapshot = is_snapshot || progress.is_in_snapshot;

@@ -99,7 +99,7 @@ impl Expiry {
         if now >= self.next_at {
             if self.current.take().is_some() {
                 // Nobody is marked absent, but the region still checks on holders of control.
-                return Some(Chore::Propose(Command::RollCall(Vec::new())));
+                return Some(Chore::Propose(self.command(Vec::new())));
             }
             self.next_at = now + interval;
             if !region.wants_roll_call() {
@@ -136,6 +136,13 @@ impl Expiry {
             Some(&then) if began - then < self.grace => Attendance::LeftLately,
             _ => Attendance::Absent,
         };
-        Command::RollCall(silent.into_iter().map(|(id, it)| (id, attendance(it))).collect())
+        self.command(silent.into_iter().map(|(id, it)| (id, attendance(it))).collect())
+    }
+
+    fn command(&self, roll: Vec<(ObjectId, Attendance)>) -> Command {
+        Command::RollCall {
+            roll,
+            interval_ms: self.grace.as_millis() as u32 / u32::from(ROLL_CALLS_PER_GRACE),
+        }
     }
 }

@@ -1,9 +1,6 @@
 //! The directory's word on the cluster.
 
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
@@ -80,19 +77,54 @@ impl Map {
 
     /// How the servers that are `is_among` some group compare with half of the cluster.
     ///
-    /// Majorities are made of failure domains, however many servers each has. Servers that were
-    /// drained or lost are no part of them.
+    /// Each failure domain has an equal weight, which its servers share. So the loss of one large domain
+    /// leaves a majority, and the two sides of a split never both have one. Servers that were drained
+    /// or lost have no weight.
     pub fn compare_to_half(&self, is_among: impl Fn(ServerId) -> bool) -> Ordering {
-        let domains = |is_meant: &dyn Fn(ServerId) -> bool| {
-            let serving = self.members.iter().filter(|(_, it)| it.standing == Standing::Serving);
-            let meant = serving.filter(|(id, _)| is_meant(**id));
-            meant.map(|(_, member)| &member.domain).collect::<BTreeSet<_>>().len()
-        };
-        (2 * domains(&is_among)).cmp(&domains(&|_| true))
+        /// Every number up to 16 divides it, so most shares are exact. The others are rounded down.
+        const WEIGHT: u64 = 720_720;
+        let mut domains = BTreeMap::<&str, (u64, u64)>::new();
+        for (&id, member) in self.members.iter().filter(|(_, it)| it.standing == Standing::Serving)
+        {
+            let (among, all) = domains.entry(&member.domain).or_default();
+            (*among, *all) = (*among + u64::from(is_among(id)), *all + 1);
+        }
+        let weight = domains.values().map(|(among, all)| WEIGHT * among / all).sum::<u64>();
+        (2 * weight).cmp(&(WEIGHT * domains.len() as u64))
     }
 
     /// The fewest copies that any region is meant to have.
     pub fn copies(&self) -> usize {
         self.placement.iter().map(Servers::len).min().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The servers are in these domains, and those with the given ids are on one side of a split.
+    fn sides(domains: &str, side: &[u32]) -> [Ordering; 2] {
+        let member = |domain: char| Member {
+            peer_address: String::new(),
+            client_url: String::new(),
+            domain: domain.into(),
+            standing: Standing::Serving,
+        };
+        let members = (0..).map(ServerId).zip(domains.chars().map(member)).collect();
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let map = Map::found(7, World::from_toml(world).unwrap(), members, BTreeMap::new());
+        [true, false].map(|is_in| map.compare_to_half(|id| side.contains(&id.0) == is_in))
+    }
+
+    #[test]
+    fn only_one_side_of_a_split_is_a_majority_though_both_have_servers_in_most_domains() {
+        assert_eq!(sides("aaabbbccc", &[0, 3]), [Ordering::Less, Ordering::Greater]);
+    }
+
+    #[test]
+    fn a_large_domain_counts_for_no_more_than_a_small_one() {
+        assert_eq!(sides("aaaaabc", &[5, 6]), [Ordering::Greater, Ordering::Less]);
+        assert_eq!(sides("aaabb", &[3, 4]), [Ordering::Equal; 2]);
     }
 }

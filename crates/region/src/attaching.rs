@@ -90,7 +90,8 @@ fn make(
         let record = &commit.forest[id];
         if before.is_empty() && permit.parent().is_some() && permit.parent() == record.parent() {
             // The usual case, a step on a deck or a door that opens, looks at no other object.
-            alone = Some(Unpublished { id, before: record.pose(), sets_data: permit.sets_data() });
+            alone =
+                Some(Unpublished { sets_data: permit.sets_data(), ..Unpublished::of(id, record) });
         } else {
             [id].into_iter().chain(permit.parent()).for_each(|it| before.note(commit.forest, it));
         }

@@ -84,7 +84,12 @@ pub enum Command {
     CheckHolder(HolderCheck),
     /// Count what the servers have said of these silent avatars' sessions, and remove the avatars
     /// that are past their grace. Check on each holder of control.
-    RollCall(Vec<(ObjectId, Attendance)>),
+    RollCall {
+        /// The avatars that were asked about.
+        roll: Vec<(ObjectId, Attendance)>,
+        /// The time from one roll call to the next.
+        interval_ms: u32,
+    },
 }
 
 impl Command {
@@ -116,7 +121,7 @@ impl Command {
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
-            Self::Report | Self::Collect | Self::RollCall(_) => true,
+            Self::Report | Self::Collect | Self::RollCall { .. } => true,
         }
     }
 }

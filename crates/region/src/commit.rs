@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Bounds, Land, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version};
+use meridian_world::{
+    Bounds, Land, Layer, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version,
+};
 
 use crate::{
     Effects, InGroup, Transition,
@@ -12,6 +14,7 @@ use crate::{
     horizon::Horizon,
     permit::Permit,
     receipts::Receipt,
+    record::Record,
     request::Attempt,
 };
 
@@ -33,6 +36,17 @@ pub(crate) struct Unpublished {
     pub id: ObjectId,
     pub before: Option<Pose>,
     pub sets_data: bool,
+    /// Its layer before, if it is a root.
+    pub root_layer: Option<Layer>,
+}
+
+impl Unpublished {
+    /// For an object that is about to be changed.
+    #[inline]
+    pub fn of(id: ObjectId, record: &Record) -> Self {
+        let root_layer = record.is_root().then(|| record.layer());
+        Self { id, before: record.pose(), sets_data: false, root_layer }
+    }
 }
 
 /// Objects as they were before a step that may alter their groups.
@@ -44,6 +58,8 @@ struct Earlier {
     version: Version,
     pose: Option<Pose>,
     bounds: Option<Bounds>,
+    /// Its root's.
+    layer: Layer,
     is_visitor: bool,
 }
 
@@ -72,10 +88,10 @@ impl Before {
             return;
         }
         let root = forest.root_of(id);
-        let bounds = root.record.bounds();
+        let (bounds, layer) = (root.record.bounds(), root.record.layer());
         self.0.extend(forest.downward(root.id).map(|it| {
             let (version, pose) = (it.record.version, it.record.pose());
-            (it.id, Earlier { version, pose, bounds, is_visitor: false })
+            (it.id, Earlier { version, pose, bounds, layer, is_visitor: false })
         }));
     }
 }
@@ -137,21 +153,22 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Publishes changes to one object that have left its group as it was. If the object or its
     /// group now belongs elsewhere, that is handed off.
-    pub fn publish(&mut self, Unpublished { id, before, sets_data }: Unpublished) {
+    pub fn publish(&mut self, Unpublished { id, before, sets_data, root_layer }: Unpublished) {
         let record = &self.forest[id];
         if record.parent().is_some() {
             let root = self.forest.root_of(id);
-            let (root, old_bounds) = (root.id, root.record.bounds());
+            let old =
+                Shape { root: root.id, bounds: root.record.bounds(), layer: root.record.layer() };
             self.forest.widen_for(id);
             let step = Transition { before, sets_data, ..self.forest[id].arrival(id, None) };
-            return tell_of_group(self.forest, self.land, root, old_bounds, step, self.effects);
+            return tell_of_group(self.forest, self.land, old, step, self.effects);
         }
         let residence = record.residence(id, &self.land).unwrap_or(self.here);
         let departure = self.exchange.departure_to(residence, self.stamp);
         let step = Transition { before, sets_data, ..record.arrival(id, departure) };
-        if record.is_root() {
-            let old_bounds = before.map(|pose| record.bounds_at(pose));
-            tell_of_group(self.forest, self.land, id, old_bounds, step, self.effects);
+        if let Some(layer) = root_layer {
+            let old = Shape { root: id, bounds: before.map(|pose| record.bounds_at(pose)), layer };
+            tell_of_group(self.forest, self.land, old, step, self.effects);
             departure.into_iter().for_each(|it| self.send_group(id, it.target, None));
         } else {
             self.effects.changed(step);
@@ -183,16 +200,12 @@ impl<E: Effects> Commit<'_, E> {
         self.forest.measure(root);
         let departure = self.exchange.departure_to(target, self.stamp);
         for step in self.forest.arrivals(root, departure, self.land).take_while(|_| E::HEARD) {
-            let Earlier { version, pose, bounds, is_visitor } = before[&step.id];
-            let is_unchanged = version == step.version && !is_visitor;
+            let Earlier { version, pose, bounds, layer, is_visitor } = before[&step.id];
+            let sets_data = version != step.version || is_visitor;
+            let is_unchanged = !sets_data && layer == step.layer();
             let group =
                 step.group.map(|it| InGroup { before: bounds, is_unchanged, is_visitor, ..it });
-            self.effects.changed(Transition {
-                before: pose,
-                sets_data: !is_unchanged,
-                group,
-                ..step
-            });
+            self.effects.changed(Transition { before: pose, sets_data, group, ..step });
         }
         if departure.is_some() {
             self.send_group(root, target, visit);
@@ -220,29 +233,36 @@ impl<E: Effects> Commit<'_, E> {
     }
 }
 
-/// Tells of one object's `step`. The others of its group, whose bounds were `before`, are told of
-/// only if they depart, or if somebody gains or loses sight of them.
+/// What decides who is told of a group, and who may see it.
+struct Shape {
+    root: ObjectId,
+    bounds: Option<Bounds>,
+    layer: Layer,
+}
+
+/// Tells of one object's `step`. The others of its group, which had the shape `old`, are told of only
+/// if they depart, are on a new layer, or come into somebody's sight or go out of it.
 fn tell_of_group<E: Effects>(
     forest: &Forest,
     land: Land,
-    root: ObjectId,
-    before: Option<Bounds>,
+    old: Shape,
     step: Transition<'_>,
     effects: &mut E,
 ) {
     if !E::HEARD {
         return;
     }
-    let (after, layer) = (forest[root].bounds(), forest[root].layer());
-    if step.departure.is_none() && !effects.has_other_audience(before, after) {
+    let (before, after, layer) = (old.bounds, forest[old.root].bounds(), forest[old.root].layer());
+    let is_as_before = step.departure.is_none() && layer == old.layer;
+    if is_as_before && !effects.has_other_audience(before, after) {
         let after = forest.world_place(step.id, &land).zip(after);
         let group = InGroup { before, after, layer, ..InGroup::default() };
         return effects.changed(Transition { group: Some(group), ..step });
     }
-    for other in forest.arrivals(root, step.departure, land) {
-        let is_unchanged = other.id != step.id;
+    for other in forest.arrivals(old.root, step.departure, land) {
+        let is_unchanged = other.id != step.id && layer == old.layer;
         let group = other.group.map(|it| InGroup { before, is_unchanged, ..it });
         let still = Transition { before: other.after.map(|it| it.0), sets_data: false, ..other };
-        effects.changed(Transition { group, ..if is_unchanged { still } else { step } });
+        effects.changed(Transition { group, ..if other.id == step.id { step } else { still } });
     }
 }

@@ -76,7 +76,7 @@ pub struct InGroup {
     pub after: Option<(Place, Bounds)>,
     /// Its root's layer after, which counts instead of its own.
     pub layer: Layer,
-    /// Only another object of its group has changed.
+    /// Only another object of its group has changed, and it is on the same layer as before.
     pub is_unchanged: bool,
     /// It has just come to this region for an attachment, from anywhere on the land.
     pub is_visitor: bool,

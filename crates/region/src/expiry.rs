@@ -7,7 +7,7 @@ use crate::{
     Effects, WriterId,
     commit::{Before, Commit, Unpublished},
     forest::Forest,
-    record::Login,
+    record::{Login, Occasion},
 };
 
 /// An owner calls the roll this often in each grace period. Counting roll calls rather than reading a clock
@@ -35,24 +35,39 @@ pub(crate) fn silent_avatars(forest: &Forest) -> Vec<(ObjectId, WriterId)> {
 }
 
 /// Counts one roll call, which may not have asked about this login. Returns whether its grace is over.
-fn count(login: &mut Login, attendance: Option<Attendance>) -> bool {
-    login.silent_rounds = match attendance {
-        None => login.silent_rounds.max(1),
+fn count(
+    login: &mut Login,
+    attendance: Option<Attendance>,
+    now: Occasion,
+    interval_ms: u32,
+) -> bool {
+    let rounds = match attendance {
+        _ if login.silent_rounds == 0 => 1,
         Some(Attendance::Present) => 1,
-        Some(_) => login.silent_rounds.saturating_add(1),
+        Some(_) if now.is_due_after(login.counted, interval_ms) => {
+            login.silent_rounds.saturating_add(1)
+        }
+        _ => return false,
     };
-    attendance == Some(Attendance::Absent) && login.silent_rounds > ROLL_CALLS_PER_GRACE
+    (login.silent_rounds, login.counted) = (rounds, now);
+    attendance == Some(Attendance::Absent) && rounds > ROLL_CALLS_PER_GRACE
 }
 
 /// Counts a roll call against each avatar, and deletes those that are past their grace.
-pub(crate) fn call_roll(commit: &mut Commit<impl Effects>, roll: Vec<(ObjectId, Attendance)>) {
+pub(crate) fn call_roll(
+    commit: &mut Commit<impl Effects>,
+    roll: Vec<(ObjectId, Attendance)>,
+    interval_ms: u32,
+) {
     let roll = HashMap::from_iter(roll);
+    let now = Occasion { region: commit.here.0 as u16, ms: (commit.stamp.0 / 1000) as u32 };
     let logins = commit
         .forest
         .iter_mut()
         .filter_map(|(id, it)| Some((id, it.body.as_mut()?.login.as_mut()?)));
-    let vanished =
-        logins.filter_map(|(id, login)| count(login, roll.get(&id).copied()).then_some(id));
+    let vanished = logins.filter_map(|(id, login)| {
+        count(login, roll.get(&id).copied(), now, interval_ms).then_some(id)
+    });
     let mut vanished = Vec::from_iter(vanished);
     // Replicas' tables differ in order, and their outboxes must not.
     vanished.sort_unstable();
@@ -64,9 +79,9 @@ pub(crate) fn call_roll(commit: &mut Commit<impl Effects>, roll: Vec<(ObjectId, 
             commit.forest.delete(id, &|_, _| false, &commit.land);
             commit.publish_groups(before);
         } else {
-            let before = record.pose();
+            let deletion = Unpublished::of(id, record);
             record.delete();
-            commit.publish(Unpublished { id, before, sets_data: false });
+            commit.publish(deletion);
         }
     }
 }

@@ -5,7 +5,7 @@ use meridian_world::{Edit, Land, ObjectId, Refusal, Version};
 use crate::{
     forest::Forest,
     plan::{self, Plan, State},
-    record::{Body, Login, Record},
+    record::{Body, Login, Occasion, Record},
     request::Attempt,
     rights::{self, Charges, Rights},
 };
@@ -91,6 +91,7 @@ fn put(record: &mut Record, state: State, attempt: Attempt) {
                 writer: attempt.writer,
                 is_player: attempt.player().is_some(),
                 silent_rounds: 0,
+                counted: Occasion::default(),
             };
             let login = matches!(edit, Edit::Login(..)).then_some(login);
             *body = Some(Body { pose, data: data.unwrap_or_default(), login });

@@ -43,6 +43,24 @@ pub(crate) struct Login {
     pub is_player: bool,
     /// How many roll calls there have been since its session was last known to be there.
     pub silent_rounds: u8,
+    /// The last of those.
+    pub counted: Occasion,
+}
+
+/// Where and when a roll call was taken. Both are cut to their low bits, to fit in a record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[repr(C, packed(2))]
+pub(crate) struct Occasion {
+    pub region: u16,
+    pub ms: u32,
+}
+
+impl Occasion {
+    /// Whether it comes a whole interval after `last`. An owner spaces its own roll calls, but a
+    /// rider may meet those of several regions one after another.
+    pub fn is_due_after(self, last: Self, interval_ms: u32) -> bool {
+        self.region == last.region || self.ms.wrapping_sub(last.ms) >= interval_ms
+    }
 }
 
 /// What a record keeps once it has been in a group.
@@ -236,6 +254,7 @@ impl From<format2::Record> for Record {
             writer,
             is_player: writer.is_player(),
             silent_rounds,
+            counted: Occasion::default(),
         };
         // Format 2 didn't say who had attached an object. Only these two cases are clear.
         let is_players_avatar = old.body.iter().flat_map(|it| it.login).any(|it| it.0.is_player());

@@ -94,8 +94,8 @@ impl Region {
             Command::Confirm { target, admitted } => commit.exchange.confirm(target, admitted),
             Command::Report => commit.exchange.report(commit.forest),
             Command::Recover { lineage } => commit.exchange.recover(lineage, commit.forest),
-            Command::RollCall(roll) => {
-                expiry::call_roll(commit, roll);
+            Command::RollCall { roll, interval_ms } => {
+                expiry::call_roll(commit, roll, interval_ms);
                 HolderCheck::start_all(commit);
             }
             Command::CheckHolder(check) => check.step(commit),

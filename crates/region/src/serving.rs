@@ -136,14 +136,14 @@ impl<E: Effects> Serving<'_, '_, E> {
             }
             return answer;
         }
-        let (before, permit) = (record.pose(), self.commit.judge(attempt));
+        let first = Unpublished::of(id, record);
+        let permit = self.commit.judge(attempt);
         let outcome = self.commit.make(attempt, permit);
         match (outcome, edit) {
             (Err(_), _) => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),
             (Ok(_), _) => {
-                let run =
-                    self.unpublished.get_or_insert(Unpublished { id, before, sets_data: false });
+                let run = self.unpublished.get_or_insert(first);
                 run.sets_data |= edit.sets_data();
             }
         }

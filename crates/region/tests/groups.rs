@@ -5,8 +5,8 @@ mod kit;
 use kit::{stage::*, *};
 use meridian_region::{Answer, Command, Lead, Operation, Pace, Player, Region};
 use meridian_world::{
-    Edit, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Offset, Patch, Place, Refusal, RegionId,
-    Rotation, Stamp,
+    Edit, ExtrasPatch, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Offset, Patch, Place,
+    Refusal, RegionId, Rotation, Stamp,
 };
 
 #[test]
@@ -195,4 +195,24 @@ fn recover(regions: &mut [Region]) {
             deliver(regions, source);
         }
     }
+}
+
+#[test]
+fn a_roots_new_layer_is_told_for_each_of_its_group() {
+    let mut stage = Stage::new();
+    (1..=3).for_each(|id| stage.hang(id, CART, 10).unwrap());
+    let hide = ExtrasPatch { layer: Some(Layer(7)), ..ExtrasPatch::default() };
+    let hiding = change_to(ObjectId(CART), 1, Edit::Update(hide.into()), Lead::Unknown);
+    assert_eq!(commit(&mut stage.regions[B.index()], &batch(4, [hiding])).news, 4);
+}
+
+#[test]
+fn a_rider_that_meets_a_roll_call_in_each_region_that_it_crosses_still_has_its_whole_grace() {
+    let mut stage = Stage::new();
+    stage.board(1, CART).unwrap();
+    for region in [A, B].into_iter().cycle().take(12) {
+        stage.edit(CART, move_to(region)).unwrap();
+        commit(&mut stage.regions[region.index()], &absence_of(ObjectId(1)));
+    }
+    assert!(stage.at(1).is_some());
 }

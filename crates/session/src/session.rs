@@ -12,7 +12,7 @@ use meridian_region::{Answer, Found, Operation, Submission};
 use meridian_relay::{FrameHeader, FromView};
 use meridian_view::Observation;
 use meridian_world::{
-    Edit, Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World, timing,
+    Bounds, Edit, Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World, timing,
 };
 use prost::Message;
 
@@ -320,11 +320,8 @@ impl Session {
     /// An object may have left a player's sight since its view was asked.
     fn judge_reading(&self, id: ObjectId, found: Option<Found>) -> Result<Object, Refusal> {
         let grant = self.who.grant();
-        let is_seen = |it: &Found| {
-            self.sight_checks
-                .eye()
-                .is_some_and(|from| Observation::of_read(Some(it)).is_visible(from))
-        };
+        let is_seen =
+            |it: &Found| self.sight_checks.eye().is_some_and(|from| may_be_in_set(it, from));
         let Found { mut object, .. } = match grant.may_read(id) {
             true => found.ok_or(Refusal::UnknownId)?,
             false => found.filter(is_seen).ok_or(Refusal::Forbidden)?,
@@ -525,4 +522,13 @@ impl Session {
         cx.gateway.close(cx.now, self.id);
         shared.accounts.disconnect(self.welcomed_at, &self.who);
     }
+}
+
+/// Whether an object is visible, or is in a group of which something else may be.
+fn may_be_in_set(found: &Found, from: &Viewpoint) -> bool {
+    let Bounds { place, size_mm, radius_mm } = found.bounds;
+    let reach_mm = u64::from(from.threshold.sight(size_mm).radius_mm()) + u64::from(radius_mm);
+    let is_group_near = radius_mm > 0 && place.distance_squared(from.place) <= reach_mm.pow(2);
+    Observation::of_read(Some(found)).is_visible(from)
+        || (is_group_near && from.allows(found.layer))
 }

@@ -8,7 +8,7 @@
 //!
 //! A client may bring the same set again and again, so the moment of a drop must not tell it that
 //! an object is hidden rather than gone. A hidden object is therefore read by id like any that the
-//! mirror lacks, and all such objects are dropped at one fixed time, wherever their regions are.
+//! mirror lacks, and all such objects are dropped a fixed time after their reads began, wherever their regions are.
 //!
 //! Whatever is held back or kept, the client never has a child without its parent.
 
@@ -25,7 +25,7 @@ use self::held_groups::HeldGroups;
 use crate::{
     HeldSet, Key, Known, Source, Step,
     objects::{Entry, Objects},
-    readings::Readings,
+    readings::{Reading, Readings},
 };
 
 /// Time enough for a read that goes to an id's home and on from there, and still within the deadline.
@@ -119,6 +119,9 @@ struct Brought {
     known: Known,
     /// The client may be using it to find out what has become of the object.
     is_probe: bool,
+    /// For a probe: the step at which a read of it was first needed, and the last reading.
+    asked: Option<Step>,
+    reading: Option<Box<Reading>>,
     is_rebound: bool,
     /// The mirror's state is fit to send, so it is gone if it is not in view. Only for children.
     is_mirrored: bool,
@@ -206,6 +209,8 @@ impl Admission {
                 position,
                 known,
                 is_probe: held.is_replayable && matches!(known, Known::AtLeast(_)),
+                asked: None,
+                reading: None,
                 is_rebound: false,
                 is_mirrored: false,
             });
@@ -298,7 +303,7 @@ impl Admission {
 
     fn drop_what_is_gone(&mut self, gate: &mut Gate, moves: &mut Moves) {
         let (floor, began) = (self.floor, self.began);
-        self.brought.retain(|brought| {
+        self.brought.retain_mut(|brought| {
             if brought.is_rebound {
                 return false;
             }
@@ -333,7 +338,7 @@ impl Brought {
 
     /// If there is evidence that it is deleted or out of sight, returns a stamp below which it
     /// must not enter again.
-    fn gone_by(&self, floor: Stamp, began: Step, gate: &mut Gate) -> Option<Stamp> {
+    fn gone_by(&mut self, floor: Stamp, began: Step, gate: &mut Gate) -> Option<Stamp> {
         let key = gate.objects.find(self.id, None);
         let placed = key.filter(|&key| gate.objects.placed(key, gate.index).is_some());
         // One whose parent the mirror lacks may be anywhere.
@@ -352,17 +357,23 @@ impl Brought {
             let is_unseen = !mirrored.is_some_and(|it| gate.sees(it));
             return (gate.passes(source, floor) && is_unseen).then_some(floor);
         }
-        let Some(reading) = gate.readings.after(self.id, began) else {
-            gate.awaited.missing.push(self.id);
-            return None;
+        let asked = *self.asked.get_or_insert(gate.now);
+        let fresh = gate.readings.after(self.id, began);
+        // A probe keeps its reading, or how long a second read took would show.
+        self.reading = fresh.filter(|_| self.is_probe).map(Box::new).or(self.reading.take());
+        let is_gone = |reading: &Reading| {
+            // The mirror may have seen it go since.
+            let has_gone =
+                mirrored.is_some_and(|it| it.version > reading.found.version && !gate.sees(it));
+            has_gone || !gate.sees(reading.found)
         };
-        // The mirror may have seen it go since.
-        let has_gone =
-            mirrored.is_some_and(|it| it.version > reading.found.version && !gate.sees(it));
+        let evidence = fresh.or(self.reading.as_deref().copied()).filter(is_gone);
+        if fresh.is_none() && evidence.is_none() {
+            gate.awaited.missing.push(self.id);
+        }
         // The mirror may yet be told of a version from before a deletion. Even an object that was
         // found alive may have had one.
-        let is_time = !self.is_probe || gate.now >= began + READ_STEPS;
-        (is_time && (has_gone || !gate.sees(reading.found))).then_some(reading.clock)
+        evidence.filter(|_| !self.is_probe || gate.now >= asked + READ_STEPS).map(|it| it.clock)
     }
 }
 

@@ -5,7 +5,8 @@
 //!
 //! The frame is seen from where the viewer is now, which may be far from where it was at the emission.
 //! So an event is also for a viewer who has come with its object: one that had the object in its set,
-//! is near it now, and has moved far enough to have been near it then. And a viewer is always with its own avatar.
+//! is near it now, and has ridden with it or moved far enough to have been near it then.
+//! And a viewer is always with its own avatar.
 
 use std::cell::OnceCell;
 
@@ -83,7 +84,12 @@ impl Earshot<'_> {
                     && !self.moves.leaves.contains(&key)
             }
         };
-        (is_in_sight && !self.enters(key) && self.may_have_been_near(logged)).then_some(distance)
+        let has_ridden_along = || {
+            let avatar = self.objects.find(self.avatar, None);
+            avatar.is_some_and(|it| self.groups.are_together([it, key], logged.came, self.index))
+        };
+        let was_near = || self.may_have_been_near(logged) || has_ridden_along();
+        (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
     }
 
     /// Whether the viewer has lately come far enough to have been in range of the emission. An event

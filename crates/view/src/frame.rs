@@ -110,7 +110,10 @@ impl View {
         let is_newcomer = self.objects.born(avatar) > viewer.looked;
         let is_riding = self.objects.entry(avatar).object.data.parent().is_some();
         viewer.admission.prepare(&viewer.eye, &mut gate);
-        if (is_newcomer || is_riding) && !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
+        if (is_newcomer || is_riding)
+            && !(viewer.admission.allows(avatar, &viewer.eye, &mut gate)
+                && self.may_see_from(avatar, &gate.from))
+        {
             return Written::default();
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.

@@ -5,20 +5,19 @@
 //!
 //! The mirror may also have an old child under a newer parent, though the two never were together.
 //! So each object keeps the layer that its own version was on, and is shown only to viewers who may
-//! see both that and its parent's. A parent's new layer passes to a child only if one unbroken feed
-//! tells of both, since that feed would have said if the child had gone or changed first.
+//! see both that and its parent's. When a root changes layer, its region tells of each of its group.
 
 use std::collections::VecDeque;
 
 use meridian_index::Index;
 use meridian_world::{
-    HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, RegionId, Stamp,
-    Threshold, Transform,
+    HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, Threshold,
+    Transform,
 };
 
 use crate::{
-    Key, Source, Step,
-    objects::{Entry, LINGER, Objects},
+    Key, Step,
+    objects::{LINGER, Objects},
 };
 
 /// Rounding can put a child this much farther from its parent than its offset is long.
@@ -32,8 +31,6 @@ pub(crate) struct Groups {
     children: HashMap<ObjectId, Vec<Child>>,
     /// The layer that each object's version is known to have been on, unless that is public.
     private: HashMap<Key, Layer>,
-    /// For each region, the stamp since which its feed has had no break.
-    unbroken_since: Vec<Stamp>,
     /// Each recent change of parent, with the parent before it.
     reparented: VecDeque<(Step, Key, Option<ObjectId>)>,
     /// The square of the longest way that an avatar has been carried in one change, of late.
@@ -56,8 +53,7 @@ struct Child {
 impl Groups {
     pub fn new(land: Land, threshold: Threshold) -> Self {
         let (children, private, reparented) = Default::default();
-        let unbroken_since = vec![Stamp(0); land.region_count()];
-        Self { land, threshold, children, private, unbroken_since, reparented, longest_ride: 0 }
+        Self { land, threshold, children, private, reparented, longest_ride: 0 }
     }
 
     /// Whether an object's changes need [`Groups::place`].
@@ -86,16 +82,12 @@ impl Groups {
         Some(Pose { place: above.place_at(pose.place.into(), &self.land), ..pose })
     }
 
-    pub fn note_break(&mut self, region: RegionId, stamp: Stamp) {
-        self.unbroken_since[region.index()] = stamp;
-    }
-
     fn layer_of(&self, key: Key) -> Layer {
         self.private.get(&key).copied().unwrap_or(Layer::PUBLIC)
     }
 
     /// Notes the layer that an object's version is on. Returns whether it must be placed again.
-    pub fn set_layer(&mut self, key: Key, layer: Layer, objects: &Objects) -> bool {
+    pub fn set_layer(&mut self, key: Key, layer: Layer) -> bool {
         if self.layer_of(key) == layer {
             return false;
         } else if layer == Layer::PUBLIC {
@@ -103,17 +95,6 @@ impl Groups {
         } else {
             self.private.insert(key, layer);
         }
-        let Entry { object, source, .. } = objects.entry(key);
-        let since = source.region.map(|region| self.unbroken_since[region.index()]);
-        let mut followers = Vec::new();
-        for child in self.children.get_mut(&object.id).into_iter().flatten() {
-            let Source { region, stamp } = objects.entry(child.key).source;
-            if region == source.region && since.is_some_and(|since| stamp >= since) {
-                child.layer = layer;
-                followers.push(child.key);
-            }
-        }
-        followers.into_iter().for_each(|child| _ = self.set_layer(child, layer, objects));
         true
     }
 
@@ -137,6 +118,14 @@ impl Groups {
     pub fn parents_at(&self, then: Step) -> HashMap<Key, Option<ObjectId>> {
         let since = self.reparented.iter().rev().take_while(|(step, ..)| *step > then);
         since.map(|&(_, key, old)| (key, old)).collect()
+    }
+
+    /// Whether these two hang from one root, and have both done so since before step `then`.
+    pub fn are_together(&self, keys: [Key; 2], then: Step, index: &Index) -> bool {
+        let mut since = self.reparented.iter().rev().take_while(|(step, ..)| *step >= then);
+        let is_above = |it: Key| keys.iter().any(|&key| index.upward(key).any(|above| above == it));
+        let [one, other] = keys.map(|key| index.upward(key).last());
+        one == other && !since.any(|&(_, key, _)| is_above(key))
     }
 
     pub fn forget_old(&mut self, now: Step) {

@@ -131,12 +131,34 @@ impl View {
 
     /// An avatar's place and settings, and whether `id` is in its sight, if the mirror has the avatar.
     pub fn sight_of(&self, avatar: ObjectId, id: ObjectId) -> Option<(Viewpoint, bool)> {
-        let place = self.objects.placed(self.objects.find(avatar, None)?, &self.index)?.place;
+        let key = self.objects.find(avatar, None)?;
+        let place = self.objects.placed(key, &self.index)?.place;
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
-        let found =
-            self.objects.find(id, None).map(|key| self.objects.observe_key(key, &self.index));
-        let is_seen = id == avatar || found.is_some_and(|it| it.is_visible(&from));
-        Some((from, is_seen))
+        let is_seen = id == avatar || self.is_in_sight(id, &from, MAX_GROUP_DEPTH);
+        self.may_see_from(key, &from).then_some((from, is_seen))
+    }
+
+    /// Whether the object is visible, or anything that hangs from it so many levels down.
+    fn is_in_sight(&self, id: ObjectId, from: &Viewpoint, levels: usize) -> bool {
+        let Some(key) = self.objects.find(id, None) else { return false };
+        self.objects.observe_key(key, &self.index).is_visible(from)
+            || levels > 0
+                && self.groups.children_of(id).any(|it| self.is_in_sight(it, from, levels - 1))
+    }
+
+    /// Whether a viewer may be told where its avatar is, and be sent all that the avatar rides.
+    ///
+    /// A rider is sent its vehicle even if that is hidden from it. But the mirror may have a newer
+    /// vehicle than the avatar has ever ridden. So the same feed must vouch for both.
+    pub(crate) fn may_see_from(&self, avatar: Key, from: &Viewpoint) -> bool {
+        let source = |key| self.objects.entry(key).source;
+        let is_ridden = |it: Source| match source(avatar).region {
+            // During a snapshot, which passes no stamp, the feed has yet to say what is gone.
+            Some(region) => it.region == Some(region) && it.stamp <= self.feeds.0[region.index()],
+            None => it == source(avatar),
+        };
+        from.allows(self.index.layer(avatar))
+            || self.index.upward(avatar).skip(1).map(source).all(is_ridden)
     }
 
     /// A hint that [`View::place_of`] is about to be asked.
@@ -347,7 +369,7 @@ impl View {
         let data = &self.objects.entry(key).object.data;
         // The feed says which layer one that has a parent is on.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
-        self.groups.set_layer(key, layer, &self.objects);
+        self.groups.set_layer(key, layer);
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
@@ -452,14 +474,10 @@ impl Scene for View {
     }
 
     fn set_group_layer(&mut self, key: Key, layer: Layer) {
-        if self.groups.set_layer(key, layer, &self.objects) {
+        if self.groups.set_layer(key, layer) {
             // It may have the version that its viewers hold, so this is no edit.
             self.groups.place(key, &self.objects, &mut self.index);
         }
-    }
-
-    fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {
-        self.groups.note_break(region, stamp);
     }
 
     fn orphan(&mut self, key: Key) {

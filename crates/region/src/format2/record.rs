@@ -24,25 +24,25 @@ pub(crate) struct Record {
     pub gait: Option<Box<Gait>>,
     pub links: Option<Box<Links>>,
     pub revocations: Revocations,
-    /// Events last for a second, so none outlasts an upgrade, and they are only read past.
-    #[serde(serialize_with = "write_no_events")]
     pub events: Events,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
-pub(crate) struct Events(#[expect(dead_code, reason = "it is only read past")] Option<Vec<Event>>);
+/// Events last for a second, so none outlasts an upgrade, and they are only read past.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Option<Vec<Event>>", into = "Option<Vec<Event>>")]
+pub(crate) struct Events;
 type Event = ((Stamp, u32), Pose, Layer, Option<Bounds>, Blob, Option<u32>);
 
-impl PartialEq for Events {
-    fn eq(&self, _: &Self) -> bool {
-        true
+impl From<Option<Vec<Event>>> for Events {
+    fn from(_: Option<Vec<Event>>) -> Self {
+        Self
     }
 }
 
-impl Eq for Events {}
-
-fn write_no_events<S: serde::Serializer>(_: &Events, to: S) -> Result<S::Ok, S::Error> {
-    to.serialize_none()
+impl From<Events> for Option<Vec<Event>> {
+    fn from(_: Events) -> Self {
+        None
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,6 +25,8 @@ pub const CUP: ObjectId = ObjectId(3);
 pub struct Heard {
     /// Versions made here, as against admitted.
     pub made: Vec<Version>,
+    /// How many of the transitions a mirror that had everything would be sent.
+    pub news: usize,
     /// The payloads of new events, and of those that the last transition repeated.
     pub emitted: Vec<Blob>,
     pub repeated: Vec<Blob>,
@@ -36,6 +38,7 @@ pub struct Heard {
 impl Effects for Heard {
     fn changed(&mut self, transition: Transition<'_>) {
         self.made.push(transition.version);
+        self.news += usize::from(transition.group.is_none_or(|it| !it.is_unchanged));
         self.repeated = transition.events.iter().map(|event| event.payload.clone()).collect();
     }
 
@@ -101,7 +104,7 @@ pub fn move_to(region: RegionId) -> Edit {
 
 /// A roll call at which no server has this avatar's session.
 pub fn absence_of(avatar: ObjectId) -> Command {
-    Command::RollCall(vec![(avatar, Attendance::Absent)])
+    Command::RollCall { roll: vec![(avatar, Attendance::Absent)], interval_ms: 1000 }
 }
 
 /// What a region holds, without committing anything.

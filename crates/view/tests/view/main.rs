@@ -6,5 +6,6 @@ mod exactness;
 mod moves;
 mod properties;
 mod rationing;
+mod riders;
 mod stage;
 mod subscriptions;

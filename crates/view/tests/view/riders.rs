@@ -1,0 +1,120 @@
+//! What a viewer is told of groups while the mirror has some of their news and lacks the rest.
+
+use meridian_feed::Scene;
+use meridian_protocol::frame::{Event, Set};
+use meridian_view::{HeldSet, Observation, Reading, Source, Viewer};
+use meridian_world::{
+    Emitted, EventOrder, Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version,
+};
+
+use crate::stage::{AVATAR, Stage, east};
+
+const VAN: u64 = 2;
+const FRIEND: u64 = 3;
+const ROOM: Layer = Layer(7);
+
+/// The avatar and a friend, who both ride a van on this layer.
+fn ride(layer: Layer) -> (Stage, Viewer) {
+    let mut stage = Stage::new();
+    stage.tick_clock();
+    stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = layer));
+    for rider in [AVATAR, FRIEND] {
+        stage.edit(rider, |it| {
+            it.pose.place = Offset::new(rider as i32 * 100, 0, 0).into();
+            it.data = it.data.clone().with_parent(Some(ObjectId(VAN)));
+        });
+        stage.view.set_group_layer(stage.live[&rider].0, layer);
+    }
+    let viewer = stage.connect(AVATAR, 0, Set::default()).viewer;
+    (stage, viewer)
+}
+
+/// Takes a step, and returns the objects that the viewer is sent and how many events it hears.
+fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, usize) {
+    stage.view.step(&mut [viewer]);
+    let (mut frame, mut sent, mut heard) = (Vec::new(), Vec::new(), 0);
+    if stage.view.write_frame(viewer, &mut stage.scratch, &mut frame).bytes > 0 {
+        let note = |event: Event| match event {
+            Event::Enter(object) | Event::Update(object) => sent.push(object.clone()),
+            Event::Emitted(..) => heard += 1,
+            _ => {}
+        };
+        set.apply(&frame, note).unwrap();
+    }
+    (sent, heard)
+}
+
+#[test]
+fn a_former_rider_is_sent_no_hidden_version_of_the_vehicle_however_late_its_own_news_is() {
+    for layer in [Layer::PUBLIC, ROOM] {
+        let ((mut stage, mut viewer), mut set) = (ride(layer), Set::default());
+        assert!(step(&mut stage, &mut viewer, &mut set).0.iter().any(|it| it.id.0 == VAN));
+        // The feed that would say that the avatar has stepped off is late.
+        stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
+        stage.view.set_passed(RegionId(1), Stamp(9));
+        stage.edit(VAN, |van| {
+            van.data = b"secret"[..].into();
+            van.data.edit_extras(|extras| extras.layer = ROOM);
+        });
+        assert_eq!(step(&mut stage, &mut viewer, &mut set).0, [], "it rode on layer {layer}");
+        assert_eq!(stage.view.sight_of(ObjectId(AVATAR), ObjectId(FRIEND)), None);
+    }
+}
+
+#[test]
+fn fellow_riders_hear_a_whisper_between_a_jump_and_a_jump_back() {
+    let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+    stage.put(VAN, east(200));
+    let whisper = Emitted {
+        order: EventOrder { stamp: Stamp(5), index: 0 },
+        pose: stage.view.observe(ObjectId(FRIEND)).unwrap().pose.unwrap(),
+        layer: Layer::PUBLIC,
+        group: None,
+        payload: b"psst"[..].into(),
+        radius_mm: Some(3000),
+    };
+    stage.view.hear(ObjectId(FRIEND), whisper, false);
+    stage.put(VAN, east(0));
+    assert_eq!(step(&mut stage, &mut viewer, &mut set).1, 1);
+}
+
+#[test]
+fn a_tiny_root_is_in_sight_of_whoever_sees_what_hangs_from_it() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.edit(VAN, |van| van.pose.size_mm = 1);
+    for (place, is_seen) in [(east(50), true), (east(100), false)] {
+        stage.put(4, place);
+        assert_eq!(stage.view.sight_of(ObjectId(4), ObjectId(VAN)).unwrap().1, is_seen);
+    }
+}
+
+/// A client brings an object that is gone. Its avatar comes after `wait` steps, and each read takes
+/// `delay` steps. Returns in which of the frames from then on the object is dropped.
+fn frame_of_the_drop(wait: u64, delay: u64) -> Option<u64> {
+    let (mut stage, mut reads) = (Stage::new(), Vec::new());
+    let held = HeldSet { is_replayable: true, ..HeldSet::claimed(Stamp(0), (vec![VAN], vec![1])) };
+    let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), &held.into());
+    (0..wait).for_each(|_| stage.view.step(&mut [&mut viewer]));
+    stage.put(AVATAR, Place::new(0, 0, 0));
+    (0..30).find(|_| {
+        stage.view.step(&mut [&mut viewer]);
+        stage.view.write_frame(&mut viewer, &mut stage.scratch, &mut Vec::new());
+        let now = stage.view.steps();
+        // As a server does, it has one read of an id under way at a time.
+        reads.extend(stage.missing().pop().filter(|_| reads.is_empty()).map(|_| now));
+        if let Some(asked) = reads.pop_if(|asked| now >= *asked + delay) {
+            let found = Observation { version: Version(2), ..Observation::of(None) };
+            stage.view.handle_reading(ObjectId(VAN), Reading { found, asked, clock: Stamp(1) });
+        }
+        viewer.set_size() == 1
+    })
+}
+
+#[test]
+fn the_moment_of_a_drop_does_not_show_how_long_its_read_took() {
+    for wait in [0, 20] {
+        let frames = [0, 1, 3, 6].map(|delay| frame_of_the_drop(wait, delay));
+        assert!(frames.iter().all(|it| it.is_some() && *it == frames[0]), "{frames:?}");
+    }
+}
