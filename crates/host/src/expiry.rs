@@ -18,6 +18,9 @@ use meridian_region::{Attendance, Command, ROLL_CALLS_PER_GRACE, Region, WriterI
 use meridian_world::{HashMap, Moment, ObjectId, RegionId, ServerId, timing};
 use serde::{Deserialize, Serialize};
 
+/// While a commit or a tick takes so long, the region may have stopped, and no avatar's grace is used up.
+pub(crate) const BACKED_UP: Duration = Duration::from_millis(250);
+
 /// Asks a server's front which of these sessions it has, or has lately had.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RollCall {
@@ -56,6 +59,8 @@ pub(crate) struct Reach {
 /// One region's roll calls.
 pub(crate) struct Expiry {
     grace: Duration,
+    /// The last time that the region was seen to be running.
+    polled_at: Moment,
     next_at: Moment,
     current: Option<Round>,
     /// When the last roll call that counted began.
@@ -80,7 +85,14 @@ pub(crate) enum Chore {
 impl Expiry {
     pub fn new(now: Moment, grace: Duration) -> Self {
         let next_at = now + grace / u32::from(ROLL_CALLS_PER_GRACE);
-        Self { grace, next_at, current: None, counted_at: now, held_at: HashMap::default() }
+        Self {
+            grace,
+            polled_at: now,
+            next_at,
+            current: None,
+            counted_at: now,
+            held_at: HashMap::default(),
+        }
     }
 
     /// An answer that comes too late to say who is absent still says who is not.
@@ -94,8 +106,13 @@ impl Expiry {
         }
     }
 
+    /// Call it at every tick at which the region is known to be running.
     pub fn poll(&mut self, now: Moment, region: &Region, reach: &Reach) -> Option<Chore> {
         let interval = self.grace / u32::from(ROLL_CALLS_PER_GRACE);
+        if now - std::mem::replace(&mut self.polled_at, now) > BACKED_UP {
+            // A roll call stands for a whole interval in which the region ran, so this one starts again.
+            (self.next_at, self.current) = (now + interval, None);
+        }
         if now >= self.next_at {
             if self.current.take().is_some() {
                 // Nobody is marked absent, but the region still checks on holders of control.

@@ -11,12 +11,10 @@ use meridian_world::{
 use crate::{
     HostCounters,
     courier::Courier,
-    expiry::{Chore, Expiry, Reach, RollCall},
+    expiry::{BACKED_UP, Chore, Expiry, Reach, RollCall},
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// While a commit takes so long, the region may have stopped, and no avatar's grace is used up.
-const BACKED_UP: Duration = Duration::from_millis(250);
 /// A touch stands for two seconds of serving a viewer, which usually falls to the owner's server.
 /// This is an estimate of what that costs, in changes.
 const WORK_OF_A_TOUCH: u64 = 100;

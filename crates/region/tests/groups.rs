@@ -3,7 +3,7 @@
 mod kit;
 
 use kit::{stage::*, *};
-use meridian_region::{Answer, Command, Lead, Operation, Pace, Player, Region};
+use meridian_region::{Answer, Command, Entry, Lead, Operation, Pace, Player, Region, Unheard};
 use meridian_world::{
     Edit, ExtrasPatch, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Offset, Patch, Place,
     Refusal, RegionId, Rotation, Stamp,
@@ -210,9 +210,14 @@ fn a_roots_new_layer_is_told_for_each_of_its_group() {
 fn a_rider_that_meets_a_roll_call_in_each_region_that_it_crosses_still_has_its_whole_grace() {
     let mut stage = Stage::new();
     stage.board(1, CART).unwrap();
-    for region in [A, B].into_iter().cycle().take(12) {
+    // Each region calls the roll once a second, a third of a second after the one before.
+    let is_there = [A, B, HOME].into_iter().cycle().zip(0..18).map(|(region, third)| {
         stage.edit(CART, move_to(region)).unwrap();
-        commit(&mut stage.regions[region.index()], &absence_of(ObjectId(1)));
-    }
-    assert!(stage.at(1).is_some());
+        let entry =
+            Entry::encode(Stamp(1_000_000 + third * 333_334), &absence_of(ObjectId(1)).encode());
+        stage.regions[region.index()].apply(&entry, &mut Unheard);
+        settle(&mut stage.regions);
+        stage.at(1).is_some()
+    });
+    assert_eq!(is_there.take_while(|&it| it).count(), 12);
 }

@@ -153,3 +153,16 @@ fn a_player_that_vanishes_with_a_server_that_stays_dead_loses_its_avatar_all_the
     simulation.play_until(from + 2 * GRACE + Duration::from_secs(1));
     assert!(!simulation.has_avatar(avatar));
 }
+
+#[test]
+fn the_time_for_which_a_regions_servers_were_paused_uses_up_none_of_the_grace() {
+    let mut scenario = Scenario::with_short_grace(5);
+    let (avatar, from) = (scenario.add_idler(RegionId(0)), after_opening(FAULT_AT_MS + 1100));
+    scenario.roles[0].cues.push((from + GRACE / 4, Cue::Vanish));
+    scenario.strike(Blow::Pause, &scenario.placement()[0][..2], from, FAULT_LENGTH);
+    let mut simulation =
+        played_until(&scenario, scenario.healed + (GRACE - Duration::from_millis(100)));
+    assert!(simulation.has_avatar(avatar));
+    simulation.play_until(scenario.healed + 2 * GRACE);
+    assert!(!simulation.has_avatar(avatar));
+}
