@@ -87,3 +87,10 @@ Emitters missed 333 of their own 1,569 events, and a moving camera missed all of
 
 **What we got wrong.** For a deleted emitter we first used the last place that the mirror had. But a move and a deletion in one log entry reach the mirror as only the deletion, so that place can be older
 than the event. Seed 100000000000064 showed it. The place now counts only if the mirror had the object at the place of emission when the event came.
+
+## Two later faults
+
+- **A viewer could hear an event from before it came.** A mirror was sent an object's recent events with a handoff, but not when the object merely came into its reach. So it could first hear of them half a second later,
+  and take them for news. They now come whenever the object is new to the mirror. The simulator found it, in seed 1000000000031.
+- **Fellow riders missed an event between a jump and a jump back**, since no frame was seen from the far place. They now hear it if they are in range, and only their common root has changed since. Our first cure
+  asked only for a common root, and the simulator's hostile seed 338 showed a speaker that had been out of range and then came near.

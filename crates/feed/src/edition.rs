@@ -114,7 +114,8 @@ impl<'a> Edition<'a> {
                 }
                 _ => Event::of(transition, reached, reaches).append_to(events),
             }
-            if transition.before.is_none() || is_visitor {
+            // A mirror that first heard of these at a later handoff would take them for news.
+            if !reached || transition.before.is_none() || is_visitor {
                 Event::repeat(transition, events);
             }
         };

@@ -84,12 +84,20 @@ impl Earshot<'_> {
                     && !self.moves.leaves.contains(&key)
             }
         };
-        let has_ridden_along = || {
-            let avatar = self.objects.find(self.avatar, None);
-            avatar.is_some_and(|it| self.groups.are_together([it, key], logged.came, self.index))
-        };
-        let was_near = || self.may_have_been_near(logged) || has_ridden_along();
+        let was_near = || self.may_have_been_near(logged) || self.has_ridden_with(key, logged.came);
         (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
+    }
+
+    /// Whether the viewer and this object have one root, and nothing else above either has changed
+    /// from step `since` on. Then they were just as far apart at that step as they are now.
+    fn has_ridden_with(&self, key: Key, since: Step) -> bool {
+        let root_if_rigid = |key| {
+            let (root, mut chain) = (self.index.upward(key).last(), self.index.upward(key));
+            let is_still = |it| Some(it) == root || self.objects.entry(it).history.changed < since;
+            root.filter(|_| chain.all(is_still))
+        };
+        let own = self.objects.find(self.avatar, None).and_then(root_if_rigid);
+        own.is_some() && own == root_if_rigid(key)
     }
 
     /// Whether the viewer has lately come far enough to have been in range of the emission. An event

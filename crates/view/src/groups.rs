@@ -120,14 +120,6 @@ impl Groups {
         since.map(|&(_, key, old)| (key, old)).collect()
     }
 
-    /// Whether these two hang from one root, and have both done so since before step `then`.
-    pub fn are_together(&self, keys: [Key; 2], then: Step, index: &Index) -> bool {
-        let mut since = self.reparented.iter().rev().take_while(|(step, ..)| *step >= then);
-        let is_above = |it: Key| keys.iter().any(|&key| index.upward(key).any(|above| above == it));
-        let [one, other] = keys.map(|key| index.upward(key).last());
-        one == other && !since.any(|&(_, key, _)| is_above(key))
-    }
-
     pub fn forget_old(&mut self, now: Step) {
         while self
             .reparented

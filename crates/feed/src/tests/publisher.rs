@@ -3,7 +3,7 @@
 use std::iter;
 
 use meridian_region::{
-    Batch, Command, Entry, Operation, Region, Request, Submission, Unheard, WriterId,
+    Batch, Command, Entry, Operation, Region, Request, Submission, Transition, Unheard, WriterId,
 };
 use meridian_world::*;
 
@@ -11,7 +11,7 @@ use super::world;
 use crate::{
     Ask, Config, Delivery, Interest, Publisher,
     history::History,
-    message::{Page, PageKind},
+    message::{Event, Page, PageKind},
 };
 
 const MIRROR: ServerId = ServerId(9);
@@ -129,4 +129,32 @@ fn a_snapshot_that_has_to_wait_outlasts_another_regions_close_and_another_mirror
     publisher.unsubscribe(other);
     publisher.handle_tick(|_| Some(&crowded));
     assert!(pages(&mut publisher).iter().any(|page| page.kind == PageKind::Snapshot));
+}
+
+#[test]
+fn an_object_that_comes_into_reach_brings_its_recent_events() {
+    let (mut publisher, region) = (publisher(&[MIRROR], interest_in(2)), region(0));
+    publisher.open(&region);
+    sent(&mut publisher);
+    let (small, data) = (Pose { size_mm: 1, ..Pose::default() }, Data::default());
+    let order = EventOrder { stamp: Stamp(1), index: 0 };
+    let payload = Blob::default();
+    let event =
+        Emitted { order, pose: small, layer: Layer::PUBLIC, group: None, payload, radius_mm: None };
+    let mut edition = publisher.edition(region.id());
+    edition.add(&Transition {
+        id: ObjectId(7),
+        version: Version(2),
+        before: Some(small),
+        after: Some((Pose { size_mm: 9000, ..small }, &data)),
+        sets_data: false,
+        events: &[event],
+        departure: None,
+        group: None,
+    });
+    let reached = edition.finish();
+    publisher.publish(&region, reached);
+    let pages = pages(&mut publisher);
+    let events = Vec::from_iter(pages.iter().flat_map(|page| page.events(world().land)).flatten());
+    assert!(matches!(events[..], [Event::Present { .. }, Event::Repeated(..)]), "{events:?}");
 }

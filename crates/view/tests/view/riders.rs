@@ -63,7 +63,18 @@ fn a_former_rider_is_sent_no_hidden_version_of_the_vehicle_however_late_its_own_
 
 #[test]
 fn fellow_riders_hear_a_whisper_between_a_jump_and_a_jump_back() {
+    assert_eq!(whispers_heard(300), 1);
+}
+
+#[test]
+fn but_not_one_from_the_far_end_of_the_van_though_the_speaker_comes_near_at_once() {
+    assert_eq!(whispers_heard(9000), 0);
+}
+
+/// The friend whispers from this offset, and is then at 300 mm.
+fn whispers_heard(offset_mm: i32) -> usize {
     let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    stage.put(FRIEND, Offset::new(offset_mm, 0, 0).into());
     (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
     stage.put(VAN, east(200));
     let whisper = Emitted {
@@ -76,7 +87,10 @@ fn fellow_riders_hear_a_whisper_between_a_jump_and_a_jump_back() {
     };
     stage.view.hear(ObjectId(FRIEND), whisper, false);
     stage.put(VAN, east(0));
-    assert_eq!(step(&mut stage, &mut viewer, &mut set).1, 1);
+    if offset_mm != 300 {
+        stage.put(FRIEND, Offset::new(300, 0, 0).into());
+    }
+    step(&mut stage, &mut viewer, &mut set).1
 }
 
 #[test]
