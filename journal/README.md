@@ -76,6 +76,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | **Knowing that it works** | | |
 | [Checking](checking.md) | A text history, checked pair by pair at every instant. | estimated; the choice is measured |
 | [Simulation](simulation.md) | Many small runs of the real logic, in virtual time. | argued; the choice is measured |
+| [Checking attached objects](exact-checking.md) | The history reports each state that depends on other objects, and the checker verifies it. | the first design was measured against the second |
+| [Hostile players in the simulator](hostile-simulation.md) | Players improvise from the true world, the retry limit is shortened, and secrecy is tested in turns. | argued; the choice is measured |
+| [Known failures](known-failures.md) | A test runs every seed that fails, and bugs are planted by patches. | argued |
 | [Simulated overload](simulated-overload.md) | Work has a price from a real profile, and each client stands for hundreds. | argued; the prices are measured |
 | [Aiming faults](aimed-faults.md) | Scripted scenarios, rehearsed once without the fault. | argued; the choice is measured |
 | [Bots](bots.md) | One conductor, workers of one kind each, and a proxy for partitions. | argued |

@@ -324,3 +324,49 @@ The kit in `crates/server/tests/server` skips pongs, which one new test provokes
 `every_attack_is_played_and_breaks_nothing` plays 34 attacks where it played 23, and now requires the verdict `repelled` of each. It still requires that every flood was welcomed. Attackers now log in as the timed part begins, and not during the warm-up.
 
 **Not yet read by a second person.**
+
+## What this list had left out
+
+An outside review found that the following had never been listed here. None had been read by a second person.
+
+| what made a test easier | what became of it |
+| --- | --- |
+| The checker believed `GroupTooLarge` of any attachment that named no offset | It works out the offset, and the group's size |
+| It believed `NotInControl` of any claim | The object must have been out of the player's sight, or the term over |
+| It believed a rider's `UnknownParent` for any private parent, and during any fault. It did not believe it when the rider's own threshold hid the seat | It goes by the rider's layers and threshold. In a fault, the player's set must have lacked the parent |
+| It believed `Forbidden` and `OverLimit` during any excuse, and `BadLayer`, `TooManyLayers` and `WrongKind` of any change that named a layer or a setting | Each needs its cause. Only the cap on speed is still taken on trust, during a fault |
+| It never checked an event's term of control | It does |
+| 7b47099 let it give up on an object with over 5,000 ways to stand in a second. It also gave up beyond 400 ways to stand in one version, 1,000 poses, or 12 rounds | [All four bounds are gone](exact-checking.md) |
+| The checker and the audit took a change of parent, or an ancestor's deletion, for the cause of a leave | Neither does |
+| The audit gave a parent 250 ms from its last child's leave, which itself had 250 ms | The parent's 250 ms run from when the child went out of sight |
+| `the_first_seeds_with_overload_recover` ignored pauses of over 5 s | It is now `the_first_seeds_with_overload_keep_every_promise`. Its seeds 17 and 33 are [known failures](known-failures.md) |
+| 8d74939 deleted `short_steps_undo_both`, `a_pause_is_not_slowness` and `threads_are_borrowed_at_once_and_viewers_given_up_only_if_that_is_not_enough`, with the rules that they tested | The same commit added `the_worst_load_is_forgotten_within_two_seconds`, `a_server_is_slow_only_if_it_stands_out` and `threads_are_borrowed_while_steps_overrun`, among others. Nobody has compared the two sets |
+
+Two passages above were added under a verdict that had been given before they were written, so that verdict doesn't cover them.
+
+- In "The handoff model's planted bug", e28b276 added that a delivery counts as failed after 10,000 rounds. That is still so.
+- In "Where a vague object is stored", ccdae32 added the seeds 2000013001408 and 2000013002431 to those that the blind spot excused. The blind spot is gone, with all vague states.
+
+**Not yet read by a second person.**
+
+## The checker stops guessing
+
+These changed with [the new checker](exact-checking.md). Its other stories have the outcomes that they had.
+
+| test | what changed |
+| --- | --- |
+| `an_avatar_may_expire_only_once_its_client_has_gone` | It expects `flicker` where it expected `lost`, as the promises now say. An excuse for an outage no longer allows an expiry |
+| `a_hidden_object_may_not_be_shown_even_for_one_frame` | It expects `revealed` as well |
+| The stories with a forced recovery | Their histories now have the commits, which that checker needs. Each expects what it did |
+| The simulator's end | It reads the world back again if anything was committed meanwhile. Before, it did so only after a forced recovery, and the checker excused a late expiry |
+| The simulator's complaints that a player had claimed or read one hidden id | The checker judges every claim and every read instead |
+| The simulator's `AVATAR_GONE` | It is no violation for a client whose login was refused |
+
+Three rules are **wider** than they were.
+
+- With every commit in the history, an id's first creation may skip versions in a young world. The rule was there to catch a login that was made twice, which would now show as two commits. A home can
+  raise its floor for versions at its first collection (`simulate 56 --hostile`, when it was found).
+- The record of a forgotten id gets a version with no object when it travels to a parent's region. The checker ignores that version.
+- An event that reaches an attached viewer in time, or comes from an attached object in time, is counted in `event_lag_ms` without asking whether it was owed.
+
+**Not yet read by a second person.**

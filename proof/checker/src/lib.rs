@@ -48,19 +48,22 @@ pub use crate::{
 
 /// Checks every change, every witness and the stored world, on all cores.
 pub fn check(history: &History) -> Result<Report, HistoryError> {
-    let run = &history.run;
-    let terms = Terms {
-        run,
-        rule: Rule::new(&run.world),
-        normal: Normal::new(run),
-        overloads: Overloads::new(run),
-    };
+    let terms = Terms::new(&history.run);
     let (truth, of_writers) = Truth::establish(history, &terms)?;
+    check_witnesses(history, &truth, &terms, of_writers)
+}
+
+fn check_witnesses(
+    history: &History,
+    truth: &Truth,
+    terms: &Terms,
+    of_writers: Findings,
+) -> Result<Report, HistoryError> {
     let of_witnesses = (history.logs_of("sights").into_par_iter())
         .with_max_len(1)
-        .map(|log| witness::check(log, &truth, &terms))
+        .map(|log| witness::check(log, truth, terms))
         .try_reduce(Findings::default, |left, right| Ok(left.merged(right)))?;
-    Ok(of_writers.merged(of_witnesses).into_report(run))
+    Ok(of_writers.merged(of_witnesses).into_report(terms.run))
 }
 
 /// What every check is judged by.
@@ -71,7 +74,16 @@ struct Terms<'a> {
     overloads: Overloads,
 }
 
-impl Terms<'_> {
+impl<'a> Terms<'a> {
+    fn new(run: &'a Run) -> Self {
+        Self {
+            run,
+            rule: Rule::new(&run.world),
+            normal: Normal::new(run),
+            overloads: Overloads::new(run),
+        }
+    }
+
     /// Notes a time in which a deadline was missed, excused or not, in case an overload caused it.
     fn note_miss(&self, miss: Span, tracks: &[&Track], findings: &mut Findings) {
         let recovery = self.overloads.recovery(&miss, tracks);

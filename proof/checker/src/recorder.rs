@@ -245,10 +245,14 @@ impl StateLog {
     /// that has one commit must have them all.
     pub fn commit(&mut self, at: Moment, id: ObjectId, version: Version, object: Option<&Object>) {
         let line = self.0.word("commit").number(at.0);
-        match object {
-            Some(object) => line.state(object).details(object).end_line(),
-            None => line.number(id.0).number(version.0).end_line(),
+        let Some(object) = object else { return line.number(id.0).number(version.0).end_line() };
+        let (line, extras) = (line.state(object).details(object), object.data.extras());
+        if extras.is_avatar {
+            let area = extras.area.map(|it| [it.min[0], it.min[1], it.max[0], it.max[1]]);
+            line.word(" avatar").threshold(extras.settings.threshold).optional(area);
+            extras.settings.layers.iter().for_each(|layer| _ = line.number(layer.0.into()));
         }
+        line.end_line();
     }
 }
 

@@ -7,6 +7,8 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod dice;
+pub mod known_failures;
+mod recipe;
 mod scenario;
 mod simulation;
 
@@ -21,6 +23,7 @@ use meridian_checker::{History, Promise, Report};
 pub use meridian_workloads::Links;
 use meridian_world::{Moment, Object, ObjectId};
 
+pub use crate::recipe::Recipe;
 pub use crate::scenario::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
     FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Scenario, Weather,
@@ -41,6 +44,8 @@ pub struct Verdict {
     pub recovered: Option<(RangeInclusive<Moment>, BTreeMap<ObjectId, Object>)>,
     /// What the checker can't see: a panic, a stale read, a cluster that never settled.
     pub complaints: Vec<String>,
+    /// How a player could tell a world with hidden objects from the same world without them.
+    pub giveaway: Option<String>,
     /// Which rare paths were taken.
     pub coverage: Coverage,
     /// A hash of every packet and message, and of when it came.
@@ -50,12 +55,18 @@ pub struct Verdict {
 impl Scenario {
     /// Plays the scenario to its end. The same scenario always gives the same verdict.
     pub fn run(&self) -> Verdict {
-        let mut verdict = catch_unwind(AssertUnwindSafe(|| Simulation::new(self).run()))
-            .unwrap_or_else(|panic| {
-                let text = panic.downcast_ref::<String>().map(String::as_str);
-                let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
-                Verdict { complaints: vec![format!("panic: {text}")], ..Verdict::default() }
-            });
+        let mut verdict = catch_unwind(AssertUnwindSafe(|| {
+            let mut verdict = Simulation::new(self).run();
+            self.secrecy
+                .into_iter()
+                .for_each(|seed| simulation::secrecy::compare(seed, self.bug, &mut verdict));
+            verdict
+        }))
+        .unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+            Verdict { complaints: vec![format!("panic: {text}")], ..Verdict::default() }
+        });
         let check = |history| match &verdict.recovered {
             None => meridian_checker::check(history),
             Some((at, objects)) => meridian_checker::check_recovered(history, at, objects),
@@ -79,6 +90,13 @@ impl Scenario {
         verdict.coverage.insert("leaves that the checker could not judge", unjudged);
         verdict
     }
+}
+
+/// Runs only the test of secrecy that `simulate SEED --hostile` has, and says how it failed if it did.
+pub fn giveaway(seed: u64, bug: Option<Bug>) -> Option<String> {
+    let mut verdict = Verdict::default();
+    simulation::secrecy::compare(seed, bug, &mut verdict);
+    verdict.giveaway.or(verdict.complaints.pop()).map(|it| format!("seed {seed}: {it}"))
 }
 
 /// What kind of thing went wrong in a run, from the least grave to the most.
@@ -124,6 +142,7 @@ impl Verdict {
             }));
             harms.extend((report.false_refusals > 0).then_some(Harm::FalseRefusal));
         }
+        harms.extend(self.giveaway.as_ref().map(|_| Harm::ToldSecret));
         harms.extend((!self.complaints.is_empty()).then_some(Harm::Complaint));
         if harms.is_empty() && !self.is_clean() {
             harms.insert(Harm::MissedDeadline);
@@ -142,6 +161,9 @@ impl Verdict {
         let has_long_pause =
             self.report.as_ref().is_some_and(|it| it.overload.complaint().is_some());
         let broken = broken.chain(has_long_pause.then_some("near_pause"));
+        let is_false = self.report.as_ref().is_some_and(|it| it.false_refusals > 0);
+        let broken = broken.chain(is_false.then_some("false_refusal"));
+        let broken = broken.chain(self.giveaway.as_ref().map(|_| "giveaway"));
         broken.chain(self.complaints.iter().map(String::as_str)).collect()
     }
 }
@@ -153,6 +175,7 @@ impl fmt::Display for Verdict {
         self.complaints
             .iter()
             .chain(&long_pause)
+            .chain(&self.giveaway)
             .try_for_each(|complaint| writeln!(f, "FAILED: {complaint}"))
     }
 }

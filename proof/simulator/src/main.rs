@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     ops::Range,
     path::PathBuf,
     sync::{
@@ -14,7 +15,7 @@ use std::{
 use clap::Parser;
 use indicatif::ProgressBar;
 use meridian_checker::Scope;
-use meridian_simulator::{Bug, Harm, Links, Scenario, Verdict};
+use meridian_simulator::{Bug, Harm, Recipe, Scenario, Verdict, known_failures};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -23,8 +24,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs the whole cluster in virtual time under faults, and checks every promise.
 #[derive(Parser)]
 struct Args {
-    /// The first seed.
-    seed: u64,
+    #[command(flatten)]
+    recipe: Recipe,
     /// Run this many seeds, and sum them up. Without it, one seed is shown in detail;
     /// MERIDIAN_LOG=debug then tells its story.
     #[arg(long)]
@@ -32,21 +33,16 @@ struct Args {
     /// How many cores to use. The default is all.
     #[arg(long, default_value_t = 0)]
     jobs: usize,
-    /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
-    #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
-    links: Links,
-    /// Charge virtual time for work, and draw overload and slow machines as the faults.
-    #[arg(long)]
-    overload: bool,
-    /// Use every feature, add hostile players, and sometimes stop a region past the retry limit.
-    #[arg(long, conflicts_with = "overload")]
-    hostile: bool,
     /// Make the servers make this mistake. Needs `--features planted-bugs`.
     #[arg(long)]
     bug: Option<Bug>,
     /// Under each seed that fails, show the first violation of each promise.
     #[arg(long, requires = "count")]
     examples: bool,
+    /// For each seed in this list that no longer fails as the list says, find a later one that does,
+    /// and put it there instead. `--count` says how many to try for each, and is 5,000 by default.
+    #[arg(long, value_name = "FILE")]
+    refresh_known_failures: Option<PathBuf>,
     /// Write the one seed's history to this folder.
     #[arg(long, conflicts_with = "count")]
     record: Option<PathBuf>,
@@ -59,33 +55,33 @@ fn main() -> anyhow::Result<()> {
         "--bug needs a build with --features planted-bugs"
     );
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs).build_global()?;
+    if let Some(path) = &args.refresh_known_failures {
+        let (list, count) = (fs::read_to_string(path)?, args.count.unwrap_or(5000) as usize);
+        return Ok(fs::write(path, known_failures::refresh(&list, count, |it| println!("{it}"))?)?);
+    }
     match args.count {
-        Some(count) => sweep(args.seed..args.seed + count, &args),
+        Some(count) => sweep(args.recipe.seed..args.recipe.seed + count, &args),
         None => show(&args),
     }
 }
 
 fn scenario(seed: u64, args: &Args) -> Scenario {
-    let mut scenario = match (args.overload, args.hostile) {
-        (true, _) => Scenario::with_overload(seed),
-        (_, true) => Scenario::hostile(seed),
-        _ => Scenario::new(seed),
-    };
-    (scenario.bug, scenario.links) = (args.bug, args.links);
+    let mut scenario = Recipe { seed, ..args.recipe }.scenario();
+    scenario.bug = args.bug;
     scenario
 }
 
 fn show(args: &Args) -> anyhow::Result<()> {
     let filter = EnvFilter::from_env("MERIDIAN_LOG");
     tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).init();
-    let scenario = scenario(args.seed, args);
+    let scenario = scenario(args.recipe.seed, args);
     println!("{scenario}");
     let verdict = scenario.run();
     print!("{verdict}");
     if let (Some(folder), Some(history)) = (&args.record, &verdict.history) {
         history.save(folder)?;
     }
-    anyhow::ensure!(verdict.is_clean(), "seed {} failed", args.seed);
+    anyhow::ensure!(verdict.is_clean(), "seed {} failed", args.recipe.seed);
     Ok(())
 }
 
@@ -101,11 +97,14 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
             let verdict = scenario.run();
             if !verdict.is_clean() {
                 bar.suspend(|| {
-                    println!(
-                        "seed {seed} ({:?}): {}",
-                        scenario.weather,
-                        verdict.failures().join("; ")
-                    );
+                    let gravest = verdict.harms().pop_last().expect("something went wrong");
+                    let (weather, failures) = (scenario.weather, verdict.failures().join("; "));
+                    println!("seed {seed} ({weather:?}): {failures} => {gravest}");
+                    verdict
+                        .giveaway
+                        .iter()
+                        .filter(|_| args.examples)
+                        .for_each(|it| println!("  giveaway: {it}"));
                     let examples = verdict.report.iter().flat_map(|it| &it.examples);
                     for (&promise, examples) in examples.filter(|_| args.examples) {
                         println!("  {}: {}", <&str>::from(promise), examples[0]);

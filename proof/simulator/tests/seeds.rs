@@ -3,24 +3,56 @@
 use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Links, Scenario, Weather,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Recipe, Scenario, Weather, giveaway,
+    known_failures::Failure,
 };
 use rayon::prelude::*;
 
+const KNOWN_FAILURES: &str = include_str!("known-failures.txt");
+
 fn check(seeds: Vec<u64>) {
-    check_with_links(seeds.into_iter().map(|seed| (seed, Links::Local)).collect());
+    check_recipes(seeds.into_iter().map(Recipe::plain).collect());
 }
 
-fn check_with_links(runs: Vec<(u64, Links)>) {
-    let failure = |(seed, links)| {
-        let mut scenario = Scenario::new(seed);
-        scenario.links = links;
-        let verdict = scenario.run();
-        let failures = verdict.failures().join("; ");
-        (!verdict.is_clean()).then(|| format!("{seed} --links {links}: {failures}"))
-    };
-    let failures: Vec<String> = runs.into_par_iter().filter_map(failure).collect();
+fn check_recipes(recipes: Vec<Recipe>) {
+    let failures: Vec<_> =
+        recipes.into_par_iter().filter_map(Failure::of).map(|it| it.to_string()).collect();
     assert!(failures.is_empty(), "see each with `cargo run --bin simulate SEED`: {failures:#?}");
+}
+
+/// Those that are known to fail are left to the test of that list.
+fn check_first(count: usize, first: &str) {
+    let known = Failure::all_in(KNOWN_FAILURES).unwrap();
+    let recipes = first.parse::<Recipe>().unwrap().onward().take(count);
+    check_recipes(recipes.filter(|recipe| known.iter().all(|it| it.recipe != *recipe)).collect());
+}
+
+#[test]
+fn every_known_failure_fails_as_its_list_says() {
+    let change = |known: Failure| match Failure::of(known.recipe) {
+        None => Some(format!("`{known}` now passes")),
+        Some(now) => (now != known).then(|| format!("`{known}` is now `{now}`")),
+    };
+    let known = Failure::all_in(KNOWN_FAILURES).unwrap();
+    let changes: Vec<_> = known.into_par_iter().filter_map(change).collect();
+    assert!(changes.is_empty(), "the top of known-failures.txt says what to do: {changes:#?}");
+}
+
+#[test]
+fn the_first_seeds_with_hostile_players_keep_every_promise() {
+    check_first(60, "0 --hostile");
+}
+
+#[test]
+fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
+    let giveaways: Vec<_> =
+        (100..160).into_par_iter().filter_map(|seed| giveaway(seed, None)).collect();
+    assert!(giveaways.is_empty(), "{giveaways:#?}");
+}
+
+#[test]
+fn a_hidden_object_that_stays_in_a_set_fails_the_test_of_secrecy() {
+    assert!((0..10).any(|seed| giveaway(seed, Some(Bug::IgnoreNewLayers)).is_some()));
 }
 
 #[test]
@@ -60,7 +92,7 @@ fn every_seed_that_was_fixed_passes() {
         let (links, seeds) = line.split_once(':').unwrap_or(("local", line));
         seeds.split_whitespace().map(|seed| (seed.parse().unwrap(), links.parse().unwrap()))
     });
-    check_with_links(runs.collect());
+    check_recipes(runs.map(|(seed, links)| Recipe { links, ..Recipe::plain(seed) }).collect());
 }
 
 #[test]
@@ -209,12 +241,7 @@ fn every_seed_with_overload_that_was_fixed_passes() {
     });
 }
 
-/// In the deepest squeezes near objects still pause for too long, which this doesn't judge.
 #[test]
-fn the_first_seeds_with_overload_recover() {
-    (0..40).into_par_iter().for_each(|seed| {
-        let verdict = Scenario::with_overload(seed).run();
-        let failures = verdict.failures();
-        assert!(failures.is_empty() || failures == ["near_pause"], "{seed} --overload");
-    });
+fn the_first_seeds_with_overload_keep_every_promise() {
+    check_first(40, "0 --overload");
 }

@@ -12,6 +12,7 @@ use super::transcript::Transcript;
 use super::truth::Truth;
 use super::viewing::Trace;
 use crate::eye::Eye;
+use crate::pose::MAX_ANCESTORS;
 use crate::record::{MS, SECOND};
 use crate::world::{State, distance_squared};
 
@@ -99,9 +100,8 @@ impl<'a> Deadlines<'a> {
                 let is_filling = held.is_none()
                     && at_us < self.filled_us
                     && !self.is_passed_over(history, set, &eyes, radius(), at_us);
-                let is_ancestor = held.is_some()
-                    && trace
-                        .is_some_and(|it| it.children > 0 || at_us < it.unloaded_us + DEADLINE_US);
+                let is_ancestor =
+                    held.is_some() && self.is_needed(id, traces, &eyes, at_us, MAX_ANCESTORS);
                 if !is_filling
                     && !is_ancestor
                     && self.has_been(held.is_none(), history, &eyes, crossed_us, at_us)
@@ -126,6 +126,38 @@ impl<'a> Deadlines<'a> {
                 });
             }
         }
+    }
+
+    /// Whether the set has a child of `id`, or had one that may have been visible under it within the
+    /// deadline. So a parent's 250 ms run from when its last child went out of sight, not from its leave.
+    fn is_needed(
+        &self,
+        id: u64,
+        traces: &HashMap<u64, Trace>,
+        eyes: &[Eye],
+        at_us: u64,
+        levels: usize,
+    ) -> bool {
+        let Some(trace) = traces.get(&id).filter(|_| levels > 0) else { return false };
+        let window = self.window(at_us);
+        let was_needed_by = |child: &History| {
+            let under = window.versions(child).iter();
+            under
+                .filter(|it| {
+                    it.content == Content::Unknown || it.state().is_some_and(|it| it.parent == id)
+                })
+                .any(|version| {
+                    window.looks_of(version).any(|look| {
+                        eyes.iter().any(|eye| look.is_seen(child.id, eye) != Some(false))
+                    }) || self.is_needed(child.id, traces, eyes, at_us, levels - 1)
+                })
+        };
+        trace.children > 0
+            || trace
+                .former_children
+                .iter()
+                .filter_map(|it| self.truth.histories.get(it))
+                .any(was_needed_by)
     }
 
     /// Whether a set that is being filled lacks one of the nearest, but has a farther object.

@@ -98,7 +98,7 @@ impl Groups {
                 pose.rotation()
             };
             change.rotation.get_or_insert(rotation);
-            if parent == 0 && root.layer != 0 {
+            if parent == 0 {
                 change.layer.get_or_insert(root.layer);
             }
         }

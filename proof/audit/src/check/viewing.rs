@@ -4,12 +4,12 @@ use foldhash::{HashMap, HashSet};
 
 use super::deadlines::Deadlines;
 use super::events::Hearing;
-use super::history::{Content, History};
+use super::history::{Content, History, Version};
 use super::report::{Promise, Report};
+use super::scene::Look;
 use super::transcript::Transcript;
 use super::truth::Truth;
 use crate::eye::{Body, Eye};
-use crate::pose::MAX_ANCESTORS;
 use crate::record::{Ending, Entry};
 use crate::sight::{Event, Sight, eye_version};
 use crate::wire;
@@ -29,9 +29,9 @@ pub(super) struct Trace {
     /// When it last entered or left.
     pub crossed_us: u64,
     pub entered_us: u64,
-    /// How many objects in the set hang from it, and when one last ceased to.
+    /// How many objects in the set hang from it, and all that ever did.
     pub children: u32,
-    pub unloaded_us: u64,
+    pub former_children: Vec<u64>,
 }
 
 pub(super) struct Viewing<'a> {
@@ -139,7 +139,7 @@ impl<'a> Viewing<'a> {
         }
         for &(event, id, version, parent) in &told {
             self.check_order(event, id, version, eye.as_ref(), at_us);
-            self.note_parent(id, if event.is_leave() { 0 } else { parent }, at_us);
+            self.note_parent(id, if event.is_leave() { 0 } else { parent });
         }
         for &(event, id, version, _) in &told {
             if event.is_leave() && !set.contains_key(&id) && self.traces[&id].children > 0 {
@@ -195,14 +195,15 @@ impl<'a> Viewing<'a> {
         }
     }
 
-    fn note_parent(&mut self, id: u64, parent: u64, at_us: u64) {
+    fn note_parent(&mut self, id: u64, parent: u64) {
         let old = std::mem::replace(&mut self.traces.entry(id).or_default().parent, parent);
         if old != parent && parent != 0 {
             self.traces.entry(parent).or_default().children += 1;
         }
         if old != parent && old != 0 {
             let old = self.traces.entry(old).or_default();
-            (old.children, old.unloaded_us) = (old.children - 1, at_us);
+            old.children -= 1;
+            old.former_children.extend(Some(id).filter(|it| !old.former_children.contains(it)));
         }
     }
 
@@ -231,20 +232,20 @@ impl<'a> Viewing<'a> {
     /// tells of that deletion.
     fn check_leave(&self, event: Event, id: u64, eye: Option<&Eye>, at_us: u64) -> Option<u64> {
         let (history, eye, held) = (self.truth.histories.get(&id)?, eye?, self.traces.get(&id)?);
-        let held_of = |id| self.traces.get(&id).map_or(0, |it| it.version);
-        let scene = self.truth.scene(|it: &History| held_of(it.id)..=it.true_at(at_us));
-        let mut ancestor = Some(history);
-        for _ in 0..=MAX_ANCESTORS {
-            let Some(history) = ancestor else { break };
-            let parent = history.get(held_of(history.id))?.state().map_or(0, |it| it.parent);
-            let mut states = scene.versions(history).iter().filter_map(|it| it.state());
-            if states.any(|it| it.parent != parent) {
-                return None;
-            }
-            ancestor = self.truth.histories.get(&parent).filter(|_| parent != 0);
-        }
-        let since = scene.versions(history);
-        let is_cause = |it| scene.looks_of(it).any(|look| look.is_seen(id, eye) != Some(true));
+        let since = history.span(held.version..=history.true_at(at_us));
+        // An ancestor that the set lacks counts from when the object may first have been under it.
+        let is_moved = |it: &&Version| it.state().is_some_and(|it| it.parent != held.parent);
+        let moved_us = since.iter().find(is_moved).or(since.first()).map_or(0, |it| it.since_us);
+        let oldest = |it: &History| match self.traces.get(&it.id) {
+            Some(trace) if trace.is_held || trace.crossed_us == at_us => trace.version,
+            _ => it.acknowledged_before(moved_us),
+        };
+        let scene = self.truth.scene(|it: &History| oldest(it)..=it.true_at(at_us));
+        // Neither a change of parent nor a parent's deletion is a cause by itself.
+        let is_cause = |it: &Version| {
+            let mut looks = scene.looks_of(it).filter(|look| !matches!(look, Look::Absent));
+            it.content == Content::Absent || looks.any(|look| look.is_seen(id, eye) != Some(true))
+        };
         let Some(seen) = since.iter().position(is_cause) else {
             let evidence = format!("got {event:?} of {id}, held at {}, for no cause", held.version);
             self.broken(Promise::Flicker, at_us, evidence);

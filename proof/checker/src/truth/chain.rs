@@ -9,7 +9,7 @@ use super::{
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
     reports::{Reports, Versions},
-    skips::{Skips, without_placeholders},
+    skips::{Skips, waive_expecting_nothing, without_placeholders},
     stored::{Record, Stored},
 };
 use crate::{
@@ -47,10 +47,12 @@ pub(super) fn trace(
         true => Skips::find_among_commits(changes, &own, terms.run),
         false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
     };
+    waive_expecting_nothing(changes, terms.run);
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
-    let reports = own.iter().map(|(&version, it)| (skips.close(version), *it)).collect();
+    let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
     let mut track = Track::new(id, skips);
+    track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());
     track.events = Events::among(changes);
     if track.skips.is_in_doubt {
         findings.untraced_objects += 1;
@@ -529,6 +531,11 @@ impl Chain<'_> {
         while !is_complete
             && (self.guess_next() || !may_be_gone && self.is_traced() && self.lose_avatar())
         {
+            if self.open.is_empty() && self.guesses.iter().any(is_gone) {
+                // Nothing is left that could delete a loose object.
+                self.guesses
+                    .retain(|it| is_gone(it) || it.player.is_some() || it.state().parent != 0);
+            }
             self.push(false);
             may_be_gone |= self.guesses.iter().any(is_gone);
         }

@@ -16,6 +16,7 @@ pub(super) struct Eyesight<'a> {
     avatar: Option<&'a Track>,
     /// The version that the session's own login made. Its changes wait for that.
     login: u64,
+    writer: Option<Writer>,
     /// From the oldest truth that the view may have shown, until the request was settled.
     span: Span,
     /// Whether a fault excuses its set for lacking what it should have.
@@ -44,6 +45,7 @@ impl<'a> Eyesight<'a> {
             terms,
             avatar,
             login: 0,
+            writer: None,
             may_be_late: fault.is_some(),
             span: since..under_way.end,
         }
@@ -52,7 +54,7 @@ impl<'a> Eyesight<'a> {
     /// The same for a change that `writer` sent after its login.
     pub fn after_login_of(self, writer: Writer) -> Self {
         let own = self.avatar.and_then(|it| it.births.iter().find(|birth| birth.0 == writer));
-        Self { login: own.map_or(0, |birth| birth.2), ..self }
+        Self { login: own.map_or(0, |birth| birth.2), writer: Some(writer), ..self }
     }
 
     /// Whether it may have been allowed to see `layer`, or with `false` not allowed.
@@ -70,7 +72,17 @@ impl<'a> Eyesight<'a> {
     /// Whether `id` may have been in its set, on a layer that it may see.
     pub fn may_see(&self, id: ObjectId) -> bool {
         // A parent is in the set for the sake of its children, however far away it is.
-        let is_parent = self.truth.is_parent(id);
+        let has_hung = |child: &Track| {
+            // The avatar's own boarding may be the very request that is judged.
+            let is_own = self.avatar.is_some_and(|it| it.id == child.id);
+            let versions = child.versions_in(&self.span, self.truth.clock_error);
+            let hangs = |version| child.possible(version).iter().any(|it| it.parent == id.0);
+            versions.end >= child.untraced_from
+                || (versions.start..versions.end - u64::from(is_own)).any(hangs)
+        };
+        let mut children =
+            self.truth.children_ever(id).iter().filter_map(|&it| self.truth.track(it));
+        let is_parent = children.any(has_hung);
         self.any_pair(id, |pair| {
             pair.is_some_and(|(eye, state)| {
                 self.sees(
@@ -126,7 +138,15 @@ impl<'a> Eyesight<'a> {
             false
         });
         let mut versions = avatar.versions_in(&self.span, self.truth.clock_error);
-        if eyes.is_empty() || versions.any(|it| it >= self.login && avatar.may_be_absent(it)) {
+        let is_anothers = |version| {
+            let birth = avatar.births.iter().rfind(|it| it.2 <= version);
+            birth.is_some_and(|it| Some(it.0) != self.writer)
+                || avatar.alternatives.contains_key(&version) && avatar.has_open_login
+        };
+        // A session whose avatar another login has taken over sees nothing.
+        let is_taken_over = |it| self.login > 0 && it > self.login && is_anothers(it);
+        let is_blind = |it| it >= self.login && avatar.may_be_absent(it) || is_taken_over(it);
+        if eyes.is_empty() || versions.any(is_blind) {
             eyes.push(Placement::Absent);
         }
         eyes

@@ -150,7 +150,8 @@ impl Guess {
         let kept = Parts { layer: unnamed.layer && self.parent == 0, ..unnamed };
         self.step = None;
         if self.parent != old_parent && kept.any() {
-            self.step = Some(Step::Rehung { cause: Cause::Asked, kept, was });
+            self.step =
+                Some(Step::Rehung { cause: Cause::Asked(change.player.clone()), kept, was });
             self.forget(kept);
         } else if change.verb == Verb::Login {
             self.is_players_avatar = change.player.is_some();

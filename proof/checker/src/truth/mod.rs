@@ -58,6 +58,8 @@ pub(crate) struct Truth {
     pub tracks: Vec<Track>,
     pub land: Land,
     pub clock_error: Time,
+    /// A recovery was forced, so the tracks are those of the commits, and have no events.
+    pub is_recovered: bool,
     by_id: HashMap<ObjectId, usize>,
     /// For each object that is ever named as a parent, those that name it, and how many do in all.
     children: HashMap<ObjectId, Vec<ObjectId>>,
@@ -72,6 +74,7 @@ impl Truth {
             tracks: Vec::new(),
             land: terms.run.world.land,
             clock_error: terms.run.clock_error_us as Time,
+            is_recovered: false,
             by_id: HashMap::default(),
             children: HashMap::default(),
             attached: 0,
@@ -114,12 +117,7 @@ impl Truth {
     }
 
     fn trace_dependants(&mut self, objects: &mut [Changes], evidence: &Evidence) -> Findings {
-        for (id, changes) in objects.iter() {
-            let parents =
-                BTreeSet::from_iter(changes.iter().filter_map(|it| it.more().hanging.named()));
-            self.attached += usize::from(!parents.is_empty());
-            parents.into_iter().for_each(|it| self.children.entry(it).or_default().push(*id));
-        }
+        objects.iter().for_each(|(id, changes)| self.note_parents(*id, changes));
         // Control ends with its holder's avatar, so avatars are traced first.
         let is_avatar = |(_, all): &Changes| {
             all.iter().any(|it| {
@@ -133,6 +131,18 @@ impl Truth {
         findings.merged(groups::place_groups(self, evidence.stored, evidence.terms))
     }
 
+    fn note_parents(&mut self, id: ObjectId, changes: &[Submission]) {
+        let parents =
+            BTreeSet::from_iter(changes.iter().filter_map(|it| it.more().hanging.named()));
+        self.attached += usize::from(!parents.is_empty());
+        parents.into_iter().for_each(|it| self.children.entry(it).or_default().push(id));
+    }
+
+    fn add(&mut self, track: Track) {
+        self.by_id.insert(track.id, self.tracks.len());
+        self.tracks.push(track);
+    }
+
     /// Adds the tracks of `objects`.
     fn trace(&mut self, objects: &mut [Changes], evidence: &Evidence) -> Findings {
         let trace_one = |(mut tracks, mut found): (Vec<_>, Findings),
@@ -144,10 +154,7 @@ impl Truth {
             objects.par_iter_mut().with_min_len(16).fold(Default::default, trace_one).collect();
         let mut findings = Findings::default();
         for (tracks, found) in traced {
-            for track in tracks {
-                self.by_id.insert(track.id, self.tracks.len());
-                self.tracks.push(track);
-            }
+            tracks.into_iter().for_each(|track| self.add(track));
             findings = findings.merged(found);
         }
         findings

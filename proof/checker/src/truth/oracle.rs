@@ -175,16 +175,26 @@ impl Case<'_> {
         1 + below.len() + if below.contains(&self.id) { 0 } else { 1 + at.below(self.id).len() }
     }
 
+    /// Counts `top` and what it carries, but neither riders nor the changed object, nor what those carry.
+    fn load(&self, at: &mut Instant, top: ObjectId) -> usize {
+        let mut counted = vec![top];
+        for id in at.below(top).into_iter().filter(|&it| it != self.id) {
+            if at.parent(id).is_some_and(|it| counted.contains(&it)) && !at.is_avatar(id) {
+                counted.push(id);
+            }
+        }
+        counted.len()
+    }
+
     fn carries_too_much(&self, at: &mut Instant) -> bool {
         let parent = self.named().filter(|&to| at.parent(self.id) != Some(to));
         let Some((parent, most)) = parent.zip(self.caps.carried) else { return false };
-        let carried = if at.is_avatar(self.id) {
-            at.below(self.id).len()
-        } else {
-            let above = at.upward(parent).into_iter();
-            let carrier = above.rev().find(|&it| self.owns(it) || at.is_avatar(it));
-            carrier.map_or(0, |it| self.count_after(at, it) - 1)
-        };
+        // An avatar's load is its own, wherever it rides. Any other counts towards the first avatar
+        // above it, or else towards the highest of the player's objects.
+        let above = if self.is_avatar() { Vec::new() } else { at.upward(parent) };
+        let avatar = above.iter().copied().find(|&it| at.is_avatar(it));
+        let carrier = avatar.or_else(|| above.into_iter().rfind(|&it| self.owns(it)));
+        let carried = self.load(at, self.id) + carrier.map_or(0, |it| self.load(at, it)) - 1;
         carried > most as usize
     }
 

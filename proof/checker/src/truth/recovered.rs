@@ -1,102 +1,60 @@
 //! What is still promised of a run in which an operator forced a recovery.
 //!
-//! Changes from before it may be lost, so no object has one chain of versions to trace, and the
-//! usual checks don't apply. These hold all the same.
+//! Changes from before it may be lost, so no object has one chain of versions to trace. Witnesses are
+//! held to what the regions committed instead, but to no deadline, and their events are not judged.
 
-mod witness;
+mod tracks;
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use meridian_world::{Moment, Object, ObjectId, Refusal};
 
-use self::witness::{Set, Witness, Writes};
 use super::{
-    MAX_DEPTH,
+    End, Truth,
     chain::bounded,
+    groups::place_groups,
     ledger::{Answer, Ledger, Submission, Verb},
-    rights::Area,
+    reports::Reports,
     stored::Stored,
 };
 use crate::{
-    History, HistoryError, Promise, Report, Run,
-    composition::Composed,
+    History, HistoryError, Promise, Report, Run, Terms,
     findings::Findings,
-    fingerprint,
-    rule::{Rule, distance_squared},
     spans::{NEVER, Time, time},
 };
 
 /// Checks that no change submitted after the last recovery was lost, that each id has one owner at
 /// most, that no version was made twice, and that each witness's frames keep the promises that no
-/// fault excuses, as far as that can be told without the chain.
+/// fault excuses. The history must have every commit.
 ///
 /// `forced` runs from the first recovery to the last. `objects` is all that the regions hold at the end.
-pub fn check_recovered<'a>(
+pub fn check_recovered(
     history: &History,
     forced: &RangeInclusive<Moment>,
-    objects: &'a BTreeMap<ObjectId, Object>,
+    objects: &BTreeMap<ObjectId, Object>,
 ) -> Result<Report, HistoryError> {
-    let mut findings = Findings::default();
-    Stored::read(history, &mut findings)?;
-    let (forced_at, rule) = (time(*forced.end()), Rule::new(&history.run.world));
-    let ledger = Ledger::read(&history.logs_of("changes"), |_| true)?;
-    for (id, changes) in &ledger.objects {
+    let (terms, mut findings) = (Terms::new(&history.run), Findings::default());
+    let stored = Stored::read(history, &mut findings)?;
+    // A recovery commits all that the surviving log has, so it may make a version again before it
+    // leaps. The first content counts, and any answer or frame that shows the second is a violation.
+    let reports = Reports::read(history, &mut Findings::default())?;
+    let (forced, mut truth) = (time(*forced.start())..time(*forced.end()), Truth::new(&terms));
+    for (id, changes) in &Ledger::read(&history.logs_of("changes"), |_| true)?.objects {
         findings.changes += changes.len() as u64;
-        check_answers(*id, changes, forced_at, &history.run, &mut findings);
-        check_changes(*id, changes, forced_at, objects.get(id), &mut findings);
-    }
-    let changes = ledger.objects.into_iter().collect();
-    let writes = Writes {
-        changes,
-        first_forced_at: time(*forced.start()),
-        forced_at,
-        stored: objects,
-        rule,
-    };
-    let upward = |object| {
-        let parent_of = |it: &&Object| objects.get(&it.data.parent()?);
-        std::iter::successors(Some(object), parent_of).take(MAX_DEPTH + 1)
-    };
-    // An object's place in the world, and its root's layer.
-    let standing = |object| {
-        let mut chain = Vec::from_iter(upward(object));
-        let root = chain.pop().filter(|root| root.data.parent().is_none())?;
-        let top = Composed::root(root.pose.place, root.pose.rotation);
-        let own = chain.iter().rfold(top, |above, it| above.child(it.pose.place, it.pose.rotation));
-        Some((own.place(&history.run.world.land), root.data.extras().layer))
-    };
-    for Object { id, .. } in objects.values().filter(|it| standing(it).is_none()) {
-        findings.broke(Promise::WrongState, NEVER, || format!("{id} is stored without its root"));
-    }
-    for log in history.logs_of("sights") {
-        let Some((avatar, set)) = Witness::read(log, &writes, &mut findings)? else { continue };
-        let is_visible = |object: &&'a Object| {
-            let Some(eye) = objects.get(&avatar) else { return false };
-            let (Some((from, _)), Some((place, layer))) = (standing(eye), standing(object)) else {
-                return false;
-            };
-            if let Some(area) = eye.data.extras().area {
-                let area = Area([area.min[0], area.min[1], area.max[0], area.max[1]]);
-                return area.shows(place, layer.0) || object.id == avatar;
-            }
-            let (settings, distance_squared) =
-                (&eye.data.extras().settings, distance_squared(from, place));
-            settings
-                .threshold
-                .map_or(rule, Rule::of)
-                .is_visible(object.pose.size_mm, distance_squared)
-                && (layer.0 == 0
-                    || settings.layers.iter().any(|it| it == layer)
-                    || object.id == avatar)
-        };
-        let state = |it: &Object| (it.id, (it.version.0, fingerprint::of(it)));
-        let due: Set = objects.values().filter(is_visible).flat_map(upward).map(state).collect();
-        if set != due {
-            let describe = || format!("viewer {avatar} holds {set:?}, and should hold {due:?}");
-            findings.broke(Promise::Diverged, NEVER, describe);
+        check_answers(*id, changes, forced.end, &history.run, &mut findings);
+        check_changes(*id, changes, forced.end, objects.get(id), &mut findings);
+        let track = tracks::track(*id, reports.of(*id), changes, stored.get(*id), &forced);
+        if track.end == End::Unknown {
+            findings.broke(Promise::WrongState, NEVER, || {
+                format!("{id} is stored as it was never committed")
+            });
         }
+        truth.note_parents(*id, changes);
+        truth.add(track);
     }
-    Ok(findings.into_report(&history.run))
+    truth.is_recovered = true;
+    findings = findings.merged(place_groups(&mut truth, &stored, &terms));
+    crate::check_witnesses(history, &truth, &terms, findings)
 }
 
 fn check_answers(
@@ -110,6 +68,11 @@ fn check_answers(
         let (promise, what) = match change.answer {
             Answer::Accepted(version) if version < before && change.scheduled >= forced_at => {
                 (Promise::Replayed, "overtook a change that was written earlier")
+            }
+            Answer::Accepted(_)
+                if change.player.as_ref().is_some_and(|it| it.objection(id, change).is_some()) =>
+            {
+                (Promise::Exceeded, "was accepted, though the player's token forbids it")
             }
             Answer::Contradictory => (Promise::Replayed, "got two different answers"),
             Answer::Refused(Refusal::Forgotten)

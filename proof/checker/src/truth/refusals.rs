@@ -13,6 +13,7 @@ use super::{
     ledger::{Submission, Verb},
     oracle::{self, Case},
     rights::CAMERA,
+    skips::may_skip,
 };
 use crate::{Promise, Terms, spans::Span};
 
@@ -148,9 +149,11 @@ impl Request<'_> {
             return true;
         }
         let (span, case) = (self.under_way(), self.case(self.under_way(), true));
+        // A change in a term that is over has no receipt, so a retry is judged after its successors.
+        let last = if refusal == Refusal::NotInControl { u64::MAX } else { self.bounds[1] };
         let may_hold = |test: &dyn Fn(&mut Instant) -> bool| {
             self.truth.at_some_instant(&span, |at| {
-                at.limit(id, self.bounds[0]..self.bounds[1]);
+                at.limit(id, self.bounds[0]..last);
                 if refusal == Refusal::UnknownParent {
                     self.limit_to_own_parent(at);
                 }
@@ -194,7 +197,15 @@ impl Request<'_> {
             Refusal::DuplicateId => {
                 is_new && state.is_some_and(|it| change.verb == Verb::Create || !it.is_avatar)
             }
-            Refusal::WrongVersion => !change.expects(version),
+            Refusal::WrongVersion => {
+                // An id that has been forgotten is at version 0 again.
+                let may_be_forgotten = || {
+                    state.is_none()
+                        && version > 0
+                        && may_skip(self.changes, version, change.answered, self.terms.run)
+                };
+                !change.expects(version) || !change.expects(0) && may_be_forgotten()
+            }
             Refusal::BadArea => updated.is_some_and(|it| {
                 change.place.is_some()
                     && track.settings.area(it.settings).is_some() != asked.has_area()

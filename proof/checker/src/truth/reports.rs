@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use meridian_world::{HashMap, ObjectId, Place, Rotation};
 
+use super::Settings;
 use crate::{
     History, HistoryError, Promise,
     findings::Findings,
@@ -16,12 +17,14 @@ use crate::{
 };
 
 /// One version of one object.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Reported {
     /// When a replica first knew it to be committed. Only the simulator can tell.
     pub committed: Option<Time>,
     /// Absent if the id has no object at this version.
     pub body: Option<Body>,
+    /// In the commit of an avatar, what it sees by.
+    pub settings: Option<Box<Settings>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +62,12 @@ impl Reports {
                 reports.is_complete |= committed.is_some();
                 let (id, version) = (ObjectId(line.number()?), line.number()?);
                 let body = (!line.is_empty()).then(|| Body::read(line)).transpose()?;
+                let settings = (line.word() == b"avatar").then(|| Settings::read(line, true));
+                let settings = settings.transpose()?.map(Box::new);
                 let versions = reports.objects.entry(id).or_default();
-                if versions.entry(version).or_insert(Reported { committed, body }).body != body {
+                if versions.entry(version).or_insert(Reported { committed, body, settings }).body
+                    != body
+                {
                     let describe = || format!("version {version} of {id} has two contents");
                     findings.broke(Promise::TwoOwners, committed.unwrap_or(NEVER), describe);
                 }

@@ -105,10 +105,6 @@ impl Asked {
         Ok(true)
     }
 
-    pub fn is_private(&self) -> bool {
-        self.layer.is_some_and(|layer| layer != PUBLIC)
-    }
-
     pub fn layer(&self) -> Option<u32> {
         self.layer
     }
@@ -127,20 +123,8 @@ impl Asked {
         matches!(self.control, Some(Control::InTerm { act: Act::Release, .. }))
     }
 
-    pub fn sets_layer(&self) -> bool {
-        self.layer.is_some()
-    }
-
-    pub fn sets_threshold(&self) -> bool {
-        self.threshold.is_some()
-    }
-
     pub fn is_camera(&self) -> bool {
         self.layer == Some(CAMERA)
-    }
-
-    pub fn rule(&self) -> Option<Rule> {
-        self.threshold.flatten().map(Rule::of)
     }
 
     pub fn has_area(&self) -> bool {
@@ -312,6 +296,20 @@ pub(crate) struct Settings {
     pub area: Option<Area>,
 }
 
+impl Settings {
+    /// Takes the rest of a line: a threshold, an area if it `has_area`, and any number of layers.
+    pub fn read(line: &mut Line, has_area: bool) -> Result<Self, Problem> {
+        let mut settings = Self { threshold: line.threshold()?, ..Self::default() };
+        if has_area {
+            settings.area = line.optional()?.map(Area);
+        }
+        while !line.is_empty() {
+            settings.layers.insert(line.number()?);
+        }
+        Ok(settings)
+    }
+}
+
 /// All the different settings that one avatar has had. The first is the default.
 #[derive(Clone, Default)]
 pub(crate) struct SettingsTable(Vec<(Settings, Option<Rule>)>);
@@ -348,7 +346,7 @@ impl SettingsTable {
         self.0.get(position.checked_sub(1)? as usize)
     }
 
-    fn position_of(&mut self, settings: Settings) -> u32 {
+    pub(super) fn position_of(&mut self, settings: Settings) -> u32 {
         let count = self.0.len() as u32;
         (0..=count).find(|&known| *self.get(known) == settings).unwrap_or_else(|| {
             let rule = settings.threshold.map(Rule::of);

@@ -23,6 +23,10 @@ pub(crate) struct Skips {
 }
 
 impl Skips {
+    pub(super) fn of(gaps: Vec<[u64; 2]>) -> Self {
+        Self { gaps, is_in_doubt: false }
+    }
+
     /// `stored` is the version that was read back.
     pub(super) fn find(changes: &[Submission], stored: Option<u64>, run: &Run) -> Self {
         let [start, end] = [run.timed_from, run.end].map(time);
@@ -116,7 +120,7 @@ fn is_creation(change: &Submission) -> bool {
 }
 
 /// Whether an id that had no object at version `before` may have been forgotten `at` some time.
-fn may_skip(changes: &[Submission], before: u64, at: Time, run: &Run) -> bool {
+pub(super) fn may_skip(changes: &[Submission], before: u64, at: Time, run: &Run) -> bool {
     let earlier = changes.iter().filter(|it| it.version().is_some_and(|it| it <= before));
     let mut times = earlier.map(|it| it.scheduled);
     times.all(|it| at - it >= run.retry_limit())
@@ -139,8 +143,21 @@ pub(super) fn without_placeholders(
             && !changes.iter().any(is_made);
         if !is_placeholder {
             last = (version, report.body.is_some());
-            kept.insert(version, *report);
+            kept.insert(version, report.clone());
         }
     }
     kept
+}
+
+/// An id that has been forgotten is at version 0 again, so a creation that expects that may be made.
+pub(super) fn waive_expecting_nothing(changes: &mut [Submission], run: &Run) {
+    for at in 0..changes.len() {
+        let change = &changes[at];
+        if change.expected == Some(0)
+            && is_creation(change)
+            && change.version().is_some_and(|it| may_skip(changes, it - 1, change.answered, run))
+        {
+            changes[at].expected = None;
+        }
+    }
 }

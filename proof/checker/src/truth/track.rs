@@ -189,6 +189,8 @@ pub(crate) struct Track {
     pub steps: BTreeMap<u64, Vec<Option<Step>>>,
     /// Each accepted creation or login: its writer, its sequence number and its version.
     pub(super) births: Vec<(Writer, u32, u64)>,
+    /// Whether any login was left unanswered.
+    pub has_open_login: bool,
     /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
     pub round_trip: RoundTrip,
     /// Each parent that a change named, and when the object may have hung from it or tried to.
@@ -226,6 +228,7 @@ impl Track {
             losses: BTreeMap::new(),
             steps: BTreeMap::new(),
             births: Vec::new(),
+            has_open_login: false,
             round_trip: RoundTrip::default(),
             parents: Vec::new(),
             inherited_excuses: Spans::default(),

@@ -42,7 +42,9 @@ pub(crate) fn check(log: &Log, truth: &Truth, terms: &Terms) -> Result<Findings,
     if sights.stopped_at.is_none() {
         witness.check_convergence(&mut findings);
     }
-    witness.check_timing(&mut findings);
+    if !truth.is_recovered {
+        witness.check_timing(&mut findings);
+    }
     Ok(findings)
 }
 

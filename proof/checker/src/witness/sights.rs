@@ -140,17 +140,13 @@ impl Reader<'_, '_> {
             b"=" => self.events.push((ObjectId(line.number()?), Event::Update(sent(line)?))),
             b"+" => self.events.push((ObjectId(line.number()?), Event::Enter(sent(line)?))),
             b"-" => self.events.push((ObjectId(line.number()?), Event::Leave)),
+            b"heard" | b"dropped" if self.truth.is_recovered => {}
             b"heard" => {
                 self.heard.push((ObjectId(line.number()?), [line.number()?, line.number()?]))
             }
             b"dropped" => self.dropped = line.number()?,
             b"frame" => self.frame(line.time()?, line.number()?),
-            b"settings" => {
-                self.settings = Settings { threshold: line.threshold()?, ..Settings::default() };
-                while !line.is_empty() {
-                    self.settings.layers.insert(line.number()?);
-                }
-            }
+            b"settings" => self.settings = Settings::read(line, false)?,
             b"malformed" => {
                 let (at, avatar) = (line.time()?, self.sights.avatar);
                 let describe =
@@ -322,11 +318,13 @@ impl Frame<'_> {
                 self.check_cause(seen.track, held);
                 seen.floor = seen.floor.max(self.deletion(seen.track, held))
             }
-            (Event::Update(sent), Some(held)) if sent.version == held => self.broke(
-                Promise::Order,
-                id,
-                format!("was updated to version {held}, which it held"),
-            ),
+            (Event::Update(sent), Some(held)) if seen.track.skips.close(sent.version) == held => {
+                self.broke(
+                    Promise::Order,
+                    id,
+                    format!("was updated to version {held}, which it held"),
+                )
+            }
             (Event::Enter(_), None) | (Event::Update(_), Some(_)) => {}
         }
         let (Event::Enter(sent) | Event::Update(sent)) = event else {

@@ -28,6 +28,14 @@ fn check(story: &Story, broken: &[Promise]) {
 
 #[track_caller]
 fn check_forced(story: &Story, first_ms: u64, broken: &[Promise]) {
+    let mut story = story.clone();
+    story.report_commits();
+    // Any other version that is stored was made by the last recovery, or after it.
+    for (_, object) in &story.stored {
+        if story.commits.iter().all(|it| (it.1, it.2) != (object.id, object.version)) {
+            story.commits.push((4100, object.id, object.version, Some(object.clone())));
+        }
+    }
     let objects = story.stored.iter().map(|(_, it)| (it.id, it.clone())).collect();
     let report =
         meridian_checker::check_recovered(&story.history(), &(ms(first_ms)..=ms(4000)), &objects)

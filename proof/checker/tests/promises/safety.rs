@@ -238,6 +238,25 @@ fn an_avatar_may_expire_only_once_its_client_has_gone() {
 }
 
 #[test]
+fn a_fault_is_no_reason_to_lose_an_avatar_and_a_stopped_region_stops_the_grace() {
+    use meridian_checker::Contact::{InTouch, OutOfTouch, Unheard};
+    for (contacts, broken) in [
+        (&[][..], &[Flicker][..]),
+        (&[(5000, OutOfTouch)], &[]),
+        (&[(5000, OutOfTouch), (6000, Unheard), (8500, OutOfTouch)], &[Flicker]),
+        (&[(2500, OutOfTouch), (6500, InTouch)], &[Flicker]),
+    ] {
+        let mut story = town();
+        story.write(2000, GUEST, login(300_000));
+        let version = story.happen(9000, GUEST, &Edit::Delete);
+        story.contacts.extend(contacts.iter().map(|&(at_ms, contact)| (GUEST, at_ms, contact)));
+        story.report_commits();
+        story.commits.push((9000, ObjectId(GUEST), version, None));
+        story.serve().check(broken);
+    }
+}
+
+#[test]
 fn a_refusal_must_be_true_even_while_machines_fail() {
     for (edit, expected, refusal, broken) in [
         (create(1), None, Refusal::DuplicateId, &[][..]),

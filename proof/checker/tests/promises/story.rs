@@ -1,11 +1,14 @@
 //! A flawless cluster on paper, whose history a test can then corrupt.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use meridian_checker::{History, Promise, Recorder, Report, Run};
+use meridian_checker::{Contact, History, Player, Promise, Recorder, Report, Run};
 use meridian_world::{
-    Change, Data, Edit, Moment, Object, ObjectId, Outcome, Patch, Place, Pose, RegionId, Version,
-    ViewSettings, Viewpoint, World,
+    Attachment, Change, Data, Edit, Layer, Moment, Object, ObjectId, Outcome, Patch, Place, Pose,
+    RegionId, Version, ViewSettings, Viewpoint, World,
 };
 
 /// The witness. It logs in at 1 s, at x = 100 m. Things 1 m wide are seen from under 50 m.
@@ -32,6 +35,7 @@ pub fn move_to(x_mm: u32) -> Edit {
     Edit::Update(Patch { place: Some(at_x(x_mm).place), ..Patch::default() })
 }
 
+#[derive(Clone)]
 pub struct Entry {
     pub session: u64,
     pub at_ms: u64,
@@ -49,12 +53,14 @@ pub enum Event {
     Settings(ViewSettings),
 }
 
+#[derive(Clone)]
 pub struct Frame {
     pub at_ms: u64,
     pub avatar_version: Version,
     pub events: Vec<Event>,
 }
 
+#[derive(Clone)]
 pub struct Story {
     pub run: Run,
     pub entries: Vec<Entry>,
@@ -63,6 +69,12 @@ pub struct Story {
     pub quits: Vec<(u64, u64)>,
     pub turned_away: Vec<(u64, u64)>,
     pub budget: u32,
+    /// Each version that a region committed, and when. The history has these only if there are any.
+    pub commits: Vec<(u64, ObjectId, Version, Option<Object>)>,
+    /// The sessions that are players.
+    pub players: BTreeMap<u64, Player>,
+    /// Each is a session, a time, and how the session stands with its avatar's region from then.
+    pub contacts: Vec<(u64, u64, Contact)>,
     /// By session.
     pub round_trips_ms: BTreeMap<u64, u64>,
     /// Each id's versions from 1, with the times at which they took effect.
@@ -81,6 +93,9 @@ impl Story {
             quits: Vec::new(),
             turned_away: Vec::new(),
             budget: 0,
+            commits: Vec::new(),
+            players: BTreeMap::new(),
+            contacts: Vec::new(),
             round_trips_ms: BTreeMap::new(),
             versions: BTreeMap::new(),
         };
@@ -109,6 +124,7 @@ impl Story {
 
     /// An effect that no change has.
     pub fn happen(&mut self, at_ms: u64, id: u64, edit: &Edit) -> Version {
+        let new_place = self.place_after(at_ms, id, edit);
         let versions = self.versions.entry(id).or_default();
         let (id, version) = (ObjectId(id), Version(versions.len() as u64 + 1));
         let object = match edit.clone() {
@@ -121,7 +137,10 @@ impl Story {
                 if let Some(change) = edit.control() {
                     old.data.edit_extras(|it| it.control = change.applied_to(it.control, version));
                 }
-                Object { version, pose: patch.applied_to(old.pose), ..old }
+                let parent = edit.attachment().parent.unwrap_or(old.data.parent());
+                let pose = patch.applied_to(old.pose);
+                let pose = Pose { place: new_place.unwrap_or(pose.place), ..pose };
+                Object { version, pose, data: old.data.with_parent(parent), id }
             }),
             Edit::Delete | Edit::DeleteWithChildren => None,
             Edit::Emit(_) => return Version(versions.len() as u64),
@@ -130,12 +149,30 @@ impl Story {
         version
     }
 
+    /// The offset or the place that an attachment gives an object. Nothing in a story is turned.
+    fn place_after(&self, at_ms: u64, id: u64, edit: &Edit) -> Option<Place> {
+        let Attachment { parent, offset } = edit.attachment();
+        let x_of = |id| Some(self.in_world(self.as_of(id, at_ms)?, at_ms).0.place.x);
+        let kept = || Some(x_of(id)?.wrapping_sub(parent?.map_or(Some(0), |it| x_of(it.0))?));
+        offset.map(Place::from).or(edit.place()).or_else(|| Some(Place::new(kept()?, 0, 0)))
+    }
+
+    /// An object's pose in the world, and the layer on which it is seen.
+    fn in_world(&self, object: &Object, at_ms: u64) -> (Pose, Layer) {
+        let Some(parent) = object.data.parent().and_then(|it| self.as_of(it.0, at_ms)) else {
+            return (object.pose, object.data.extras().layer);
+        };
+        let (above, layer) = self.in_world(parent, at_ms);
+        let place = Place::new(above.place.x.wrapping_add(object.pose.place.x), 0, 0);
+        (Pose { place, ..object.pose }, layer)
+    }
+
     pub fn version(&self, id: u64, version: usize) -> Object {
         self.versions[&id][version - 1].1.clone().unwrap()
     }
 
     fn as_of(&self, id: u64, at_ms: u64) -> Option<&Object> {
-        self.versions[&id].iter().rfind(|(since_ms, _)| *since_ms <= at_ms)?.1.as_ref()
+        self.versions.get(&id)?.iter().rfind(|(since_ms, _)| *since_ms <= at_ms)?.1.as_ref()
     }
 
     /// Sends a frame every 100 ms, with the world as it was 50 ms before, and stores the end.
@@ -149,8 +186,17 @@ impl Story {
         let mut told = ViewSettings::NONE;
         for at_ms in (1100..END_MS).step_by(100) {
             let Some(avatar) = self.as_of(AVATAR, shown_ms(AVATAR, at_ms)) else { continue };
-            let from = Viewpoint::of(avatar, avatar.pose.place, self.run.world.threshold);
-            let is_visible = |object: &&Object| from.sees(&object.pose, object.data.extras().layer);
+            let place = self.in_world(avatar, shown_ms(AVATAR, at_ms)).0.place;
+            let from = Viewpoint::of(avatar, place, self.run.world.threshold);
+            let shown = |id| self.as_of(id, shown_ms(id, at_ms));
+            let visible = self.versions.keys().filter_map(|&id| shown(id)).filter(|object| {
+                let (pose, layer) = self.in_world(object, shown_ms(object.id.0, at_ms));
+                from.sees(&pose, layer)
+            });
+            let upward =
+                |it| std::iter::successors(Some(it), |it: &&Object| shown(it.data.parent()?.0));
+            let due: BTreeSet<_> = visible.flat_map(upward).map(|it| it.id).collect();
+            let is_visible = |object: &&Object| due.contains(&object.id);
             let event = |&id: &u64| match self.as_of(id, shown_ms(id, at_ms)).filter(is_visible) {
                 None => set.remove(&id).map(|_| Event::Leave(ObjectId(id))),
                 Some(object) => match set.insert(id, object.version) {
@@ -166,9 +212,23 @@ impl Story {
             self.frames.push(Frame { at_ms, avatar_version: avatar.version, events });
         }
         let last = self.versions.keys().filter_map(|id| self.as_of(*id, END_MS)).cloned();
-        self.stored =
-            last.map(|object| (self.run.world.land.region_at(object.pose.place), object)).collect();
+        let root = |it: &Object| {
+            let upward =
+                std::iter::successors(Some(it), |it| self.as_of(it.data.parent()?.0, END_MS));
+            upward.last().unwrap().pose.place
+        };
+        self.stored = last.map(|it| (self.run.world.land.region_at(root(&it)), it)).collect();
         self
+    }
+
+    /// Has the history say that each acknowledged change was committed 10 ms after it was scheduled.
+    pub fn report_commits(&mut self) {
+        for Entry { at_ms, change, answer, .. } in &self.entries {
+            if let Some((_, Ok(version))) = *answer {
+                let object = self.versions[&change.id.0][version.0 as usize - 1].1.clone();
+                self.commits.push((at_ms + 10, change.id, version, object));
+            }
+        }
     }
 
     pub fn frame(&mut self, at_ms: u64) -> &mut Frame {
@@ -180,6 +240,8 @@ impl Story {
         for (&session, &round_trip_ms) in &self.round_trips_ms {
             log.round_trip(session, ms(0), Duration::from_millis(round_trip_ms));
         }
+        self.players.iter().for_each(|(&session, player)| log.player(session, ms(0), player));
+        self.contacts.iter().for_each(|&(session, at_ms, it)| log.contact(session, ms(at_ms), it));
         let mut sequences = BTreeMap::new();
         for Entry { session, at_ms, change, answer } in &self.entries {
             let sequence = *sequences.entry(session).and_modify(|last| *last += 1).or_insert(1);
@@ -192,6 +254,16 @@ impl Story {
             .iter()
             .for_each(|&(session, at_ms)| log.turned_away(session, ms(at_ms), "busy"));
         self.quits.iter().for_each(|&(session, at_ms)| log.quit(session, ms(at_ms)));
+
+        let mut states = None;
+        for (at_ms, id, version, object) in &self.commits {
+            states.get_or_insert_with(|| recorder.states()).commit(
+                ms(*at_ms),
+                *id,
+                *version,
+                object.as_ref(),
+            );
+        }
 
         let mut witness = recorder.witness(ObjectId(AVATAR), ms(1000));
         if let Some(&round_trip_ms) = self.round_trips_ms.get(&AVATAR) {
@@ -222,7 +294,15 @@ impl Story {
     }
 
     pub fn history(&self) -> History {
-        let recorder = Recorder::in_memory();
+        let mut recorder = Recorder::in_memory();
+        recorder.describe(
+            self.versions
+                .values()
+                .flatten()
+                .filter_map(|it| it.1.as_ref())
+                .filter(|it| it.data.parent().is_some())
+                .map(|it| it.id),
+        );
         self.record(&recorder);
         recorder.into_history(self.run.clone())
     }

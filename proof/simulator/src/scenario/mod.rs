@@ -66,6 +66,8 @@ pub struct Scenario {
     /// Without this, work takes no time.
     pub(crate) overload: Option<Overload>,
     pub(crate) caps: Caps,
+    /// The seed of the test of secrecy that goes with it, if any does.
+    pub(crate) secrecy: Option<u64>,
     pub(crate) long_stop: Option<LongStop>,
 }
 
@@ -188,6 +190,7 @@ impl Scenario {
             luck: dice.any(),
             overload: None,
             caps: Caps::NONE,
+            secrecy: None,
             long_stop,
         };
         scenario.add_features(&mut dice, seed, features);

@@ -85,6 +85,7 @@ impl Scenario {
             luck: dice.any(),
             overload: Some(overload),
             caps: meridian_access::Caps::NONE,
+            secrecy: None,
             long_stop: None,
         }
     }

@@ -1,6 +1,9 @@
 //! Real sessions, which follow their cues and record all that they send and see.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meridian_checker::{ChangeLog, Contact, Player, Recorder, Run, SightLog};
 use meridian_client::{
@@ -20,10 +23,13 @@ use super::{
 };
 use crate::dice::Dice;
 use crate::scenario::{
-    hostile::{Deed, Improviser},
+    hostile::{self, Deed, Improviser},
     players,
     workload::{Cue, Role},
 };
+
+/// One thing that a client was told, in words.
+pub(super) type Told = String;
 
 pub(super) struct Clients<'a> {
     /// One for each role, and then the auditor, who reads the world back.
@@ -32,6 +38,8 @@ pub(super) struct Clients<'a> {
     /// The newest version of each object that any client was acknowledged.
     newest: HashMap<ObjectId, Version>,
     terms: Terms,
+    /// All that players have been told, by client, if anybody wants to know.
+    pub told: Option<BTreeSet<(usize, Told)>>,
     /// The regions whose scans are awaited, by request.
     scans: BTreeMap<u64, RegionId>,
     /// What each region was last found to store.
@@ -72,6 +80,7 @@ impl<'a> Clients<'a> {
             log: recorder.changes(),
             newest: HashMap::default(),
             terms: Terms::default(),
+            told: None,
             scans: BTreeMap::new(),
             scanned: BTreeMap::new(),
         }
@@ -146,6 +155,16 @@ impl<'a> Clients<'a> {
 
     fn newest(&self, id: ObjectId) -> Version {
         self.newest.get(&id).copied().unwrap_or_default()
+    }
+
+    /// Whether a client's session has begun, and is not over.
+    pub fn is_running(&self, client: usize) -> bool {
+        self.all[client].session.as_ref().is_some_and(|it| it.end().is_none())
+    }
+
+    /// The set that a client holds.
+    pub fn set_of(&self, client: usize) -> impl Iterator<Item = &Object> {
+        self.all[client].session.iter().flat_map(|it| it.set().iter())
     }
 
     /// The clients that still wait for an answer.
@@ -223,6 +242,7 @@ impl Simulation<'_> {
                     world: &self.scenario.world,
                     grant: role.grant.as_ref(),
                     find: &|id| self.commits.stock.object(id),
+                    cast: &Vec::from_iter(hostile::ids()),
                     past: &clients.all[index].past,
                 };
                 improviser.deeds().into_iter().for_each(|deed| self.do_deed(index, role, deed));
@@ -237,13 +257,16 @@ impl Simulation<'_> {
         }
     }
 
-    fn do_deed(&mut self, index: usize, role: &Role, deed: Deed) {
+    pub(super) fn do_deed(&mut self, index: usize, role: &Role, deed: Deed) {
         match deed {
             Deed::Submit(change) => {
                 self.clients.submit(index, self.agenda.now, &change);
                 self.clients.all[index].past.push(change);
             }
             Deed::Read(id) => self.clients.read(index, self.agenda.now, id),
+            Deed::Scan(region) => {
+                self.clients.all[index].session.iter_mut().for_each(|it| _ = it.scan(region))
+            }
             Deed::HangUp => {
                 self.mischief.isolate(role, self.agenda.now);
                 self.hang_up(index);
@@ -273,7 +296,7 @@ impl Simulation<'_> {
     }
 
     pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
-        let now = self.agenda.now;
+        let (now, told) = (self.agenda.now, &mut self.clients.told);
         let Client { session: Some(session), sights, .. } = &mut self.clients.all[index] else {
             return;
         };
@@ -284,13 +307,17 @@ impl Simulation<'_> {
                 session.handle_message(now, id, &message, |set, frame| {
                     let sights =
                         sights.as_mut().expect("only a client with an avatar is sent frames");
-                    let version = set.apply(frame, |sight| match sight {
-                        Sight::Enter(object) => sights.enter(object),
-                        Sight::Update(object) => sights.update(object),
-                        Sight::Leave(id) => sights.leave(id),
-                        Sight::Settings(settings) => sights.settings(settings),
-                        Sight::Emitted(id, payload) => sights.heard(id, payload),
-                        Sight::Dropped(count) => sights.dropped(count),
+                    let version = set.apply(frame, |sight| {
+                        told.iter_mut()
+                            .for_each(|told| told.extend(in_words(&sight).map(|it| (index, it))));
+                        match sight {
+                            Sight::Enter(object) => sights.enter(object),
+                            Sight::Update(object) => sights.update(object),
+                            Sight::Leave(id) => sights.leave(id),
+                            Sight::Settings(settings) => sights.settings(settings),
+                            Sight::Emitted(id, payload) => sights.heard(id, payload),
+                            Sight::Dropped(count) => sights.dropped(count),
+                        }
                     })?;
                     sights.frame(now, version);
                     Ok(())
@@ -300,7 +327,7 @@ impl Simulation<'_> {
         self.flush_client(index);
     }
 
-    fn flush_client(&mut self, index: usize) {
+    pub(super) fn flush_client(&mut self, index: usize) {
         self.clients.note_unseen(index, self.agenda.now);
         while let Some(news) =
             self.clients.all[index].session.as_mut().and_then(Session::poll_event)
@@ -337,11 +364,16 @@ impl Simulation<'_> {
     }
 
     fn take_news(&mut self, index: usize, news: News) {
+        if let Some(told) = self.clients.told.as_mut().filter(|_| !matches!(news, News::Status(_)))
+        {
+            told.insert((index, format!("{news:?}")));
+        }
         match news {
             News::Answered { sequence, id, outcome } => {
                 self.take_answer(index, sequence, id, outcome)
             }
             News::Read { request, result } => self.take_reading(index, request, result),
+            News::Scanned { .. } if self.clients.all[index].role.is_some() => {}
             News::Scanned { request, result } => {
                 let region = self.clients.scans.remove(&request).expect("only the auditor scans");
                 self.clients.scanned.extend(result.map(|scan| (region, scan)));
@@ -427,5 +459,16 @@ impl Simulation<'_> {
         }
         log.quit(index as u64, now);
         client.sights.take().into_iter().for_each(|sights| sights.stop(now));
+    }
+}
+
+/// What a frame's entry tells. A leave shows in the set, and an enter may come as an update after a
+/// change of server.
+fn in_words(sight: &Sight) -> Option<Told> {
+    match sight {
+        Sight::Enter(object) | Sight::Update(object) => Some(format!("Sent {object:?}")),
+        Sight::Emitted(id, payload) => Some(format!("Heard {payload:?} from {id}")),
+        Sight::Dropped(count) => Some(format!("Dropped {count}")),
+        Sight::Leave(_) | Sight::Settings(_) => None,
     }
 }

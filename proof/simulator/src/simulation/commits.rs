@@ -3,16 +3,16 @@
 //! A follower puts off applying its entries, and an owner may die before it has told anyone of one. So
 //! each replica has a shadow here, which applies every entry as soon as the replica knows it committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Answer, Effects, Region, Transition};
+use meridian_region::{Admission, Answer, Effects, Region, Transition, Unheard};
 use meridian_replication::Event;
 use meridian_world::{HashMap, Moment, Object, ObjectId, RegionId, ServerId, Version};
 
 pub(super) struct Commits {
-    /// By server and region.
-    shadows: BTreeMap<(usize, RegionId), Region>,
+    /// By server and region. The first applies entries as an owner does, and the second as a follower.
+    shadows: BTreeMap<(usize, RegionId), [Region; 2]>,
     pub stock: Stock,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<meridian_region::Bug>,
@@ -39,19 +39,27 @@ impl Commits {
         }
     }
 
+    /// The regions that a follower would have in another state than an owner, after the same entries.
+    pub fn divergent_regions(&self) -> BTreeSet<RegionId> {
+        let divergent = self.shadows.iter().filter(|(_, [owner, follower])| owner != follower);
+        divergent.map(|(&(_, region), _)| region).collect()
+    }
+
     pub fn take(&mut self, now: Moment, server: usize, event: Event) {
         match event {
             Event::Restored { region, state } => {
-                self.shadows.insert((server, region), Region::restore(&state));
+                self.shadows.insert((server, region), [(); 2].map(|()| Region::restore(&state)));
                 #[cfg(feature = "planted-bugs")]
-                if let Some(bug) = self.bug {
-                    self.shadows.entry((server, region)).and_modify(|it| it.plant(bug));
+                if let (Some(bug), Some(both)) = (self.bug, self.shadows.get_mut(&(server, region)))
+                {
+                    both.iter_mut().for_each(|it| it.plant(bug));
                 }
             }
             Event::Committed { region, entry } => {
                 let shadow = self.shadows.get_mut(&(server, region));
-                let shadow = shadow.expect("a region is restored before its entries");
-                shadow.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
+                let [owner, follower] = shadow.expect("a region is restored before its entries");
+                follower.apply(&entry, &mut Unheard);
+                owner.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
             }
             _ => {}
         }

@@ -12,6 +12,7 @@ mod mischief;
 mod network;
 mod operator;
 mod pipes;
+pub(crate) mod secrecy;
 mod servers;
 #[cfg(test)]
 mod stories;
@@ -116,6 +117,9 @@ impl<'a> Simulation<'a> {
         self.settle();
         self.read_back();
 
+        for region in self.commits.divergent_regions() {
+            self.complaints.push(format!("a follower of region {region} differs from its owner"));
+        }
         let run = self.account();
         (0..self.servers.len()).for_each(|server| self.tally(server));
         let recovered = self.operator.forced.clone().map(|at| (at, self.take_stock()));
@@ -123,6 +127,7 @@ impl<'a> Simulation<'a> {
         Verdict {
             history: Some(self.recorder.into_history(run)),
             report: None,
+            giveaway: None,
             recovered,
             complaints: self.complaints,
             coverage: self.coverage,

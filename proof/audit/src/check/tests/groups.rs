@@ -51,6 +51,30 @@ fn a_child_leaves_when_its_root_takes_it_out_of_sight_and_not_before() {
 }
 
 #[test]
+fn a_parent_has_250_ms_from_when_its_last_child_goes_out_of_sight() {
+    for (leaves_ms, broken) in [(2240, &[][..]), (2400, &[Leaked, Stale])] {
+        cart(20_000).expect(broken, |it| {
+            it.changes.push((2000, 1, put(Verb::Update, CART, 70_000), 2));
+            it.frames.extend([sent(2200, 1, &[], &[LAMP]), sent(leaves_ms, 1, &[], &[CART])]);
+        });
+    }
+}
+
+#[test]
+fn neither_a_change_of_parent_nor_a_parents_deletion_is_a_cause_for_a_leave() {
+    let by_request = (2000, 1, Change { parent: Some(0), ..update(LAMP) }, 2);
+    let by_deletion = (2000, 1, Change::new(Verb::Delete, CART), 2);
+    for change in [by_request, by_deletion] {
+        cart(20_000).expect(&[Flicker, Late], |it| {
+            let (parent, rotation) = (Some(0), Some(facing_back()));
+            it.changes.push(change.clone());
+            it.worked_out.push((2, Change { parent, rotation, ..put(Verb::Update, LAMP, 40_000) }));
+            it.frames.extend([sent(2100, 1, &[], &[LAMP, CART]), sent(2400, 1, &[(LAMP, 2)], &[])]);
+        });
+    }
+}
+
+#[test]
 fn a_group_shares_its_roots_layer() {
     cart(20_000).expect(&[Diverged, Hidden, Leaked], |it| it.changes[1].2.layer = Some(7));
 }

@@ -32,9 +32,10 @@ pub(crate) enum Step {
     LoggedInAgain(Arc<Player>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Cause {
-    Asked,
+    /// By a change from this player, or else from a service.
+    Asked(Option<Arc<Player>>),
     ParentDeleted,
     HolderChanged,
 }
@@ -148,9 +149,9 @@ impl Version<'_> {
                 let is_free = may_change_seen_layer(before, player, id, &below, PUBLIC);
                 Some(after.layer) == if is_free { Some(PUBLIC) } else { before.seen_layer(id) }
             }
-            (&Step::Rehung { cause, kept, was }, Some(after)) => {
+            (&Step::Rehung { ref cause, kept, was }, Some(after)) => {
                 let has_cause = match cause {
-                    Cause::Asked => true,
+                    Cause::Asked(_) => true,
                     Cause::HolderChanged => self.must_come_off(before, after),
                     Cause::ParentDeleted => {
                         losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
@@ -206,11 +207,12 @@ impl Version<'_> {
         }
         // Going back to its own layer must not do what its player has no right to.
         let settings = before.state(id, |it| it.settings).unwrap_or(0);
+        let is_own = |id| matches!(self.step, Step::Rehung { cause: Cause::Asked(Some(it)), .. } if it.owns(id));
         let is_barred = !self.track.settings.allows(settings, own)
             || before.below(id).into_iter().any(|it| {
                 let ties = before.ties(it);
                 ties.tenure.holder.is_some()
-                    || ties.hung_by.is_none() && before.own_layer(it) != Some(own)
+                    || ties.hung_by.is_none() && !is_own(it) && before.own_layer(it) != Some(own)
             });
         if is_barred && before.ties(id).is_players_avatar { layer } else { own }
     }

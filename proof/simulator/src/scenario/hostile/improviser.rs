@@ -3,16 +3,17 @@
 use meridian_access::Grant;
 use meridian_world::{
     Access, Attachment, Change, Control, ControlChange, Data, Edit, Emission, ExtrasPatch, Layer,
-    MAX_SIZE_MM, Object, ObjectId, Offset, Patch, Place, Pose, Properties, Rotation, Tenure,
-    Version, World,
+    MAX_SIZE_MM, Object, ObjectId, Offset, Patch, Place, Pose, Properties, RegionId, Rotation,
+    Tenure, Version, World,
 };
 
-use super::{AVATARS, LAYERS, OWN_IDS, PROPS, Stage, ids};
+use super::{AVATARS, LAYERS, OWN_IDS, PROPS, Stage};
 use crate::dice::Dice;
 
 pub(crate) enum Deed {
     Submit(Change),
     Read(ObjectId),
+    Scan(RegionId),
     /// Breaks its connection, so that it sends all that is unanswered again.
     HangUp,
 }
@@ -25,6 +26,8 @@ pub(crate) struct Improviser<'a> {
     pub grant: Option<&'a Grant>,
     /// The newest state of any object.
     pub find: &'a dyn Fn(ObjectId) -> Option<&'a Object>,
+    /// The ids that it may name.
+    pub cast: &'a [ObjectId],
     /// What it has submitted so far.
     pub past: &'a [Change],
 }
@@ -37,6 +40,9 @@ impl Improviser<'_> {
         (0..count)
             .map(|_| match avatar {
                 Some(avatar) => self.of_player(avatar),
+                None if self.dice.chance(4) => {
+                    Deed::Scan(RegionId(self.dice.index(self.world.land.region_count()) as u32))
+                }
                 None => Deed::Submit(self.of_service()),
             })
             .collect()
@@ -94,19 +100,16 @@ impl Improviser<'_> {
     }
 
     fn of_service(&mut self) -> Change {
-        let missing =
-            PROPS.map(ObjectId).filter(|&it| (self.find)(it).is_none()).collect::<Vec<_>>();
+        let props = Vec::from_iter(self.cast.iter().copied().filter(|it| it.0 >= PROPS.start));
+        let missing = Vec::from_iter(props.iter().copied().filter(|&it| (self.find)(it).is_none()));
         let (id, extras) = match self.dice.roll(0..=19) {
-            0..=11 if missing.len() > 3 => (self.dice.pick(&missing), None),
+            0..=11 if 3 * missing.len() > props.len() => (self.dice.pick(&missing), None),
             0..=4 => {
                 let holder = self.dice.chance(65).then(|| self.dice.pick(&AVATARS));
                 let control =
                     Some(ControlChange::Set { holder, is_claimable: self.dice.chance(70) });
                 let id = self.one_that(|it| !it.data.extras().is_avatar);
-                (
-                    id.unwrap_or(ObjectId(PROPS.start)),
-                    Some(ExtrasPatch { control, ..Default::default() }),
-                )
+                (id.unwrap_or(props[0]), Some(ExtrasPatch { control, ..Default::default() }))
             }
             5..=7 => {
                 let verb = self.dice.pick(&[
@@ -119,7 +122,7 @@ impl Improviser<'_> {
                 (self.dice.pick(&AVATARS), Some(ExtrasPatch { access, ..Default::default() }))
             }
             8..=10 => (self.any_id(), None),
-            _ => (ObjectId(PROPS.start + self.dice.index(PROPS.count()) as u64), None),
+            _ => (self.dice.pick(&props), None),
         };
         let parent = self.any_id();
         let mut edit = extras.map_or_else(|| self.edit(id, parent), |it| Edit::Update(it.into()));
@@ -253,11 +256,13 @@ impl Improviser<'_> {
     }
 
     fn any_id(&mut self) -> ObjectId {
-        self.dice.pick(&Vec::from_iter(ids()))
+        self.dice.pick(self.cast)
     }
 
     fn one_that(&mut self, is_wanted: impl Fn(&Object) -> bool) -> Option<ObjectId> {
-        let wanted = Vec::from_iter(ids().filter(|&id| (self.find)(id).is_some_and(&is_wanted)));
+        let wanted = Vec::from_iter(
+            self.cast.iter().copied().filter(|&id| (self.find)(id).is_some_and(&is_wanted)),
+        );
         (!wanted.is_empty()).then(|| self.dice.pick(&wanted))
     }
 }

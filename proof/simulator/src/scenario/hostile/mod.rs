@@ -5,6 +5,7 @@
 
 mod improviser;
 mod long_stop;
+pub(crate) mod secrecy;
 
 use std::{ops::Range, time::Duration};
 
@@ -36,19 +37,34 @@ impl Scenario {
         let features = FIRST_SEED_WITH_GROUPS + dice.pick(&[0, FIRST_SEED_WITH_LARGE_FEEDS]);
         let long_stop = dice.chance(LONG_STOP_PERCENT).then(|| LongStop::new(&mut dice));
         let mut scenario = Self::draw(dice.any(), features, long_stop);
-        scenario.caps = Caps {
-            size_mm: Some(MAX_SIZE_MM - 1),
-            objects: Some(OWN_IDS - 1),
-            carried: Some(dice.pick(&[1, 2, 4, 16])),
-            property_bytes: Some(1024),
-            ..Caps::NONE
-        };
+        scenario.secrecy = Some(seed);
+        scenario.caps = caps(&mut dice);
         let stage = Stage::draw(&mut dice, &scenario.world);
         let mut cast = Cast { dice, world: &scenario.world, stage, span: OPENING..scenario.quiet };
         let mut roles = vec![cast.service()];
         AVATARS.into_iter().for_each(|avatar| cast.player(avatar, &mut roles));
         scenario.roles.extend(roles);
         scenario
+    }
+}
+
+fn caps(dice: &mut Dice) -> Caps {
+    Caps {
+        size_mm: Some(MAX_SIZE_MM - 1),
+        objects: Some(OWN_IDS - 1),
+        carried: Some(dice.pick(&[1, 2, 4, 16])),
+        property_bytes: Some(1024),
+        ..Caps::NONE
+    }
+}
+
+fn grant(dice: &mut Dice, avatar: ObjectId) -> Grant {
+    Grant {
+        avatar: Some(avatar),
+        objects: Some((ObjectId(avatar.0 + 1), ObjectId(avatar.0 + OWN_IDS))),
+        layers: LAYERS[..2].iter().copied().filter(|_| dice.chance(60)).collect(),
+        camera: dice.chance(30),
+        ..Grant::new(avatar.to_string(), TokenRole::Player)
     }
 }
 
@@ -112,13 +128,7 @@ impl Cast<'_> {
 
     /// One session after another, each ending in a logout, a vanishing or a takeover, but the last.
     fn player(&mut self, avatar: ObjectId, roles: &mut Vec<Role>) {
-        let grant = Grant {
-            avatar: Some(avatar),
-            objects: Some((ObjectId(avatar.0 + 1), ObjectId(avatar.0 + OWN_IDS))),
-            layers: LAYERS[..2].iter().copied().filter(|_| self.dice.chance(60)).collect(),
-            camera: self.dice.chance(30),
-            ..Grant::new(avatar.to_string(), TokenRole::Player)
-        };
+        let grant = grant(&mut self.dice, avatar);
         let mut login_at = self.span.start + self.dice.millis(0..500);
         while login_at < self.span.end {
             let submit = |edit| Cue::Submit(Change { id: avatar, edit, expected: None });

@@ -69,6 +69,7 @@ impl Scenario {
             luck,
             overload: None,
             caps: meridian_access::Caps::NONE,
+            secrecy: None,
             long_stop: None,
         }
     }

@@ -1,0 +1,60 @@
+# Hostile players in the simulator
+
+## Problem
+
+An outside review broke most of the rules for players by attaching things, made two regions own one id, and lost connected players' avatars. The simulator had found none of that, in hundreds of thousands of seeds.
+Its players were polite, it knew nothing of their rights, it excused any expiry during a fault, and none of its faults lasted over 9 s.
+
+## Options and choices
+
+**What the players do.** A script that is drawn before the run can't know who holds what, so most of its changes would be refused for dull reasons. Here a seed decides only when each player acts, and with what luck.
+The player then looks at the true world, hidden objects included, and picks a deed that mostly suits it. Three players and a service meet around a corner where regions touch, beside the usual workload.
+The price is that a seed asks different things of different servers. That was nearly so already.
+
+A *replay* here is an old change that is submitted again, or a connection that the player breaks so that its client resends. No player replays the raw bytes of an old Watch: the bench's attackers do that.
+
+**Who judges them.** The oracle of rights is part of [the checker](exact-checking.md), and not of the simulator. The checker needed the same rules to tell a true refusal from a false one, and the bench gets them too.
+
+**How long a stop lasts.** The retry limit is ten minutes, and a usual seed covers about 20 s. But regions count the limit in collections, so the simulator's hosts collect every 1.5 s and not every 30 s. They then forget after 33 s.
+One seed in five stops a region for about 40 s, by killing, pausing or cutting off two of its servers. Ids are deleted there just before, created again elsewhere once their homes have forgotten them, some as children, and created once more afterwards.
+
+**When an avatar may expire.** Every 50 ms the simulator notes whether each client has a working connection to a server that can reach its avatar's region, and whether that region runs. The checker counts the grace from that.
+
+**How secrecy is compared.** Hidden objects share logs, links and stamps with all others, so two runs never keep the same times.
+
+| option | why not |
+| --- | --- |
+| Compare every byte | Handles, stamps and the grouping of frames all differ, and none of that is a secret |
+| Give hidden objects a network and logs of their own | It would test another system |
+| **Let the players take turns** | Chosen |
+
+Two players and a public service act one at a time, and each turn is answered and shown before the next begins. Meanwhile, in one run only, another service is busy with hidden objects, and half of the ids that the players pick at random are those.
+Some turns hide an object in one run and delete it in the other, or publish a draft whose child was deleted a moment before. After each turn, all the answers, readings, states and events that the players have had must be the same, and so must their sets.
+
+This doesn't compare *when* a player is told, and it has no faults, since those would make the answers differ. Under faults, the checker's `revealed` judges every state, event and reading by its layer.
+One refusal can't be hidden: an id that is in use can't be created again. A player may create only its own ids, so the test's hidden ids are in no player's token.
+
+## Evidence
+
+`simulate 0 --count 300 --hostile` on the servers of b2a2ed5, with the first version of these players and no test of secrecy:
+
+| seeds | what went wrong |
+| --- | --- |
+| 170 | A player exceeded a right, as [the rules](../docs/attachments.md#what-a-player-may-do) now stand |
+| 13 | An avatar expired before its grace had run |
+| 1 | An id that was created again during a long stop had two contents at one version |
+| 1 | A viewer was sent a child that had never been public |
+
+On the servers that had been mended for all of that, it found the following within the next 3,000 seeds. Each was put right, or is among [the known failures](known-failures.md).
+
+- An object blinked when it was attached to a parent that the viewer didn't hold, and when the parent that it had just left was deleted.
+- After a reconnection, a claim or a boarding was refused for an object that the player held.
+- An avatar expired a quarter of the grace too early, after its region's servers had been paused.
+- An event was judged by a place that its object had left before emitting it.
+
+`simulate 0 --count 400 --hostile` took 310 s of CPU in a development build, which is 0.8 s a seed with its test of secrecy.
+
+## Wrong guesses
+
+- The test of secrecy first delayed packets at random, and out of order. 18 seeds of 300 then differed between their two runs. In those that we read, one run was only late. Its links now keep order, and runs that differ get 3 s more to agree.
+- The checker first reported the refusals of a session whose avatar had been taken over. Such a session sees nothing, so those are true.

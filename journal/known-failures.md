@@ -1,0 +1,25 @@
+# Seeds that are known to fail, and bugs that are planted
+
+## Problem
+
+Seeds that still failed were named only in prose, or not at all, and one test passed by ignoring the promise that two of its seeds broke. Nobody would have noticed one of them getting worse.
+An outside review also planted twelve bugs, and three got past the tests.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Leave failing seeds out of the tests | That is how they went out of sight |
+| Let the tests fail until all are fixed | A test that always fails hides the next failure |
+| List them, and drop each when it passes | Almost any change to the servers alters what a seed does. A seed that passes proves no cure |
+| **List them, and find each a new seed when it passes** | Chosen |
+
+## Choice
+
+[known-failures.txt](../proof/simulator/tests/known-failures.txt) has each seed with its flags and the promises that it breaks. A test fails when one passes or breaks others.
+`simulate --refresh-known-failures` then searches onward from that seed for another that breaks the same promises. It can't tell whether the cause is the same. The tests of the first seeds leave out only those that are listed.
+
+We looked for the seeds that the journal had named. Eleven runs still failed at once, and are listed. Others had come to pass with no cure that we know of, among them `2000000001075`, `1006292 --overload` and `110018339`. Other seeds in the list miss deadlines in the same ways, but we didn't trace their causes. The 44 of 2,500 seeds with distant players had never been named, so that sweep was run again, and all that fail in it now are listed.
+
+**New planted bugs are patches**, in `proof/simulator/planted-bugs`, so that the servers' code has no more hooks for them. `scripts/plant` applies each, and makes sure that the tests which it names fail.
+That takes too long for every check, so `scripts/check` only makes sure that the patches still apply.

@@ -1,0 +1,88 @@
+//! Objects' tracks in a run with a forced recovery, made from what the regions committed.
+//!
+//! The writers' changes make no single chain there, since a recovery may undo some of them.
+
+use meridian_world::ObjectId;
+
+use crate::{
+    spans::{NEVER, Span},
+    truth::{
+        End, Presence, State, Track,
+        ledger::{Submission, Verb},
+        reports::{Reported, Versions},
+        skips::Skips,
+        stored::Record,
+    },
+};
+
+/// `forced` runs from the first recovery to the last.
+pub(super) fn track(
+    id: ObjectId,
+    commits: &Versions,
+    changes: &[Submission],
+    stored: Option<Record>,
+    forced: &Span,
+) -> Track {
+    let (mut track, mut gaps, mut last) = (Track::new(id, Skips::default()), Vec::new(), 0);
+    let highest = commits.keys().next_back().copied().unwrap_or(0);
+    let mut commits = commits.iter().peekable();
+    while let Some((&version, report)) = commits.next() {
+        gaps.extend((version > last + 1).then_some([last, version]));
+        last = version;
+        let state =
+            State { from: report.committed.unwrap_or_default(), ..state(report, &mut track) };
+        // A recovery loses an object without any commit. Its id may then be used again, or a later
+        // recovery may restore it, and either way its version leaps.
+        let may_be_lost = commits.peek().map_or(stored.is_none(), |&(&next, after)| {
+            let is_birth = |it: &Submission| {
+                matches!(it.verb, Verb::Create | Verb::Login)
+                    && it.version().map_or(it.is_open(), |it| version < it && it <= next)
+            };
+            let is_used_again = next >> 32 > version >> 32
+                && (after.body.is_none() || changes.iter().any(is_birth));
+            let spans_the_first = state.from < forced.start && after.committed > Some(forced.start);
+            let restored = if spans_the_first { highest } else { next };
+            is_used_again || forced.start < forced.end && restored >> 32 > version >> 32
+        });
+        if may_be_lost && state.is_present() && state.from < forced.end {
+            track.alternatives.insert(track.states.len() as u64, vec![state]);
+            track.states.push(State::bare(state.from, Presence::Doubtful));
+        } else {
+            track.states.push(state);
+        }
+    }
+    track.skips = Skips::of(gaps);
+    // A server that returns may learn that a lost entry was committed, long after its successors were.
+    track.seal(&[]);
+    track.committed = track.states.iter().map(|it| it.from).collect();
+    track.replaced = track.committed[1..].iter().copied().chain([NEVER]).collect();
+    let states = (0..track.states.len() as u64).flat_map(|it| track.possible(it));
+    let parents = states.filter(|it| it.parent != 0);
+    track.parents = parents.map(|it| (ObjectId(it.parent), -NEVER..NEVER)).collect();
+    track.parents.dedup();
+    track.end = stored.map_or(End::Absent, |record| {
+        let version = track.skips.close(record.version);
+        match track.possible(version) {
+            &[state] if state.fingerprint == record.fingerprint => {
+                End::Stored { version, state, may_expire: false, may_be_released: false }
+            }
+            _ => End::Unknown,
+        }
+    });
+    track
+}
+
+fn state(report: &Reported, track: &mut Track) -> State {
+    let Some(body) = report.body else { return State::bare(0, Presence::Absent) };
+    State {
+        place: body.place,
+        rotation: body.rotation,
+        parent: body.parent,
+        size_mm: body.size_mm,
+        layer: body.layer,
+        settings: report.settings.clone().map_or(0, |it| track.settings.position_of(*it)),
+        fingerprint: body.fingerprint,
+        is_avatar: report.settings.is_some(),
+        ..State::bare(0, Presence::Present)
+    }
+}

@@ -1,0 +1,109 @@
+//! A lamp hangs from a cart, in sight of the witness. A post stands nearby.
+
+use meridian_checker::Promise::*;
+use meridian_world::{
+    Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation,
+};
+
+use crate::story::*;
+
+pub const CART: u64 = 2;
+pub const LAMP: u64 = 3;
+pub const POST: u64 = 4;
+
+pub fn child_of(parent: u64, x_mm: i32) -> Edit {
+    let pose = Pose { place: Offset::new(x_mm, 0, 0).into(), ..at_x(0) };
+    Edit::Create(pose, Data::default().with_parent(Some(ObjectId(parent))))
+}
+
+pub fn attach(parent: u64) -> Edit {
+    Edit::Update(Patch::attach(ObjectId(parent)))
+}
+
+pub fn put_on(layer: u32) -> Edit {
+    Edit::Update(ExtrasPatch { layer: Some(Layer(layer)), ..ExtrasPatch::default() }.into())
+}
+
+pub fn street() -> Story {
+    let mut story = Story::new();
+    story.write(500, CART, create(110_000));
+    story.write(500, POST, create(120_000));
+    story.write(600, LAMP, child_of(CART, 1000));
+    story
+}
+
+#[test]
+fn neither_a_change_of_parent_nor_a_parents_deletion_is_a_cause_for_a_leave() {
+    for edit in [Some(attach(POST)), Some(Edit::Update(Patch::detach())), None] {
+        let mut story = street();
+        if let Some(edit) = edit {
+            story.write(3000, LAMP, edit);
+        } else {
+            story.happen(3000, LAMP, &Edit::Update(Patch::detach()));
+            story.write(3000, CART, Edit::Delete);
+        }
+        let mut story = story.serve();
+        story.check(&[]);
+        let lamp = story.version(LAMP, 2);
+        let events = &mut story.frame(3100).events;
+        events.retain(|it| !matches!(it, Event::Update(_)));
+        events.push(Event::Leave(lamp.id));
+        story.frame(3200).events.push(Event::Enter(lamp));
+        story.check(&[Flicker, Late]);
+    }
+}
+
+#[test]
+fn an_object_that_is_attached_where_it_is_gets_exactly_that_offset() {
+    for (x_mm, broken) in [(-9000, &[][..]), (-9001, &[WrongState])] {
+        let mut story = street();
+        story.write(3000, LAMP, attach(POST));
+        let lamp = story.versions.get_mut(&LAMP).unwrap()[1].1.as_mut().unwrap();
+        lamp.pose.place = Place::from(Offset::new(x_mm, 0, 0));
+        story.serve().check(broken);
+    }
+}
+
+#[test]
+fn a_child_goes_only_with_a_deletion_that_takes_children() {
+    for (edit, broken) in [(Edit::DeleteWithChildren, &[][..]), (Edit::Delete, &[Lost])] {
+        let mut story = street();
+        story.happen(3000, LAMP, &Edit::Delete);
+        story.write(3000, CART, edit);
+        story.serve().check(broken);
+    }
+}
+
+#[test]
+fn a_refusal_about_a_group_must_have_its_cause() {
+    let far = |x_mm| Patch::attach_at(ObjectId(LAMP), Offset::new(x_mm, 0, 0), Rotation::default());
+    for (id, edit, refusal, broken) in [
+        (POST, Edit::Update(far(499_001)), Refusal::GroupTooLarge, &[][..]),
+        (POST, Edit::Update(far(499_000)), Refusal::GroupTooLarge, &[Refused]),
+        (POST, attach(LAMP), Refusal::GroupTooLarge, &[Refused]),
+        (CART, attach(LAMP), Refusal::Cycle, &[]),
+        (POST, attach(LAMP), Refusal::Cycle, &[Refused]),
+        (POST, attach(99), Refusal::UnknownParent, &[]),
+        (POST, attach(CART), Refusal::UnknownParent, &[Refused]),
+    ] {
+        let mut story = street();
+        story.submit(3000, id, edit, Some(Err(refusal)));
+        story.serve().check(broken);
+    }
+}
+
+#[test]
+fn a_child_that_was_deleted_while_hidden_may_not_come_with_its_published_parent() {
+    let mut story = Story::new();
+    story.write(500, CART, create(110_000));
+    story.write(550, CART, put_on(7));
+    story.write(600, LAMP, child_of(CART, 1000));
+    story.write(3000, LAMP, Edit::Delete);
+    story.write(3040, CART, put_on(0));
+    let mut story = story.serve();
+    story.check(&[]);
+    let lamp = story.version(LAMP, 1);
+    story.frame(3100).events.push(Event::Enter(lamp));
+    story.frame(3200).events.push(Event::Leave(ObjectId(LAMP)));
+    story.check(&[Revealed]);
+}

@@ -1,0 +1,133 @@
+//! The witness is a player, with one object of its own. The cart is free to claim.
+
+use meridian_checker::{Player, Promise::*};
+use meridian_world::{
+    ControlChange, Edit, Emission, ExtrasPatch, ObjectId, Refusal, Tenure, Version,
+};
+
+use crate::{
+    groups::{CART, LAMP, POST, attach, child_of, put_on, street},
+    story::*,
+};
+
+const BAG: u64 = 10;
+const HAT: u64 = 11;
+const OWN_LAYER: u32 = 5;
+
+fn control(change: ControlChange) -> Edit {
+    Edit::Update(ExtrasPatch { control: Some(change), ..ExtrasPatch::default() }.into())
+}
+
+fn in_term(term: u64) -> Tenure {
+    Tenure { avatar: ObjectId(AVATAR), term: Version(term) }
+}
+
+fn market() -> Story {
+    let mut story = street();
+    let objects = Some(ObjectId(BAG)..=ObjectId(HAT));
+    let player =
+        Player { avatar: ObjectId(AVATAR), objects, may_be_camera: false, layers: [].into() };
+    story.players.insert(AVATAR, player);
+    story.write(700, CART, control(ControlChange::Set { holder: None, is_claimable: true }));
+    story.write(2000, BAG, create(101_000)).session = AVATAR;
+    story
+}
+
+#[test]
+fn a_claim_or_a_boarding_may_be_refused_only_for_what_is_out_of_sight() {
+    let claim = control(ControlChange::Claim(in_term(2)));
+    for (id, edit, refusal) in
+        [(CART, claim, Refusal::NotInControl), (AVATAR, attach(CART), Refusal::UnknownParent)]
+    {
+        for (cause, broken) in
+            [(move_to(111_000), &[Refused][..]), (move_to(200_000), &[]), (put_on(7), &[])]
+        {
+            let mut story = market();
+            story.write(2000, CART, cause);
+            story.submit(5000, id, edit.clone(), Some(Err(refusal))).session = AVATAR;
+            story.serve().check(broken);
+        }
+    }
+}
+
+#[test]
+fn a_private_parent_on_the_players_own_layer_is_no_unknown_parent() {
+    let mut story = market();
+    let access = Some(meridian_world::Access::Grant(meridian_world::Layer(OWN_LAYER)));
+    story
+        .write(2000, AVATAR, Edit::Update(ExtrasPatch { access, ..Default::default() }.into()))
+        .session = 9;
+    story.write(2000, CART, put_on(OWN_LAYER));
+    story.submit(5000, AVATAR, attach(CART), Some(Err(Refusal::UnknownParent)));
+    story.serve().check(&[Refused]);
+}
+
+#[test]
+fn a_seat_that_the_players_own_threshold_hides_is_an_unknown_parent() {
+    let mut story = market();
+    let threshold = Some("0.5".parse().ok());
+    story.write(2000, AVATAR, Edit::Update(ExtrasPatch { threshold, ..Default::default() }.into()));
+    story.submit(5000, AVATAR, attach(CART), Some(Err(Refusal::UnknownParent)));
+    story.serve().check(&[]);
+}
+
+#[test]
+fn a_player_may_do_only_what_its_token_and_its_sight_allow() {
+    for (id, edit, broken) in [
+        (BAG, move_to(102_000), &[][..]),
+        (POST, move_to(121_000), &[Exceeded]),
+        (BAG, attach(AVATAR), &[]),
+        (BAG, attach(POST), &[Exceeded]),
+        (BAG, put_on(7), &[Exceeded]),
+        (AVATAR, attach(LAMP), &[]),
+        (AVATAR, attach(20), &[Exceeded]),
+    ] {
+        let mut story = market();
+        story.write(500, 20, create(200_000));
+        story.write(5000, id, edit.clone()).session = AVATAR;
+        story.serve().check(broken);
+
+        // What is wrong to accept is right to refuse, and the other way round.
+        let mut story = market();
+        story.write(500, 20, create(200_000));
+        let refusal = if id == AVATAR { Refusal::UnknownParent } else { Refusal::Forbidden };
+        story.submit(5000, id, edit, Some(Err(refusal))).session = AVATAR;
+        story.serve().check(if broken.is_empty() { &[Refused] } else { &[] });
+    }
+}
+
+#[test]
+fn a_player_carries_no_more_than_the_cap() {
+    for (cap, broken) in [(2, &[][..]), (1, &[Exceeded])] {
+        let mut story = market();
+        story.run.caps.carried = Some(cap);
+        story.write(3000, HAT, child_of(AVATAR, 100)).session = AVATAR;
+        story.write(5000, BAG, attach(AVATAR)).session = AVATAR;
+        story.serve().check(broken);
+    }
+}
+
+#[test]
+fn an_object_that_changes_hands_comes_off_the_parent_that_a_player_gave_it() {
+    let mut story = market();
+    story.write(3000, BAG, attach(AVATAR)).session = AVATAR;
+    let holder = Some(ObjectId(AVATAR));
+    story.write(5000, BAG, control(ControlChange::Set { holder, is_claimable: false }));
+    story.clone().serve().check(&[Exceeded]);
+
+    let bag = story.versions.get_mut(&BAG).unwrap()[2].1.as_mut().unwrap();
+    (bag.pose, bag.data) = (at_x(101_000), bag.data.clone().with_parent(None));
+    story.serve().check(&[]);
+}
+
+#[test]
+fn an_event_needs_its_term_of_control() {
+    for (term, broken) in [(3, &[][..]), (2, &[TwoOwners])] {
+        let mut story = market();
+        story.write(3000, CART, control(ControlChange::Claim(in_term(2)))).session = AVATAR;
+        let emission =
+            Emission { radius_mm: Some(1), tenure: Some(in_term(term)), ..Emission::default() };
+        story.write(5000, CART, Edit::Emit(emission.into())).session = AVATAR;
+        story.serve().check(broken);
+    }
+}

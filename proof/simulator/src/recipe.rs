@@ -1,0 +1,70 @@
+//! A seed with its flags, as the command line and the lists of seeds give it.
+
+use std::{fmt, str::FromStr};
+
+use clap::Parser;
+
+use crate::{Links, Scenario};
+
+/// All that is needed to draw a scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Parser)]
+pub struct Recipe {
+    /// The first seed.
+    #[arg(default_value_t = 0)]
+    pub seed: u64,
+    /// Use every feature, add hostile players and the test of secrecy, and sometimes stop a region
+    /// past the retry limit.
+    #[arg(long, conflicts_with = "overload")]
+    pub hostile: bool,
+    /// Charge virtual time for work, and draw overload and slow machines as the faults.
+    #[arg(long)]
+    pub overload: bool,
+    /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
+    #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
+    pub links: Links,
+}
+
+impl Recipe {
+    /// A seed with no flags.
+    pub fn plain(seed: u64) -> Self {
+        Self { seed, hostile: false, overload: false, links: Links::Local }
+    }
+
+    /// The same flags with each seed from this one on.
+    pub fn onward(self) -> impl Iterator<Item = Self> {
+        (self.seed..).map(move |seed| Self { seed, ..self })
+    }
+
+    /// Draws its scenario.
+    pub fn scenario(self) -> Scenario {
+        let draw = match (self.hostile, self.overload) {
+            (true, _) => Scenario::hostile,
+            (_, true) => Scenario::with_overload,
+            _ => Scenario::new,
+        };
+        Scenario { links: self.links, ..draw(self.seed) }
+    }
+}
+
+impl FromStr for Recipe {
+    type Err = clap::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::try_parse_from(["simulate"].into_iter().chain(text.split_whitespace()))
+    }
+}
+
+impl fmt::Display for Recipe {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.seed)?;
+        for (is_set, flag) in [(self.hostile, "hostile"), (self.overload, "overload")] {
+            if is_set {
+                write!(f, " --{flag}")?;
+            }
+        }
+        if self.links != Links::Local {
+            write!(f, " --links {}", self.links)?;
+        }
+        Ok(())
+    }
+}
