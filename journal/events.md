@@ -94,3 +94,5 @@ than the event. Seed 100000000000064 showed it. The place now counts only if the
   and take them for news. They now come whenever the object is new to the mirror. The simulator found it, in seed 1000000000031.
 - **Fellow riders missed an event between a jump and a jump back**, since no frame was seen from the far place. They now hear it if they are in range, and only their common root has changed since. Our first cure
   asked only for a common root, and the simulator's hostile seed 338 showed a speaker that had been out of range and then came near.
+- **A deleted object's last words were judged from its last place in the mirror, on whatever layer that was.** So hearing them could show where a hidden object had been. That place now counts only if the viewer may see its layer,
+  and only if the mirror had the object's size at the emission too. The hostile seeds 3908, 4154 and 4231 found it.

@@ -11,7 +11,7 @@
 use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index};
-use meridian_world::{Area, Bounds, HashSet, ObjectId, Place, Pose, Viewpoint};
+use meridian_world::{Area, Bounds, HashSet, ObjectId, Place, Viewpoint};
 
 use crate::{
     Key, Step,
@@ -72,12 +72,12 @@ impl Earshot<'_> {
     fn distance_to_emitter(&self, logged: &Logged) -> Option<u64> {
         let (key, from) =
             (self.objects.last_key(logged.id).filter(|_| self.from.area.is_none())?, self.from);
-        let pose @ Pose { place, .. } = self.groups.last_pose(key, self.objects, self.index)?;
-        let distance = logged.event.carries(place, from.place)?;
+        let (pose, layer) = self.groups.last_seen(key, self.objects, self.index)?;
+        let distance = logged.event.carries(pose.place, from.place)?;
         let is_in_sight = match self.objects.is_removed(key) {
             // A move that a deletion follows at once never reaches the mirror.
-            true => logged.is_in_step && from.reaches(&pose),
-            false if from.reaches(&pose) => from.allows(self.index.layer(key)),
+            true => logged.is_in_step && from.sees(&pose, layer),
+            false if from.reaches(&pose) => from.allows(layer),
             false => {
                 logged.event.group.is_some()
                     && self.has_handle(key)

@@ -18,7 +18,7 @@ pub(crate) struct Logged {
     pub came: Step,
     /// It came by way of a handoff or a snapshot, so it is older than that.
     pub is_repeat: bool,
-    /// The mirror had its object at the place of emission then, and so has no older place since.
+    /// The mirror had its object at the place and size of the emission then, and so has no older ones since.
     pub is_in_step: bool,
 }
 

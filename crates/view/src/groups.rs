@@ -67,19 +67,20 @@ impl Groups {
         self.children.get(&id).into_iter().flatten().map(|child| child.id)
     }
 
-    /// An object's pose with its place in the world. One that has just been deleted is where it
-    /// would be if it still hung from its parent.
-    pub fn last_pose(&self, key: Key, objects: &Objects, index: &Index) -> Option<Pose> {
+    /// An object's pose with its place in the world, and the layer on which it is seen there. One that
+    /// has just been deleted is where it would be if it still hung from its parent.
+    pub fn last_seen(&self, key: Key, objects: &Objects, index: &Index) -> Option<(Pose, Layer)> {
         if !objects.is_removed(key) {
-            return objects.placed(key, index);
+            return Some((objects.placed(key, index)?, index.layer(key)));
         } else if objects.observe_key(key, index).pose.is_some() {
             // It has only gone out of the mirror's reach.
             return None;
         }
-        let Object { pose, ref data, .. } = objects.entry(key).object;
-        let Some(parent) = data.parent() else { return Some(pose) };
-        let (_, above, _) = transform_of(parent, MAX_GROUP_DEPTH, objects)?;
-        Some(Pose { place: above.place_at(pose.place.into(), &self.land), ..pose })
+        let (Object { pose, data, .. }, layer) = (&objects.entry(key).object, self.layer_of(key));
+        let Some(parent) = data.parent() else { return Some((*pose, layer)) };
+        let (parent, above, _) = transform_of(parent, MAX_GROUP_DEPTH, objects)?;
+        let place = above.place_at(pose.place.into(), &self.land);
+        Some((Pose { place, ..*pose }, narrower(layer, index.layer(parent))))
     }
 
     fn layer_of(&self, key: Key) -> Layer {

@@ -500,7 +500,8 @@ impl Scene for View {
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
         let pose = self.observe(id).and_then(|it| it.pose);
-        let is_in_step = pose.is_some_and(|pose| pose.place == event.pose.place);
+        let is_in_step =
+            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
         self.events.push(Logged { id, event, came: self.now + 1, is_repeat, is_in_step });
     }
 

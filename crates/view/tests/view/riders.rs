@@ -44,6 +44,17 @@ fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, 
     (sent, heard)
 }
 
+fn whisper_of(stage: &Stage, id: u64) -> Emitted {
+    Emitted {
+        order: EventOrder { stamp: Stamp(5), index: 0 },
+        pose: stage.view.observe(ObjectId(id)).unwrap().pose.unwrap(),
+        layer: Layer::PUBLIC,
+        group: None,
+        payload: b"psst"[..].into(),
+        radius_mm: Some(3000),
+    }
+}
+
 #[test]
 fn a_former_rider_is_sent_no_hidden_version_of_the_vehicle_however_late_its_own_news_is() {
     for layer in [Layer::PUBLIC, ROOM] {
@@ -77,14 +88,7 @@ fn whispers_heard(offset_mm: i32) -> usize {
     stage.put(FRIEND, Offset::new(offset_mm, 0, 0).into());
     (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
     stage.put(VAN, east(200));
-    let whisper = Emitted {
-        order: EventOrder { stamp: Stamp(5), index: 0 },
-        pose: stage.view.observe(ObjectId(FRIEND)).unwrap().pose.unwrap(),
-        layer: Layer::PUBLIC,
-        group: None,
-        payload: b"psst"[..].into(),
-        radius_mm: Some(3000),
-    };
+    let whisper = whisper_of(&stage, FRIEND);
     stage.view.hear(ObjectId(FRIEND), whisper, false);
     stage.put(VAN, east(0));
     if offset_mm != 300 {
@@ -130,5 +134,29 @@ fn the_moment_of_a_drop_does_not_show_how_long_its_read_took() {
     for wait in [0, 20] {
         let frames = [0, 1, 3, 6].map(|delay| frame_of_the_drop(wait, delay));
         assert!(frames.iter().all(|it| it.is_some() && *it == frames[0]), "{frames:?}");
+    }
+}
+
+#[test]
+fn last_words_are_not_heard_by_way_of_a_hidden_place_or_of_a_size_from_before_them() {
+    for (layer, size_mm, is_heard) in
+        [(Layer::PUBLIC, 1800, true), (ROOM, 1800, false), (Layer::PUBLIC, 1, false)]
+    {
+        let (mut stage, mut set) = (Stage::new(), Set::default());
+        [AVATAR, FRIEND].into_iter().for_each(|id| stage.put(id, east(0)));
+        let mut viewer = stage.connect(AVATAR, 0, Set::default()).viewer;
+        (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+        let mut words = whisper_of(&stage, FRIEND);
+        words.pose.size_mm = size_mm;
+        stage.view.hear(ObjectId(FRIEND), words, false);
+        // Both jump, and the friend is deleted at once.
+        [AVATAR, FRIEND].into_iter().for_each(|id| stage.put(id, east(200)));
+        stage.edit(FRIEND, |it| it.data.edit_extras(|extras| extras.layer = layer));
+        stage.remove(FRIEND);
+        assert_eq!(
+            step(&mut stage, &mut viewer, &mut set).1,
+            usize::from(is_heard),
+            "{layer}, {size_mm}"
+        );
     }
 }
