@@ -370,3 +370,10 @@ Three rules are **wider** than they were.
 - An event that reaches an attached viewer in time, or comes from an attached object in time, is counted in `event_lag_ms` without asking whether it was owed.
 
 **Not yet read by a second person.**
+
+## Whether a listener has moved
+
+A viewer may hear an event by its object's later place only if the viewer has itself moved. The checker looked for a move only in the viewer's places by scheduled time, which leave out a version if a later one was scheduled earlier.
+In hostile seed 4047 that left out every move of a camera, and the checker raised a false alarm. It now also looks at each version of the viewer that had no parent.
+
+**Not yet read by a second person.**

@@ -147,7 +147,10 @@ impl Listener<'_> {
         let floor = |id| if id == object.id { version } else { 0 };
         let since = Placements { truth: self.truth, span: event.scheduled..at + 1, floor: &floor };
         let has_moved = || {
-            let mut before = viewer.in_world().states.iter().take_while(|it| it.from <= at);
+            // The track in the world skips versions that were overtaken as soon as they were due.
+            let until_then = |it: &&State| it.from <= at;
+            let loose = viewer.states.iter().take_while(until_then).filter(|it| it.parent == 0);
+            let mut before = viewer.in_world().states.iter().take_while(until_then).chain(loose);
             before.any(|it| it.presence != Presence::Absent && it.place != self.eyes[0].place)
         };
         let is_for_it = emission.any_of_version(object, version, |it| holds(it, &is_audible))
