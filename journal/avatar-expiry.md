@@ -43,3 +43,44 @@ and no session is closed while a login awaits its answer. A third turned up whil
 ## Tests
 
 `proof/simulator/src/simulation/stories/avatars.rs` has the three cases, with a grace of 4 s, and `crates/node/src/front/login_tests.rs` the logins. The three cases fail on b2a2ed5.
+
+## On real processes
+
+Three fault plans outlast the grace. Each row is one run, on a machine that was busy with other work, so only the counts of lost avatars can be compared. Add `--server-binary` for the old servers.
+
+    meridian bench city --side 3 --scale 0.15 --servers 5 --seed 2503 --seconds 60 --faults long-split   # or long-stop
+    meridian bench city --side 4 --scale 0.6 --servers 5 --seed 2503 --seconds 80 --faults two-slow
+
+| plan | players | avatars lost by b2a2ed5 | avatars lost now | what still fails the run |
+| --- | --- | --- | --- | --- |
+| `long-split` | 396 | 136 | 0 | nothing |
+| `long-stop` | 396 | 0 | 0 | 20 changes to one object were refused as `UNAVAILABLE` |
+| `two-slow` | 2,813 | 6, in each of two runs | 0 | a near object paused for 60 s, as it did on b2a2ed5. The limit is 5 s |
+
+With 396 players, `two-slow` cost b2a2ed5 no avatar, even with a hundredth of the CPU.
+
+The first two plans also found a fault in the gateway, in both versions. A change that reached a region just ahead of its object was sent on to the id's home. If that had stopped, the change stayed there, and about 370 later
+changes to an object in a healthy region were refused. Such a change now goes back to the region that the object was handed to.
+
+The 20 refusals that remain are of an object that had not changed since before the fault, and whose next move crossed a border. From its history we take it that the gateway looked in the wrong region and then needed the stopped home.
+[The guarantees](../docs/guarantees.md) allow that, but the checker doesn't excuse it, so the plan fails. We changed neither.
+
+## Was this the flicker of the overloaded runs?
+
+Two earlier runs had 14,829 and 3,774 `flicker`, and had lost 825 and 3,171 avatars. Their histories were not kept. We overloaded the servers of b2a2ed5 again, and listed the object of every flicker, with a line of
+logging added to the checker.
+
+    taskset -c 26-31 meridian bench concert --fans 10000 --servers 24 --seconds 80 --seed 331590368 --witnesses 24 --record DIR
+
+| run | servers | sessions ended by `AVATAR_GONE` | `flicker` | of those, of a lost avatar |
+| --- | --- | --- | --- | --- |
+| the concert, on 6 cores | b2a2ed5 | 1 | 2 | 2 |
+| `two-slow`, as above | b2a2ed5 | 6 | 23 | 23 |
+| the concert, on 5 cores | b2a2ed5 | 4 | 0 | |
+| the concert, on 4 cores | b2a2ed5 | 99 | not checked, since a worker failed | |
+| the concert, on 6 cores | mended | 0 | 0 | |
+| the concert, on 5 cores | mended | 0 | not checked: the checker ran out of memory | |
+| `two-slow` | mended | 0 | 0 | |
+
+So every flicker that we could reproduce, 25 of 25, was the deletion of a connected player's avatar. The checker was right, and we had been wrong to take these for false alarms. The earlier runs can't be proved to be the same,
+and ours are far smaller. The concerts were all invalid as benchmarks, since the bots shared those cores. With 8 servers on 8 cores, the old servers lost no avatar and had no flicker.

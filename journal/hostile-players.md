@@ -109,4 +109,6 @@ We considered recording them in the history, for the checker to judge. But the c
     meridian bench city --side 3 --scale 0.01 --seconds 6 --servers 3 --tls --attackers 34 [--server-binary OLD]
 
 Against the servers of b2a2ed5, nine of the ten worked in every round. The tenth, `watch_drafts`, needs a lagging feed, which that run didn't have. Against the mended servers none worked.
-`wiggled_group` leaves only some hundreds of receipts in a run of that length, so it shows that the attack is played, and not that its full cost is gone.
+With 4,688 honest players (`city --side 4 --servers 4 --seconds 30 --seed 2504`), all 34 were repelled too, in 9 to 19 rounds for each cheat. That run had 26 `late`, 34 `leaked` and 8,667 `stale`, with no state over 346 ms old.
+It was invalid, on a machine with twice as much work as cores, so it doesn't show what the attacks cost honest players.
+`wiggled_group` had only about 1,500 changes refused even in that run, so it shows that the attack is played, and not that its full cost is gone.

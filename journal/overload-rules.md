@@ -85,6 +85,7 @@ has such single misses with no fault too, but we did not trace these, so they co
   any fault. They need `--slow-time 2`. In the last, the starved bots lost 3,171 avatars, and the checker counted 3,774 `flicker`. Freezing a worker for 44 s through a kill gives the same on a small
   scale. The leaves that we read there were of an avatar, which expires while its frozen client can't reconnect. The checker allows no expiry before a client has said that it quit, so we take these for false alarms.
   As a trial, we let it allow the expiry of avatars whose sessions had ended early. In one such run, in which 4 avatars were lost, the 5 `flicker` then fell to none. The large run's history was not kept.
+  Later runs showed that [these were no false alarms](avatar-expiry.md#was-this-the-flicker-of-the-overloaded-runs).
 - Not run: the 3 s squeezes at a half and a quarter.
 
 Three more rows ran at 51fa033, on slower machines of 8 cores, with `--links internet`. None met its goal.

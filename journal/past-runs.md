@@ -231,7 +231,7 @@ The busiest viewer averaged 234 and 250 kB/s over those runs of about 10 s. Ente
 
 **On separate machines it has not held either.** `concert --side 8`, with TLS and a real round trip of 40 ms, was tried three times. On 12 servers the fronts were full. On 26 servers on 13 machines, it had not recovered 35 s after a power loss on
 the crowd's owner. With 10,000 fans and no fault (seed 331590368) it was seconds behind, lost 825 avatars, and had 14,829 `flicker`. Those came every 7.5 s, which is when regions delete avatars that have gone silent, so we take them for
-those deletions. We have not confirmed it. Each server's machine had retransmitted about 600,000 segments by then, and all the fans were behind four tunnels, so the network was too narrow to say much about the servers.
+those deletions. [Later, smaller runs](avatar-expiry.md#was-this-the-flicker-of-the-overloaded-runs) bore that out. Each server's machine had retransmitted about 600,000 segments by then, and all the fans were behind four tunnels, so the network was too narrow to say much about the servers.
 
 ## Faults on one machine
 
