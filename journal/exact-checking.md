@@ -37,11 +37,11 @@ Runs with a forced recovery used to have a checker of their own for frames, whic
 
 | | guessing (b2a2ed5) | verifying |
 | --- | --- | --- |
-| `simulate 2000000100099 --jobs 1` | minutes, by the review | 0.4 s |
-| `simulate 2000000100686 --jobs 1` | minutes, by the review | 0.3 s |
+| `simulate 2000000100099 --jobs 1` | stopped after 4 minutes | 0.4 s |
+| `simulate 2000000100686 --jobs 1` | stopped after 4 minutes | 0.3 s |
 | leaves not judged in `simulate 2000000000000 --count 300` | not counted | 19, in 3 seeds |
 
-The times are those of a development build on a busy machine. The leaves that are still not judged belong to objects with hundreds of unanswered changes in a row,
+The first column is a release build, and the second a development build. Both ran on a busy machine. The leaves that are still not judged belong to objects with hundreds of unanswered changes in a row,
 which the checker reports as untraced. That bound is older than attachments, and is still there.
 
 Judging every leave found a blink at once, in 7 of the first 600 [hostile seeds](hostile-simulation.md): an object that was attached to a parent which the viewer didn't hold yet left the set for one frame.

@@ -23,3 +23,18 @@ We looked for the seeds that the journal had named. Eleven runs still failed at 
 
 **New planted bugs are patches**, in `proof/simulator/planted-bugs`, so that the servers' code has no more hooks for them. `scripts/plant` applies each, and makes sure that the tests which it names fail.
 That takes too long for every check, so `scripts/check` only makes sure that the patches still apply.
+
+## Evidence
+
+`scripts/plant` catches all eight. Where the test is one of seeds, this is how many of them failed.
+
+| planted bug | seeds that fail |
+| --- | --- |
+| Every attachment in place is refused | 41 of 100 with groups |
+| Every claim is refused | 60 of 100 with features |
+| A rider is refused a vehicle on its own layer | 10 of 60 hostile |
+| A former holder emits | 59 of 100 with features, and 48 of 60 hostile |
+| A player boards a hidden object | 26 of 60 hostile |
+| The cap on carried objects is not enforced | 15 of 60 hostile |
+| A refusal shows a hidden object | 13 of 60 tests of secrecy |
+| A census leaves out attached records | None of 100 with groups, and 1 of 60 hostile. That is too thin, so `region` now has a scripted test for it |

@@ -187,6 +187,21 @@ fn a_group_comes_through_a_census_whole() {
     assert!(stage.find(3).unwrap().1.version.0 > 1 << 32);
 }
 
+#[test]
+fn a_recovered_home_learns_of_its_ids_that_are_attached_elsewhere() {
+    let mut stage = Stage::new();
+    (1..=6).for_each(|id| stage.hang(id, CART, 0).unwrap());
+    commit(&mut stage.regions[HOME.index()], &Command::Recover { lineage: 1 << 32 });
+    recover(&mut stage.regions);
+    let ids = Vec::from_iter((1..=6).map(ObjectId).filter(|&id| LAND.home_of(id) == HOME));
+    assert!(!ids.is_empty());
+    for id in ids {
+        let again = change_to(id, 1, create_in(HOME), Lead::Unknown);
+        let answer = commit(&mut stage.regions[HOME.index()], &batch(9, [again])).answers.remove(0);
+        assert_eq!(answer, Answer::Elsewhere(B));
+    }
+}
+
 /// Delivers everything, though each region acts on news of a recovery only at a later report.
 fn recover(regions: &mut [Region]) {
     for _ in 0..10 {

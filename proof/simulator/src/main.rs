@@ -9,7 +9,7 @@ use std::{
         Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use clap::Parser;
@@ -93,7 +93,7 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
         while let seed = next.fetch_add(1, Relaxed)
             && seed < seeds.end
         {
-            let scenario = scenario(seed, args);
+            let (started, scenario) = (Instant::now(), scenario(seed, args));
             let verdict = scenario.run();
             if !verdict.is_clean() {
                 bar.suspend(|| {
@@ -111,13 +111,13 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
                     }
                 });
             }
-            totals.lock().expect("no holder panics").add(seed, &verdict);
+            totals.lock().expect("no holder panics").add(seed, &verdict, started.elapsed());
             bar.inc(1);
         }
     });
     bar.finish_and_clear();
 
-    let Totals { failed, harms, changes, paths, broken, pauses, recoveries, near_pauses } =
+    let Totals { failed, harms, changes, costs, paths, broken, pauses, recoveries, near_pauses } =
         totals.into_inner()?;
     println!("\n{:45} {:>12} {:>10}", "path", "times", "in runs");
     paths.iter().for_each(|(path, (times, runs))| println!("{path:45} {times:12} {runs:10}"));
@@ -126,6 +126,7 @@ fn sweep(seeds: Range<u64>, args: &Args) -> anyhow::Result<()> {
         broken.iter().for_each(|(key, (times, runs))| println!("{key:45} {times:12} {runs:10}"));
     }
     println!("\n{count} seeds and {changes} changes in {:.0?}.", began.elapsed());
+    print_spread("Time to run and check a seed", costs);
     print_spread("Pauses after one machine's failure", pauses);
     print_spread("Recoveries from overload", recoveries);
     print_spread("Pauses of near objects during overload", near_pauses);
@@ -155,6 +156,8 @@ struct Totals {
     /// The seeds in which each kind of thing went wrong.
     harms: BTreeMap<Harm, Vec<u64>>,
     changes: u64,
+    /// How long each seed took to run and check, in milliseconds of real time.
+    costs: Vec<(u64, u64)>,
     /// Each run's longest pause in milliseconds, and its seed, where machines failed one at a time.
     pauses: Vec<(u64, u64)>,
     /// The same for each run with an overload: its recovery, and its near objects' longest pause.
@@ -167,7 +170,8 @@ struct Totals {
 }
 
 impl Totals {
-    fn add(&mut self, seed: u64, verdict: &Verdict) {
+    fn add(&mut self, seed: u64, verdict: &Verdict, took: Duration) {
+        self.costs.push((took.as_millis() as u64, seed));
         self.failed += u64::from(!verdict.is_clean());
         verdict.harms().into_iter().for_each(|harm| self.harms.entry(harm).or_default().push(seed));
         if let (Some(history), Some(report)) = (&verdict.history, &verdict.report) {
