@@ -167,7 +167,9 @@ impl<E: Effects> Serving<'_, '_, E> {
         } else if rights::is_unseen_claim(attempt, self.commit.forest, &self.commit.land) {
             // No copy has been made, or the term would be over. But one from another server might be.
             if self.commit.recall(attempt).is_none() {
-                _ = self.commit.make(attempt, Err(Refusal::NotInControl));
+                // A copy from a view that does see the object is given this reason.
+                let why = submission.veto.filter(|&it| it == Refusal::Unavailable);
+                _ = self.commit.make(attempt, Err(why.unwrap_or(Refusal::NotInControl)));
             }
             None
         } else {

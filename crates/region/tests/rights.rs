@@ -239,6 +239,27 @@ fn an_unseen_claim_gets_one_answer_whatever_its_view_said_and_in_whatever_order_
 }
 
 #[test]
+fn a_claim_that_was_refused_for_want_of_a_view_is_not_told_later_that_it_saw_nothing() {
+    let (stage, id, sequence) = (&mut town(), GEM, 10);
+    let offer = ControlChange::Set { holder: None, is_claimable: true };
+    stage
+        .update(GEM, extras(|it| (it.control, it.layer) = (Some(offer), Some(Layer::PUBLIC))))
+        .unwrap();
+    let term = stage.find(GEM).unwrap().1.version;
+    let claim = extras(|it| {
+        it.control = Some(ControlChange::Claim(Tenure { avatar: ObjectId(ADA), term }))
+    });
+    let answers = [Some(Refusal::Unavailable), None].map(|veto| {
+        let mut operation =
+            change_to(ObjectId(id), sequence, Edit::Update(claim.clone()), Lead::Unknown);
+        let Operation::Change(it) = &mut operation else { unreachable!() };
+        (it.veto, it.player) = (veto, player(ADA).map(Box::new));
+        serve(&mut stage.regions, 7, operation).outcome().unwrap().0
+    });
+    assert_eq!(answers, [Err(Refusal::Unavailable); 2]);
+}
+
+#[test]
 fn a_rider_goes_back_to_its_layer_with_a_hat_of_its_own_that_a_service_made() {
     let stage = &mut town();
     stage.hang(ADA + 1, ADA, 0).unwrap();
