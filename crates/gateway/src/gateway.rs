@@ -334,7 +334,8 @@ impl Gateway {
         out: &mut impl Clients,
     ) {
         keys.retain(|&key| {
-            let target = self.writers[key].turn_back(now, out);
+            let (track, writer) = self.writers.with_writer(key);
+            let target = track.turn_back(now, writer, out);
             target.inspect(|&it| self.ready.entry(it).or_default().push(key)).is_none()
         });
         if now - *self.routes[region.index()].ownerless_since.get_or_insert(now)
@@ -450,7 +451,7 @@ impl Gateway {
                 break;
             }
             if let Some((outcome, region)) = answer.outcome() {
-                track.handed_to = (region != asked).then_some((region, now));
+                writer.set_handed_to(track.subject, (region != asked).then_some((region, now)));
                 track.region = region;
                 track.chased = track.chased.max(outcome.unwrap_or_default());
             }

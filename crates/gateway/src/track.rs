@@ -68,8 +68,6 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
-    /// Where its last answer said that the record was being handed off to, and when.
-    pub handed_to: Option<(RegionId, Moment)>,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -86,7 +84,6 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
-            handed_to: None,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -107,8 +104,13 @@ impl Track {
 
     /// A change that gets to a region ahead of its record is sent on to the id's home. If that has no
     /// owner, it goes back to where the record is due, for as long as any handoff may take.
-    pub fn turn_back(&mut self, now: Moment, clients: &impl Clients) -> Option<RegionId> {
-        let (target, since) = self.handed_to.filter(|_| self.sought().is_none())?;
+    pub fn turn_back(
+        &mut self,
+        now: Moment,
+        writer: &Writer,
+        clients: &impl Clients,
+    ) -> Option<RegionId> {
+        let (target, since) = writer.handed_to(self.subject).filter(|_| self.sought().is_none())?;
         clients.owner(target).filter(|_| now - since < timing::RECOVERY)?;
         self.region = target;
         Some(target)

@@ -10,7 +10,7 @@ use std::{
 
 use meridian_index::prefetch;
 use meridian_region::{Operation, WriterId};
-use meridian_world::{HashMap, Moment, ObjectId, RegionId, Stamp};
+use meridian_world::{HashMap, Moment, ObjectId, RegionId, Stamp, timing};
 use slab::Slab;
 
 use crate::{
@@ -48,6 +48,9 @@ pub(crate) struct Writer {
     tracks: HashMap<Subject, TrackKey>,
     /// The track that it last used. Most writers only ever move their avatar.
     last: Option<(Subject, TrackKey)>,
+    /// Where a track's last answer said that its record was being handed off to, and when.
+    /// Few tracks have one, so it isn't kept in them.
+    handoffs: HashMap<Subject, (RegionId, Moment)>,
 }
 
 impl Writer {
@@ -63,6 +66,18 @@ impl Writer {
     /// Whether its client went so long ago that its operations are to be dropped.
     pub fn is_gone(&self, now: Moment) -> bool {
         self.closed_at.is_some_and(|then| now - then > LINGER)
+    }
+
+    pub fn handed_to(&self, subject: Subject) -> Option<(RegionId, Moment)> {
+        self.handoffs.get(&subject).copied()
+    }
+
+    pub fn set_handed_to(&mut self, subject: Subject, handoff: Option<(RegionId, Moment)>) {
+        if let Some(handoff) = handoff {
+            self.handoffs.insert(subject, handoff);
+        } else if !self.handoffs.is_empty() {
+            self.handoffs.remove(&subject);
+        }
     }
 
     fn find(&self, subject: Subject) -> Option<TrackKey> {
@@ -83,6 +98,7 @@ impl Writers {
             closed_at: None,
             tracks,
             last: None,
+            handoffs: HashMap::default(),
         };
         self.by_connection.resize(self.by_connection.len().max(connection.index() + 1), 0);
         self.by_connection[connection.index()] = self.writers.insert(writer);
@@ -166,6 +182,8 @@ impl Writers {
         });
         self.writers.retain(|_, writer| {
             writer.tracks.shrink_to(2 * writer.tracks.len());
+            writer.handoffs.retain(|_, (_, since)| now - *since < timing::RECOVERY);
+            writer.handoffs.shrink_to(2 * writer.handoffs.len());
             !is_done(writer)
         });
         if self.tracks.capacity() > 4 * self.tracks.len() {
