@@ -377,3 +377,10 @@ A viewer may hear an event by its object's later place only if the viewer has it
 In hostile seed 4047 that left out every move of a camera, and the checker raised a false alarm. It now also looks at each version of the viewer that had no parent.
 
 **Not yet read by a second person.**
+
+## Stories that differ only in a viewer's settings
+
+A fingerprint leaves out a viewer's settings. So when unanswered changes left several stories of an avatar, the one that the checker took for its last version could have a threshold that was never set
+(`simulate 120396 --hostile` and 114903, at d35719c: the commits show that the server was right). It now drops the stories whose settings differ from the commit's, if any agrees. That only narrows what may have happened.
+
+**Not yet read by a second person.**

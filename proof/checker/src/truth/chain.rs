@@ -384,6 +384,12 @@ impl Chain<'_> {
         }
         let version = self.version() + 1;
         if self.guesses.len() > 1 {
+            // A fingerprint leaves out a viewer's settings, but a commit tells them.
+            let told = self.reports.get(&version).and_then(|it| it.settings.as_deref());
+            let fits = |it: &Guess| Some(self.track.settings.get(it.state().settings)) == told;
+            if self.guesses.iter().any(fits) {
+                self.guesses.retain(fits);
+            }
             let mut seen = HashSet::default();
             self.guesses.retain(|guess| seen.insert(guess.clone()));
         }
