@@ -384,3 +384,16 @@ A fingerprint leaves out a viewer's settings. So when unanswered changes left se
 (`simulate 120396 --hostile` and 114903, at d35719c: the commits show that the server was right). It now drops the stories whose settings differ from the commit's, if any agrees. That only narrows what may have happened.
 
 **Not yet read by a second person.**
+
+## False alarms in the first large hostile sweeps
+
+| seed, with `--hostile` | what the check assumed | what it does now |
+| --- | --- | --- |
+| 3618, 11209 | After a forced recovery, any accepted update left an object behind | A grant may be made to an id that has none |
+| 4468, 103033 | A grant that was an id's first answered change had made its first version | An unanswered login may have come before it in the same entry. The object is then counted as untraced |
+| 3083, 3965 | A login that names no layer is never refused for what the avatar carries | A camera can't stay a camera, so it is refused. `docs/attachments.md` now says so |
+| 111590, 103158 | A player sees the layers of its avatar, though its own login was refused | A session that has no accepted login before a change may see nothing |
+| 123928, 114502 | A change that follows a login never meets the absence before that login | It may, if an earlier session's avatar was there just before. The view then answers from that one |
+| 11773 | A session that had lost its avatar was closed before the run's end | A region forgets a session during a long stop, and the server then gives it 10 s to log in. The simulator waits for that, as after a forced recovery |
+
+**Not yet read by a second person.**

@@ -88,7 +88,11 @@ impl Rights<'_> {
         if let Some(parent) = new_parent {
             self.check_carrier(parent)?;
         }
-        if let Some(data) = state.data.as_ref().filter(|_| record.body.is_some()) {
+        // A detachment that names no layer gets one by the rules, and is never refused for it.
+        let edit = self.attempt.edit();
+        let chooses_layer =
+            state.parent.is_some() || edit.layer().is_some() || matches!(edit, Edit::Login(..));
+        if let Some(data) = state.data.as_ref().filter(|_| chooses_layer && record.body.is_some()) {
             self.check_layer(
                 state.parent.map_or(data.extras().layer, |it| self.forest.seen_layer(it)),
             )?;

@@ -260,6 +260,19 @@ fn a_claim_that_was_refused_for_want_of_a_view_is_not_told_later_that_it_saw_not
 }
 
 #[test]
+fn a_rider_can_step_off_what_a_service_has_hung_on_a_camera() {
+    let stage = &mut town();
+    let camera = Data::default()
+        .with_extras(meridian_world::Extras { layer: Layer::CAMERA, ..Default::default() });
+    by(stage, BOB, |it| it.edit(BOB, Edit::Login(pose_in(B), camera))).unwrap();
+    pick_up(stage, ADA, GEM).unwrap();
+    by(stage, ADA, |it| it.update(ADA, attach(CART))).unwrap();
+    stage.update(CART, attach(BOB)).unwrap();
+    by(stage, ADA, |it| it.update(ADA, Patch::detach())).unwrap();
+    assert_eq!(state(stage, ADA), (0, Layer::PUBLIC));
+}
+
+#[test]
 fn a_rider_goes_back_to_its_layer_with_a_hat_of_its_own_that_a_service_made() {
     let stage = &mut town();
     stage.hang(ADA + 1, ADA, 0).unwrap();

@@ -51,9 +51,10 @@ impl<'a> Eyesight<'a> {
         }
     }
 
-    /// The same for a change that `writer` sent after its login.
-    pub fn after_login_of(self, writer: Writer) -> Self {
-        let own = self.avatar.and_then(|it| it.births.iter().find(|birth| birth.0 == writer));
+    /// The same for a change, which waits for any login that its `writer` sent before it.
+    pub fn after_login_of(self, writer: Writer, sequence: u32) -> Self {
+        let is_own = |birth: &&(Writer, u32, u64)| birth.0 == writer && birth.1 < sequence;
+        let own = self.avatar.and_then(|it| it.births.iter().find(is_own));
         Self { login: own.map_or(0, |birth| birth.2), writer: Some(writer), ..self }
     }
 
@@ -145,8 +146,11 @@ impl<'a> Eyesight<'a> {
         };
         // A session whose avatar another login has taken over sees nothing.
         let is_taken_over = |it| self.login > 0 && it > self.login && is_anothers(it);
-        let is_blind = |it| it >= self.login && avatar.may_be_absent(it) || is_taken_over(it);
-        if eyes.is_empty() || versions.any(is_blind) {
+        // A change doesn't wait for the login if its view still finds the avatar of an earlier one.
+        let first = self.login.min(versions.start + 1);
+        let is_blind = |it| it >= first && avatar.may_be_absent(it) || is_taken_over(it);
+        let has_no_login = self.writer.is_some() && self.login == 0;
+        if eyes.is_empty() || has_no_login || versions.any(is_blind) {
             eyes.push(Placement::Absent);
         }
         eyes

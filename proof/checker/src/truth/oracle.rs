@@ -203,6 +203,10 @@ impl Case<'_> {
         let (Some((player, _)), named) = (&self.player, self.change.asked().layer()) else {
             return false;
         };
+        // A login that names no layer may leave a hidden avatar on its own, but not a camera.
+        let leaves_cameras =
+            self.change.verb == Verb::Login && at.seen_layer(self.id) == Some(CAMERA);
+        let named = named.or(leaves_cameras.then_some(PUBLIC));
         if named.is_none() && self.named().is_none() {
             return false;
         }

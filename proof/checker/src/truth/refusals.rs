@@ -45,7 +45,7 @@ impl Request<'_> {
         let player = change.player.as_deref().map(|player| {
             let sight =
                 Eyesight::new(self.truth, self.terms, player, about, change.scheduled..until.end);
-            (player, sight.after_login_of(change.writer))
+            (player, sight.after_login_of(change.writer, change.sequence))
         });
         Case {
             id,

@@ -81,13 +81,21 @@ impl Skips {
                 continue;
             }
             let first = made().filter(|(it, _)| *it > before).min_by_key(|(it, _)| *it);
+            let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
+            // A grant makes no object, so it may have followed a login that was never answered.
+            let may_follow = |it: &Submission| {
+                it.is_lone_access() && report.body.is_some() && open().any(is_creation)
+            };
             match first.filter(|(it, _)| *it <= version) {
-                Some((first, change)) if is_creation(change) => skips.gaps.push([before, first]),
-                _ => {
-                    skips.gaps.push([before, version]);
-                    let open = changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
-                    skips.is_in_doubt |=
-                        open.count() > 1 || first.is_some_and(|(it, _)| it <= version);
+                Some((first, change)) if is_creation(change) && !may_follow(change) => {
+                    skips.gaps.push([before, first])
+                }
+                answered => {
+                    // Where it is in doubt, the gap is the narrowest that it can be.
+                    let (last, open) = (answered.map_or(version, |it| it.0), open().count() as u64);
+                    let earlier = if answered.is_some() { open } else { open.saturating_sub(1) };
+                    skips.gaps.push([before, last.saturating_sub(earlier).max(before + 1)]);
+                    skips.is_in_doubt |= open > 1 || answered.is_some();
                 }
             }
         }
