@@ -82,6 +82,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Simulated overload](simulated-overload.md) | Work has a price from a real profile, and each client stands for hundreds. | argued; the prices are measured |
 | [Aiming faults](aimed-faults.md) | Scripted scenarios, rehearsed once without the fault. | argued; the choice is measured |
 | [Bots](bots.md) | One conductor, workers of one kind each, and a proxy for partitions. | argued |
+| [The scoreboard](scoreboard.md) | One fixed list of runs writes the page of results. Faults get more workers, and slowed time slows threads too. | argued; the choices are measured |
+| [Causes of misses](causes-of-misses.md) | Servers record their steps and commits, and the bench infers a late change's way from those. | argued; the choice is measured |
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |

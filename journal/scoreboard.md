@@ -1,0 +1,75 @@
+# The scoreboard, and a bench that can be believed
+
+## The problem
+
+b2a2ed5 served the concert far worse than 50ae1f8 on separate machines, and used a fifth more CPU for the city. We found out late, because no routine compared one version with the last.
+docs/benchmarks.md had grown to 670 lines of runs from many commits and machines, and a reader couldn't tell which figures still held. The bench had two faults of its own: most runs with
+a fault plan were invalid, and slowed time hid a full thread, which was the concert's real trouble.
+
+## The scoreboard
+
+`scripts/scoreboard` runs twelve fixed rows and writes the page. The old page is now [past-runs.md](past-runs.md), whole. These choices were argued, and no rival was built.
+
+- **The page is its own record.** The script reads the last results from the page, so there is no second file to fall out of step with it.
+- **`--against` swaps only the servers.** Both sides get this tree's bots, faults and checker, so a stricter checker can't make a row look worse. The old servers must work with this tree's directory.
+- **One run proves little**, so a single run calls a row worse only if it was clean and no longer is. Figures are compared only in three pairs on the same seeds.
+
+A trial of eleven rows took 17 minutes on an EPYC of 32 cores, and `uneven` took 6.5 of those. In that trial the machine's cores waited 206 s for their host, and four rows were invalid: `hiccups`, `attackers`, `fleet` and `concert`.
+On a quieter machine, shorter runs of `hiccups` and `attackers` were valid, and `concert` was valid in one run of two. So an invalid row may say more about the machine than about the bots.
+
+## Bots that keep up
+
+Of eight runs of `city --side 4 --servers 6 --links internet --seconds 45`, each with another plan and on 8 cores of its own, six were invalid. We logged every turn of a worker that took over 70 ms, with
+its CPU time and its time on the run queue. The longest turns of every run were those of workers that play ordinary viewers, and they came just after a fault or its healing. They took up to 468 ms, of which 30 to 80% was CPU time.
+There were two causes.
+
+1. **A worker had too many viewers for a fault.** When a server fails, each of its viewers dials three others and lists its whole set. A worker did that for its 1,500 viewers on the thread that also read their frames.
+   A profile showed no waste to remove: half of the time was the kernel's, and no function had over 5%.
+2. **A round of reading took at most 1,024 sockets.** Once a worker was busy, more than that were ready in every round. No round then emptied them all, so the sessions' timers didn't run, and the
+   bound on how long a message had waited kept growing. Turns of at most 432 ms were reported as a wait of 1,287.
+
+| option | verdict |
+| --- | --- |
+| Take every ready socket in a round, and give a run with faults one worker for each 400 viewers | **Chosen.** |
+| Read frames first, and let new connections wait | Not built. The wait would be just as real, and the test of validity would no longer see it. |
+| Run the servers at a lower priority than the bots | Not built. It would make the servers late in order to keep the bots on time. |
+
+With both changes, **twenty runs in a row were valid**: three each of `kill`, `pause`, `partition`, `wipe`, `rollback` and `mixed`, and two of `blackout`, for 60 s on fresh seeds. They ran four at a time, each on 8 cores:
+
+    taskset -c 0-7 meridian bench city --side 4 --servers 6 --links internet --faults PLAN
+
+The worst worker was behind for 0.49% of the timed part, against the limit of 1%, which is unchanged. We didn't measure the two changes apart. Those twenty runs filled the machine, and their servers missed from 42 to 674,035 deadlines.
+The extra workers don't seem to be the reason: two runs of `mixed --seed 77`, side by side on an otherwise idle machine, missed 10 with them and 20 with `--workers 6`.
+With `--tls` a reconnection costs three handshakes. Four such runs on 8 cores each were all invalid before the changes, and we haven't repeated them.
+
+Without faults, a worker now has 1,000 viewers where it had 2,000. In `city --servers 16 --tls --links 120` the busiest worker had used 74% of a core, and with about twice as many workers it used 43%.
+
+**We guessed wrong** that the workers were waiting to write their history to the servers' disk. With `--record` on that disk, a run was as valid as without.
+
+## Slowed time that slows the threads too
+
+`--slow-time N` used to slow only the clocks, so each thread seemed N times as fast as it is. Now the preloaded library also makes each thread of a server sleep N − 1 times as long as it has worked. It sleeps before it reads a
+clock, sends, or wakes another thread, and only once it has a millisecond of work to pay for, since each sleep leaves its caches cold. `--uneven` is the same mechanism, with twice the factor on every third server.
+
+The aim was that a load which fits keeps each thread as busy as at full speed, within a fifth. These are single runs with `--seconds 10 --seed 7` on an EPYC. All were valid and had no violation.
+
+| run | slowed | cores it had | fronts, % busy: mean, most | hosts: mean, most | disks: mean |
+| --- | --- | --- | --- | --- | --- |
+| `city --servers 16` | no | 32 | 38, 60 | 14, 17 | 3.9 |
+| | 2 times | 16 | 41, 64 | 16, 19 | 3.8 |
+| | 4 times | 8 | 38, 60 | 15, 17 | 3.2 |
+| `concert --fans 10000 --servers 8` | no | 32 | 67, 77 | 20, 42 | 4.8 |
+| | 3 times | 32 | 69, 78 | 19, 40 | 3.6 |
+| `city --side 4 --servers 6` | no | 32 | 22, 38 | 8, 9 | 2.8 |
+| | 4 times | 32 | 26, 45 | 12, 13 | 3.0 |
+
+**They agree when the slowed run has a machine that it needs**, which is when slowed time is of use. Slowed four times on 8 cores, all 16 fronts of the city were within 19% of their shares at full speed. Slowed twice on 16 cores, 14 were within a fifth, and two were 22% and 67% busier.
+**They don't agree on a machine that is nearly idle.** In the last pair the hosts were 42% busier. We suspect the cost of waking idle cores, but haven't shown it. In the concert the borrowed threads were less busy when slowed, at most 18% against 30%, and its disks a quarter less.
+A slowed disk thread still waits less for its fsync than it would.
+
+The row `uneven` now fails on one machine as the concert does on separate ones: a slow server's front was full, and states were 60 s old at p99.9. A server at half speed has a CPU for only half of each step. It takes that for a busy machine,
+as it would beside a real neighbour.
+
+## The checker's verdicts are the same
+
+VERDICTS
