@@ -22,6 +22,9 @@ The last works because changes travel in batches. A change is read at the first 
 region's feed up to the entry's stamp. The bench knows when the change was sent and when it was seen, and to which servers its writer and its viewer were connected. [The guide](../docs/benchmarking.md#why-a-deadline-was-missed) lists what this can't see.
 The weakest part is the last stage, which is a remainder. In a collapsed concert it held 68 of a miss's 69 s, which says that the view was behind, but not why.
 
+**We guessed wrong** that a `late` or `leaked` always waits for the change that made the object visible or invisible. A set can be right for seconds and then go wrong, and one such miss was reported as having taken 6 s.
+A miss now waits for the last change that was overdue when it became a violation.
+
 A slow step has its length and its thread's CPU time, and the difference is a stall. A server's own clock can't be the only witness to that, so the workers and meters also note when they wake late.
 
 ## What it costs

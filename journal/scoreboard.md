@@ -72,4 +72,21 @@ as it would beside a real neighbour.
 
 ## The checker's verdicts are the same
 
-VERDICTS
+Two commits of this work touch the checker: 57cf201 adds the new figures, and a later one changes which change a miss is said to have waited for. We recorded five histories with b2a2ed5's bench, all at once so that
+the machine was overloaded and they would be rich in misses. Then we ran `meridian check --json` on each, with each of those two commits and with its parent. **Every key of the parent's report was the same**, with its examples and its counts for each second.
+
+| `meridian bench`, with seeds 26001 to 26005 | `late` | `leaked` | `stale` | `refused` |
+| --- | --- | --- | --- | --- |
+| `city --side 4 --servers 6 --links internet --faults mixed --seconds 30` | 35,134 | 38,156 | 2,212,016 | 475,218 |
+| `churn --scale 0.05 --witnesses all --servers 6 --links internet --faults kill --seconds 30` | 14 | 16 | 294 | 0 |
+| `fleet --scale 0.2 --servers 4 --tls --links internet --seconds 15` | 119,154 | 114,504 | 787,123 | 76,963 |
+| `concert --scale 0.15 --servers 4 --links 120 --faults squeeze:0.25:5 --seconds 20` | 31,658 | 32,828 | 2,461,832 | 268,924 |
+| `border --scale 0.3 --servers 4 --links 200 --faults pause --seconds 25` | 25,149 | 25,223 | 1,970,875 | 147,089 |
+
+The counts are those of 57cf201 and its parent. Other commits have since changed how groups are judged, on purpose. The checker now finds `lost`, `wrong_state` and `flicker` in the two histories that have groups, so
+expect `scripts/scoreboard fleet --against b2a2ed5` to show those for the old servers.
+
+## Several machines
+
+`scripts/cluster-bench` ran `city --side 3 --seconds 15 --links 120` on six machines of 2 cores: a checker, three servers, and two for bots. It brought back all three servers' metrics, traced misses from one machine to another, and left
+no process or data behind. That shows only that the commands work. The run was invalid, with five workers on four cores.

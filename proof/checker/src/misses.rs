@@ -68,11 +68,12 @@ impl Miss {
 }
 
 impl MissedChange {
-    /// The last change, up to `at`, to any of `ids` or to what they hang from.
+    /// The last change that was owed by `at`, to any of `ids` or to what they hang from.
     pub(crate) fn last_of(ids: &[ObjectId], at: Time, truth: &Truth, land: &Land) -> Option<Self> {
         let tracks = ids.iter().flat_map(|&id| ancestry(id, at, truth));
-        let track = tracks.max_by_key(|track| track.states[track.version_at(at)].from)?;
-        Some(Self::of(track, track.version_at(at), land))
+        let track = tracks.max_by_key(|track| track.start(track.version_owed_at(at)).owed)?;
+        let version = Some(track.version_owed_at(at)).filter(|version| *version > 0)?;
+        Some(Self::of(track, version, land))
     }
 
     /// The change that made this `version`.

@@ -47,7 +47,7 @@ impl Witness<'_> {
             let mut violations = 0;
             for miss in misses.iter().filter(|miss| miss.end > owed_from) {
                 let miss = miss.start.max(owed_from)..miss.end;
-                violations += self.judge(pair, miss, &(span.clone(), verdict), &excused, findings);
+                violations += self.judge(pair, miss, verdict, &excused, findings);
             }
             // What has been out of sight from the start never had to leave.
             let is_owed = verdict == Verdict::Visible
@@ -82,11 +82,11 @@ impl Witness<'_> {
         &self,
         pair: &Pair,
         miss: Span,
-        stretch: &(Span, Verdict),
+        verdict: Verdict,
         excused: &Spans,
         findings: &mut Findings,
     ) -> u64 {
-        let (verdict, mut violations) = (stretch.1, 0);
+        let mut violations = 0;
         let offence = |miss: &Span| {
             // A distant login may not count as scheduled yet. Until it does, it is not the truth.
             let start = pair.start(miss.start);
@@ -122,7 +122,8 @@ impl Witness<'_> {
             findings.skewed_misses +=
                 u64::from(is_grazing && is_skewed(pair, &part, verdict, self.truth));
             let (ids, land) = (tracks.map(|track| track.id), &self.terms.run.world.land);
-            if let Some(change) = MissedChange::last_of(&ids, stretch.0.start, self.truth, land) {
+            if let Some(change) = MissedChange::last_of(&ids, at - pair.deadline, self.truth, land)
+            {
                 findings
                     .worst_misses
                     .offer(Miss { is_grazing, ..self.miss(promise, pair, part, change) });

@@ -29,6 +29,20 @@ fn a_miss_names_the_change_that_it_waited_for_and_is_a_share_of_the_deadlines_ch
     assert_eq!((stale.change.scheduled, stale.change.answered), (ms(9000), Some(ms(9030))));
 }
 
+#[test]
+fn a_miss_that_begins_long_after_the_verdict_changed_waits_for_a_recent_change() {
+    let mut story = Story::new();
+    story.write(500, CART, create(130_000));
+    story.write(5000, CART, move_to(140_000));
+    story.write(9000, CART, move_to(141_000));
+    let mut story = story.serve();
+    let cart = story.version(CART, 3);
+    story.frame(9300).events.push(Event::Leave(cart.id));
+    story.frame(9400).events.push(Event::Enter(cart));
+    let report = story.check(&[Flicker, Late]);
+    assert_eq!(report.worst_misses[0].change.scheduled, ms(9000));
+}
+
 /// The avatar and a cart walk 1 m each 100 ms, 49.5 m apart. With the cart's places one change
 /// ahead of the avatar's it is out of sight, and that is how they are served.
 fn skewed_misses(avatar_round_trip_ms: u64, cart_round_trip_ms: u64) -> u64 {
