@@ -19,7 +19,10 @@ An outside review also planted twelve bugs, and three got past the tests.
 [known-failures.txt](../proof/simulator/tests/known-failures.txt) has each seed with its flags and the promises that it breaks. A test fails when one passes or breaks others.
 `simulate --refresh-known-failures` then searches onward from that seed for another that breaks the same promises. It can't tell whether the cause is the same. The tests of the first seeds leave out only those that are listed.
 
-We looked for the seeds that the journal had named. Eleven runs still failed at once, and are listed. Others had come to pass with no cure that we know of, among them `2000000001075`, `1006292 --overload` and `110018339`. Other seeds in the list miss deadlines in the same ways, but we didn't trace their causes. The 44 of 2,500 seeds with distant players had never been named, so that sweep was run again, and all that fail in it now are listed.
+We looked for the seeds that the journal had named. Eleven runs still failed at once, and are listed. Others had come to pass with no cure that we know of, among them `2000000001075`, `1006292 --overload` and `110018339`. Other seeds in the list miss deadlines in the same ways, but we didn't trace their causes. The 44 of 2,500 seeds with distant players had never been named, so that sweep was run again, and all 60 that fail in it now are listed.
+The checker has become stricter since, and the servers have changed, so the two counts can't be compared.
+
+Two lines were changed by hand, since none of the next 2,000 seeds failed in the same way. `473 --overload` no longer has its `near_pause`. `113013094 --links internet` passes with no known cure, and the same seed with `--links 120` stays listed.
 
 **New planted bugs are patches**, in `proof/simulator/planted-bugs`, so that the servers' code has no more hooks for them. `scripts/plant` applies each, and makes sure that the tests which it names fail.
 That takes too long for every check, so `scripts/check` only makes sure that the patches still apply.

@@ -397,3 +397,10 @@ A fingerprint leaves out a viewer's settings. So when unanswered changes left se
 | 11773 | A session that had lost its avatar was closed before the run's end | A region forgets a session during a long stop, and the server then gives it 10 s to log in. The simulator waits for that, as after a forced recovery |
 
 **Not yet read by a second person.**
+
+## The seed that catches a planted bug
+
+Each test of a planted bug took any seed that caught it, whichever thread found one first, and then required that seed to pass without the bug. So one test failed now and then, when it
+happened on 1000000003283, which is `late` with no bug. The tests now take the lowest seed that catches the bug and is not a known failure, and that seed is listed as one.
+
+**Not yet read by a second person.**

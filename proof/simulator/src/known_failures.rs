@@ -1,6 +1,6 @@
 //! The list of seeds that are known to fail, in tests/known-failures.txt.
 
-use std::{fmt, str::FromStr};
+use std::{collections::HashMap, fmt, str::FromStr};
 
 use anyhow::Context;
 use rayon::prelude::*;
@@ -9,6 +9,9 @@ use crate::Recipe;
 
 /// How many seeds a search tries at once. It takes the lowest that fits, so it always ends alike.
 const SEARCH_BATCH: usize = 64;
+
+/// The result of each recipe that a search has run. The searches for neighbouring seeds overlap.
+type Tried = HashMap<String, Option<Failure>>;
 
 /// A run and how it fails, as one line of the list has them.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,12 +35,15 @@ impl Failure {
     }
 
     /// The first of `count` seeds after this one that fails in the same way, and is not `taken`.
-    fn find_another(&self, count: usize, taken: &[Self]) -> Option<Self> {
+    fn find_another(&self, count: usize, taken: &[Self], tried: &mut Tried) -> Option<Self> {
         let is_free = |recipe: &Recipe| taken.iter().all(|it| it.recipe != *recipe);
         let recipes = Vec::from_iter(self.recipe.onward().filter(is_free).take(count));
         recipes.chunks(SEARCH_BATCH).find_map(|batch| {
-            let failures = batch.par_iter().filter_map(|&recipe| Self::of(recipe));
-            failures.find_first(|it| it.symptoms == self.symptoms)
+            let untried = batch.par_iter().filter(|it| !tried.contains_key(&it.to_string()));
+            let results: Vec<_> = untried.map(|&it| (it.to_string(), Self::of(it))).collect();
+            tried.extend(results);
+            let mut failures = batch.iter().filter_map(|it| tried[&it.to_string()].clone());
+            failures.find(|it| it.symptoms == self.symptoms)
         })
     }
 }
@@ -48,6 +54,7 @@ pub fn refresh(list: &str, count: usize, mut tell: impl FnMut(String)) -> anyhow
     let mut known = Failure::all_in(list)?;
     let results: Vec<_> = known.par_iter().map(|it| Failure::of(it.recipe)).collect();
     let (mut text, mut entries) = (String::new(), results.into_iter().enumerate());
+    let mut tried = Tried::new();
     for line in list.lines() {
         let Some((at, now)) = is_entry(line).then(|| entries.next()).flatten() else {
             text += &format!("{line}\n");
@@ -55,7 +62,7 @@ pub fn refresh(list: &str, count: usize, mut tell: impl FnMut(String)) -> anyhow
         };
         let old = known[at].clone();
         if now.as_ref() != Some(&old) {
-            match old.find_another(count, &known) {
+            match old.find_another(count, &known, &mut tried) {
                 Some(new) => {
                     tell(format!("`{old}` is now `{new}`"));
                     known[at] = new;

@@ -116,9 +116,12 @@ fn check_caught_from(first_seed: u64, bug: Bug, promises: &[Promise]) {
         let report = scenario.run().report;
         report.is_some_and(|report| report.broken().any(|broken| promises.contains(&broken)))
     };
-    let seed = (first_seed..first_seed + 5000)
+    let known = Failure::all_in(KNOWN_FAILURES).unwrap();
+    let seed = Vec::from_iter(first_seed..first_seed + 5000)
         .into_par_iter()
-        .find_any(catches)
+        .by_exponential_blocks()
+        .filter(|&seed| known.iter().all(|it| it.recipe != Recipe::plain(seed)))
+        .find_first(catches)
         .expect("no seed catches the bug");
     check(vec![seed]);
 }
