@@ -1,6 +1,6 @@
 //! The list of seeds that are known to fail, in tests/known-failures.txt.
 
-use std::{collections::HashMap, fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use anyhow::Context;
 use rayon::prelude::*;
@@ -11,7 +11,7 @@ use crate::Recipe;
 const SEARCH_BATCH: usize = 64;
 
 /// The result of each recipe that a search has run. The searches for neighbouring seeds overlap.
-type Tried = HashMap<String, Option<Failure>>;
+type Tried = BTreeMap<String, Option<Failure>>;
 
 /// A run and how it fails, as one line of the list has them.
 #[derive(Clone, Debug, PartialEq)]
