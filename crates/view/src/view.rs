@@ -1,6 +1,6 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
@@ -55,6 +55,8 @@ pub struct View {
     pub(crate) events: EventLog,
     pub(crate) feeds: Feeds,
     pub(crate) readings: Readings,
+    /// Objects that are gone, with the news of it. They stay for as long as anything hangs from them.
+    leaving: BTreeMap<Key, (Observation, Stamp)>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
@@ -82,6 +84,7 @@ impl View {
             events: EventLog::default(),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
             readings: Readings::default(),
+            leaving: BTreeMap::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
@@ -118,9 +121,15 @@ impl View {
         self.readings.insert(id, reading, self.now + 2 * self.config.tick());
     }
 
+    /// Nobody sees from an avatar that is gone, even while others still see it.
+    #[inline]
+    fn find_avatar(&self, id: ObjectId, guess: Option<Key>) -> Option<Key> {
+        self.objects.find(id, guess).filter(|key| !self.leaving.contains_key(key))
+    }
+
     /// Where the viewer's avatar is, if it is in the mirror.
     pub fn place_of(&self, viewer: &Viewer) -> Option<Place> {
-        let key = self.objects.find(viewer.avatar, viewer.avatar_key)?;
+        let key = self.find_avatar(viewer.avatar, viewer.avatar_key)?;
         Some(self.objects.placed(key, &self.index)?.place)
     }
 
@@ -131,7 +140,7 @@ impl View {
 
     /// An avatar's place and settings, and whether `id` is in its sight, if the mirror has the avatar.
     pub fn sight_of(&self, avatar: ObjectId, id: ObjectId) -> Option<(Viewpoint, bool)> {
-        let key = self.objects.find(avatar, None)?;
+        let key = self.find_avatar(avatar, None)?;
         let place = self.objects.placed(key, &self.index)?.place;
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
         let is_seen = id == avatar || self.is_in_sight(id, &from, MAX_GROUP_DEPTH);
@@ -309,6 +318,7 @@ impl View {
     ///
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
+        self.remove_unneeded_parents();
         self.now += 1;
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
@@ -338,7 +348,7 @@ impl View {
     }
 
     fn aim(&mut self, viewer: &mut Viewer) {
-        viewer.avatar_key = self.objects.find(viewer.avatar, viewer.avatar_key);
+        viewer.avatar_key = self.find_avatar(viewer.avatar, viewer.avatar_key);
         viewer.avatar_key.into_iter().for_each(|key| self.objects.mark_avatar(key));
         let tick = viewer.ration.tick();
         viewer.due = self.now + tick;
@@ -402,6 +412,38 @@ impl View {
         }
     }
 
+    /// Whether anything that is not gone hangs from the object, so many levels down.
+    ///
+    /// A parent goes only with its children or after them. So a child that is still here has news on
+    /// its way, perhaps from another region. Without the parent it would blink out until then.
+    fn is_needed(&self, key: Key, levels: usize) -> bool {
+        let needs = |child| !self.leaving.contains_key(&child) || self.is_needed(child, levels - 1);
+        let children = self.groups.children_of(self.objects.entry(key).object.id);
+        levels > 0 && children.filter_map(|id| self.objects.find(id, None)).any(needs)
+    }
+
+    fn remove_unneeded_parents(&mut self) {
+        let unneeded =
+            self.leaving.iter().filter(|(key, _)| !self.is_needed(**key, MAX_GROUP_DEPTH));
+        for (key, end) in Vec::from_iter(unneeded.map(|(&key, &end)| (key, end))) {
+            self.leaving.remove(&key);
+            self.take_out(key, end);
+        }
+    }
+
+    fn take_out(&mut self, key: Key, (last, stamp): (Observation, Stamp)) {
+        self.objects.entry_mut(key).source = Source { region: None, stamp };
+        self.objects.remove(key, last, self.now + 1);
+        let object = &self.objects.entry(key).object;
+        if !self.groups.includes(object) {
+            return self.index.remove(key);
+        }
+        self.groups.unplace(key, object.id, MAX_GROUP_DEPTH, &mut self.index);
+        if let Some(parent) = object.data.parent() {
+            self.groups.unlist(key, parent, &self.objects, &mut self.index);
+        }
+    }
+
     /// The object no longer hangs from `old`.
     #[cold]
     fn reparent(&mut self, key: Key, old: Option<ObjectId>) {
@@ -420,6 +462,7 @@ impl Scene for View {
             if object.version == self.objects.entry(key).object.version {
                 self.came_back_unchanged = self.now + 1;
             }
+            self.leaving.remove(&key);
             self.update(key, object.version, object.pose, Some(object.data), source);
             key
         } else {
@@ -486,15 +529,11 @@ impl Scene for View {
 
     fn remove(&mut self, key: Key, last: Observation, stamp: Stamp) {
         self.has_an_avatar_jumped |= self.objects.is_avatar(key);
-        self.objects.entry_mut(key).source = Source { region: None, stamp };
-        self.objects.remove(key, last, self.now + 1);
-        let object = &self.objects.entry(key).object;
-        if !self.groups.includes(object) {
-            return self.index.remove(key);
-        }
-        self.groups.unplace(key, object.id, MAX_GROUP_DEPTH, &mut self.index);
-        if let Some(parent) = object.data.parent() {
-            self.groups.unlist(key, parent, &self.objects, &mut self.index);
+        if self.is_needed(key, MAX_GROUP_DEPTH) {
+            self.orphan(key);
+            self.leaving.insert(key, (last, stamp));
+        } else {
+            self.take_out(key, (last, stamp));
         }
     }
 

@@ -160,3 +160,41 @@ fn last_words_are_not_heard_by_way_of_a_hidden_place_or_of_a_size_from_before_th
         );
     }
 }
+
+#[test]
+fn a_child_whose_news_is_late_stays_in_the_set_when_its_former_parent_is_deleted() {
+    let ((mut stage, _), mut set) = (ride(Layer::PUBLIC), Set::default());
+    stage.put(4, east(1));
+    let mut viewer = stage.connect(4, 0, Set::default()).viewer;
+    let mut ids_after_a_step = |stage: &mut Stage| {
+        step(stage, &mut viewer, &mut set);
+        [AVATAR, VAN, FRIEND].map(|id| stage.view.is_held(&viewer, ObjectId(id)))
+    };
+    assert_eq!(ids_after_a_step(&mut stage), [true; 3]);
+    // Both riders have stepped off into other regions, whose feeds have yet to say so.
+    stage.remove(VAN);
+    assert_eq!(ids_after_a_step(&mut stage), [true; 3]);
+    stage.remove(AVATAR);
+    assert_eq!(ids_after_a_step(&mut stage), [false, true, true]);
+    stage
+        .edit(FRIEND, |it| (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None)));
+    assert_eq!(ids_after_a_step(&mut stage), [false, false, true]);
+}
+
+#[test]
+fn nobody_sees_from_a_deleted_avatar_that_stays_for_a_late_child() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    let mut viewer = stage.connect(VAN, 0, Set::default()).viewer;
+    stage.remove(VAN);
+    assert_eq!(step(&mut stage, &mut viewer, &mut Set::default()).0, []);
+    assert_eq!(stage.view.sight_of(ObjectId(VAN), ObjectId(FRIEND)), None);
+}
+
+#[test]
+fn deleted_objects_that_the_mirror_has_hanging_from_one_another_all_go() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.edit(VAN, |van| van.data = van.data.clone().with_parent(Some(ObjectId(FRIEND))));
+    [VAN, FRIEND, AVATAR].into_iter().for_each(|id| stage.remove(id));
+    stage.view.step(&mut []);
+    assert!([VAN, FRIEND].iter().all(|&id| stage.view.get(ObjectId(id)).is_none()));
+}
