@@ -41,6 +41,20 @@ Clients could have hidden a child until its parent came. That would have made th
 - A change of parent is a restatement, which is never rationed, since the old parent may be leaving in the same frame.
 - A new view is told which held objects hang from which. It leaves a parent as it is until there is news of all its held children.
 
+## A deleted parent waits for its children's news
+
+A child moves to another region, and then its former parent is deleted. A mirror can hear of the deletion first. It then had a child with no parent, which left every set until its own news came, 20 to 200 ms later.
+Fourteen of 24,000 hostile seeds showed it, once the checker stopped taking any ancestor's deletion for a cause.
+
+| option | why not |
+| --- | --- |
+| Call it a cause, as the documents did | The child was never deleted or out of sight, so the set blinks because of a handoff |
+| Have the old region publish where the child will be | It doesn't know, if the child's new parent is in the other region |
+| Give the child its last place in the world, with no parent | That is a state which no change made |
+| **Keep the parent in the mirror until nothing hangs from it** | Chosen. A region deletes a parent only with its children or after they have left, so a child that remains always has news on its way |
+
+The price is that the deleted parent is shown for as long as that news is late, and so for the whole outage if the child's new region stops just then. We put "no flicker" above that deadline, as the promises do.
+
 ## Forced recovery
 
 A census finds the newest record of each id, and two copies of a group may disagree about who belongs to it. Taking a group as a unit would need an order between groups, which there isn't.

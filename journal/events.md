@@ -96,3 +96,5 @@ than the event. Seed 100000000000064 showed it. The place now counts only if the
   asked only for a common root, and the simulator's hostile seed 338 showed a speaker that had been out of range and then came near.
 - **A deleted object's last words were judged from its last place in the mirror, on whatever layer that was.** So hearing them could show where a hidden object had been. That place now counts only if the viewer may see its layer,
   and only if the mirror had the object's size at the emission too. The hostile seeds 3908, 4154 and 4231 found it.
+- **An event was judged by a place that its object had left long before.** One region's feed brought the event while another's had yet to say that the object had gone there. A live object's place now counts
+  only if its own feed has passed the event, or the mirror had it at the place of emission. Two of 24,000 hostile seeds found it.

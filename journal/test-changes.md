@@ -396,6 +396,11 @@ A fingerprint leaves out a viewer's settings. So when unanswered changes left se
 | 123928, 114502 | A change that follows a login never meets the absence before that login | It may, if an earlier session's avatar was there just before. The view then answers from that one |
 | 11773 | A session that had lost its avatar was closed before the run's end | A region forgets a session during a long stop, and the server then gives it 10 s to log in. The simulator waits for that, as after a forced recovery |
 
+## A rider that claims its own vehicle
+
+An object is in a player's set while the player's avatar hangs from it. The checker left the avatar's newest version out of that, so that a boarding can't be its own excuse. It did so even when the change
+was to another object, and so raised a false alarm when a rider claimed its vehicle (hostile seed 117861 at d35719c). It now leaves that version out only when it judges a change to the avatar.
+
 **Not yet read by a second person.**
 
 ## The seed that catches a planted bug

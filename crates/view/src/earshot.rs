@@ -14,8 +14,8 @@ use meridian_index::{Eye, Index};
 use meridian_world::{Area, Bounds, HashSet, ObjectId, Place, Viewpoint};
 
 use crate::{
-    Key, Step,
-    admission::{Admission, Moves},
+    Key, Source, Step,
+    admission::{Admission, Feeds, Moves},
     event_log::Logged,
     groups::Groups,
     objects::Objects,
@@ -29,6 +29,7 @@ pub(crate) struct Earshot<'a> {
     pub objects: &'a Objects,
     pub index: &'a Index,
     pub groups: &'a Groups,
+    pub feeds: &'a Feeds,
     pub avatar: ObjectId,
     pub from: &'a Viewpoint,
     /// Where it was at its last two looks, as far as that is known.
@@ -77,6 +78,7 @@ impl Earshot<'_> {
         let is_in_sight = match self.objects.is_removed(key) {
             // A move that a deletion follows at once never reaches the mirror.
             true => logged.is_in_step && from.sees(&pose, layer),
+            false if !logged.is_in_step && self.may_predate(key, logged) => false,
             false if from.reaches(&pose) => from.allows(layer),
             false => {
                 logged.event.group.is_some()
@@ -86,6 +88,12 @@ impl Earshot<'_> {
         };
         let was_near = || self.may_have_been_near(logged) || self.has_ridden_with(key, logged.came);
         (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
+    }
+
+    /// Whether the mirror's state may be from before the event, which another region's feed has brought.
+    fn may_predate(&self, key: Key, logged: &Logged) -> bool {
+        let Source { region, stamp } = self.objects.entry(key).source;
+        region.map_or(stamp, |it| stamp.max(self.feeds.0[it.index()])) < logged.event.order.stamp
     }
 
     /// Whether the viewer and this object have one root, and nothing else above either has changed

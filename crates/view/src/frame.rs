@@ -250,6 +250,7 @@ impl View {
             objects: &self.objects,
             index: &self.index,
             groups: &self.groups,
+            feeds: &self.feeds,
             avatar: *avatar,
             ignores_layers: self.config.has(Bug::IgnoreLayersOfEvents),
             from,

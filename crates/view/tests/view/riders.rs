@@ -198,3 +198,18 @@ fn deleted_objects_that_the_mirror_has_hanging_from_one_another_all_go() {
     stage.view.step(&mut []);
     assert!([VAN, FRIEND].iter().all(|&id| stage.view.get(ObjectId(id)).is_none()));
 }
+
+#[test]
+fn an_event_is_not_judged_by_a_place_that_its_object_may_have_left_before_it() {
+    let (mut stage, mut set) = (Stage::new(), Set::default());
+    stage.put(AVATAR, east(20));
+    stage.put(FRIEND, east(1));
+    let mut viewer = stage.connect(AVATAR, 0, Set::default()).viewer;
+    (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+    // Another region tells of the whisper, and this one has yet to say that the friend has gone there.
+    let mut whisper = whisper_of(&stage, FRIEND);
+    whisper.pose.place = east(10);
+    stage.view.hear(ObjectId(FRIEND), whisper, false);
+    stage.put(AVATAR, east(0));
+    assert_eq!(step(&mut stage, &mut viewer, &mut set).1, 0);
+}

@@ -70,12 +70,12 @@ impl<'a> Eyesight<'a> {
         })
     }
 
-    /// Whether `id` may have been in its set, on a layer that it may see.
-    pub fn may_see(&self, id: ObjectId) -> bool {
+    /// Whether `id` may have been in its set, on a layer that it may see, for a change to `changed`.
+    pub fn may_see(&self, id: ObjectId, changed: ObjectId) -> bool {
         // A parent is in the set for the sake of its children, however far away it is.
         let has_hung = |child: &Track| {
             // The avatar's own boarding may be the very request that is judged.
-            let is_own = self.avatar.is_some_and(|it| it.id == child.id);
+            let is_own = self.avatar.is_some_and(|it| it.id == child.id && it.id == changed);
             let versions = child.versions_in(&self.span, self.truth.clock_error);
             let hangs = |version| child.possible(version).iter().any(|it| it.parent == id.0);
             versions.end >= child.untraced_from

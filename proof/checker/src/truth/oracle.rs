@@ -109,7 +109,7 @@ impl Case<'_> {
         if self.was_refused {
             self.change.was_unseen && sight.may_be_late || sight.may_miss(id)
         } else {
-            !sight.may_see(id)
+            !sight.may_see(id, self.id)
         }
     }
 
