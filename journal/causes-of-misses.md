@@ -40,6 +40,9 @@ We profiled the servers and the bench's own process for 8 s of `city --servers 1
 
 No other function of the tracer had enough samples to be listed. So the record costs a server **under 0.7%**. Timing two builds in turn could not show so little, since runs of one build differ by 10%.
 
+The cost is for each round, so it is a larger share of a light load. With `--scale 0.1`, on a busy Xeon, reading CPU times took 0.77%, and the admin thread 0.34% more to answer the bench each second. That was too much.
+A thread now reuses a reading that is under 5 ms old, which brought the first figure to 0.39%. We haven't profiled the full load again since.
+
 ## What it showed first
 
 In `city --side 4 --servers 6 --links 120 --faults hiccups --uneven`, all eight of the worst misses had gone through server 2, one of the two at half speed. Committing took 6 to 14 ms, as usual. That server's steps took 70 to 100 ms,

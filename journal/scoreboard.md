@@ -15,7 +15,8 @@ a fault plan were invalid, and slowed time hid a full thread, which was the conc
 - **One run proves little**, so a single run calls a row worse only if it was clean and no longer is. Figures are compared only in three pairs on the same seeds.
 
 A trial of eleven rows took 17 minutes on an EPYC of 32 cores, and `uneven` took 6.5 of those. In that trial the machine's cores waited 206 s for their host, and four rows were invalid: `hiccups`, `attackers`, `fleet` and `concert`.
-On a quieter machine, shorter runs of `hiccups` and `attackers` were valid, and `concert` was valid in one run of two. So an invalid row may say more about the machine than about the bots.
+On a quieter machine, shorter runs of `hiccups` and `attackers` were valid, and `concert` was valid in one run of two. After workers were given fewer viewers, `attackers`, `fleet` and `concert` were valid, on a machine that waited 87 s
+for its host in four minutes, and `hiccups` was not. So an invalid row may say more about the machine than about the bots.
 
 ## Bots that keep up
 
@@ -83,8 +84,8 @@ the machine was overloaded and they would be rich in misses. Then we ran `meridi
 | `concert --scale 0.15 --servers 4 --links 120 --faults squeeze:0.25:5 --seconds 20` | 31,658 | 32,828 | 2,461,832 | 268,924 |
 | `border --scale 0.3 --servers 4 --links 200 --faults pause --seconds 25` | 25,149 | 25,223 | 1,970,875 | 147,089 |
 
-The counts are those of 57cf201 and its parent. Other commits have since changed how groups are judged, on purpose. The checker now finds `lost`, `wrong_state` and `flicker` in the two histories that have groups, so
-expect `scripts/scoreboard fleet --against b2a2ed5` to show those for the old servers.
+The counts are those of 57cf201 and its parent. Other commits have since changed how groups are judged, on purpose. The checker now finds `lost`, `wrong_state` and `flicker` in the two histories that have groups.
+We take that for the old servers following the old rules, but haven't traced it. So expect `scripts/scoreboard fleet --against b2a2ed5` to show those for the old servers.
 
 ## Several machines
 

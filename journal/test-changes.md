@@ -301,6 +301,7 @@ A camera can't be attached. The checker took that refusal for one without cause 
 
 `check_faults` in `crates/cli/tests/bench.rs` required exactly three plots on the page, each with every fault marked. The page now also plots each server's load and views, so the test
 requires exactly five, each with every fault marked, and a line for each server in the last two. Its plans, workloads and other assertions are the same.
+The inspector's test of a paused server has one more assertion, that the stall is listed among the slow steps.
 
 **Not yet read by a second person.**
 

@@ -10,6 +10,10 @@ use meridian_world::{Moment, timing};
 
 use crate::clock::{Clock, thread_time};
 
+/// Reading a thread's CPU time takes a system call, and a host has hundreds of short rounds a second.
+/// So a reading this recent is used again, and a slow step's CPU time may be too high by as much.
+const CPU_READING_KEEPS: Duration = Duration::from_millis(5);
+
 /// One server's record. Reading it never waits for a step, so a stuck server can be asked too.
 #[derive(Clone, Debug)]
 pub struct Tracer {
@@ -84,6 +88,7 @@ pub(crate) struct Stopwatch {
     longest: (Duration, Task),
     /// The thread's CPU time when the round was due, or between rounds when the last one ended.
     cpu_time: Duration,
+    cpu_read_at: Moment,
 }
 
 impl Stopwatch {
@@ -96,6 +101,7 @@ impl Stopwatch {
             lap: now,
             longest,
             cpu_time: thread_time(),
+            cpu_read_at: now,
         }
     }
 
@@ -103,8 +109,11 @@ impl Stopwatch {
     pub fn start(&mut self, due: Moment, now: Moment) {
         self.due = due.max(self.lap).min(now);
         let lateness = now - self.due;
-        // Whatever it did since its last round may be what made it late.
-        self.cpu_time = self.cpu_time.max(thread_time().saturating_sub(lateness));
+        if now - self.cpu_read_at > CPU_READING_KEEPS {
+            // Whatever it did since its last round may be what made it late.
+            self.cpu_time = self.cpu_time.max(thread_time().saturating_sub(lateness));
+            self.cpu_read_at = now;
+        }
         (self.lap, self.longest) = (now, (lateness, Task::Starting));
     }
 
@@ -121,8 +130,11 @@ impl Stopwatch {
     /// Ends the round, and with it its last task.
     pub fn stop(&mut self, task: Task) {
         let ended = self.lap(task);
-        let before = std::mem::replace(&mut self.cpu_time, thread_time());
-        if ended - self.due <= timing::STEP {
+        let (before, is_slow) = (self.cpu_time, ended - self.due > timing::STEP);
+        if is_slow || ended - self.cpu_read_at > CPU_READING_KEEPS {
+            (self.cpu_time, self.cpu_read_at) = (thread_time(), ended);
+        }
+        if !is_slow {
             return;
         }
         let [due, ended] = [self.due, ended].map(|it| self.tracer.clock.since_1970(it));

@@ -217,5 +217,6 @@ test("it shows the server that it came from failing and coming back", PATIENCE, 
   await says(page, "shown", /^3 dots/);
   cluster.kill(cluster.servers[0]!, "SIGCONT");
   await says(page, "servers", /server-0serving[1-9]\d* regions/);
+  await says(page, "slow-steps", /server-0: its (front|host) was stalled for \d{3,} ms/);
   assert.deepEqual(errors, []);
 });
