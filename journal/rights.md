@@ -82,6 +82,20 @@ Someone who had not written the code read it against every other feature, and fo
 | An upgrade took every attachment for a service's. | It now recognises riders, and things in a holder's hand. The guide says that the rest can't be told apart. |
 | A login can't move a riding avatar straight to a parent in another region. | The guide says so. |
 
+## What a third reader found
+
+The review was repeated on the mended code, by another reader. Each fault but the last has a test that failed before its fix.
+
+| fault | fix |
+| --- | --- |
+| **An export could have a draft's child from before its deletion, and the root from after its publication.** An import then showed the child to everybody. | The export detaches a child whose private layer isn't its parent's. Doing that in the import would have changed the meaning of older files. |
+| An export gave a gem in a public hand the gem's own hidden layer. | It follows the rule for detaching. |
+| A turn was charged by a group's widest reach so far, and not by its present one. | The group is measured at each turn. That removed a special case. |
+| An avatar to which a service had given over 16 things couldn't board. The checker had copied the mistake. | Boarding hangs nothing new, so it isn't counted. |
+| A seat below the ground counts as on it, so moving it cost nothing, though its rider went 249 m. | An object with children pays for the way that its origin goes. |
+| A change that had been held up set the avatar's allowance back to its own time, which refunded the walking since. | Only a change to the object itself does that, or one that is over 5 s behind. |
+| The recipe for throwing someone out of a layer didn't work for a rider. | The guide has it detach the avatar too. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

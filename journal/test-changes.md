@@ -410,3 +410,9 @@ Each test of a planted bug took any seed that caught it, whichever thread found 
 happened on 1000000003283, which is `late` with no bug. The tests now take the lowest seed that catches the bug and is not a known failure, and that seed is listed as one.
 
 **Not yet read by a second person.**
+
+## A rider's load
+
+The checker copied the server's rule that an avatar may not board while it carries more than the cap. The guide has no such rule, and a service can give an avatar that much. Both now leave a rider's load alone, so the checker calls such a refusal false.
+
+**Not yet read by a second person.**

@@ -33,6 +33,7 @@ pub async fn export(client: &Client, on_progress: impl Fn(u64)) -> Result<Backup
         let away: HashSet<_> = std::mem::take(&mut census.known_to_homes).into_iter().collect();
         missed.retain(|id| !census.deleted.remove(id) || away.contains(id));
     }
+    census.backup.detach_secrets();
     Ok(census.backup)
 }
 

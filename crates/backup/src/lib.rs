@@ -27,11 +27,26 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// Adds an item, unless there is one of the same object that is as new.
+    /// Adds an item, unless there is one of the same object that is as new. A child keeps its version
+    /// when its root is published, so of two that are equally new, a public one is kept.
     pub fn keep_newest(&mut self, item: Item) {
-        let Object { id, version, .. } = item.object;
-        if self.items.get(&id).is_none_or(|seen| seen.object.version < version) {
-            self.items.insert(id, item);
+        let rank = |it: &Item| (it.object.version, it.layer == Layer::PUBLIC);
+        if self.items.get(&item.object.id).is_none_or(|seen| rank(seen) < rank(&item)) {
+            self.items.insert(item.object.id, item);
+        }
+    }
+
+    /// Detaches each object that was seen only on a private layer, if its parent is from a moment when
+    /// that was on another. The two were never together there, and an import would show the child.
+    pub fn detach_secrets(&mut self) {
+        let is_secret = |item: &&Item| {
+            let parent = item.object.data.parent().and_then(|it| self.items.get(&it));
+            item.layer.is_private()
+                && parent.is_some_and(|it| !it.is_avatar && it.layer != item.layer)
+        };
+        let secrets = self.items.values().filter(|it| !it.is_avatar).filter(is_secret);
+        for item in Vec::from_iter(secrets.map(|it| Item { object: it.detached(), ..it.clone() })) {
+            self.items.insert(item.object.id, item);
         }
     }
 
@@ -58,7 +73,7 @@ pub struct Item {
     pub is_avatar: bool,
     /// Where it was in the world, which is its own pose unless it has a parent.
     pub world: Pose,
-    /// The layer that it would be on if it were detached: its group's, if that is private.
+    /// The layer that it would be on if it were detached: its group's, unless it is an avatar.
     pub layer: Layer,
 }
 
@@ -75,7 +90,7 @@ impl Item {
             let root = std::iter::successors(Some(object), parent_of).last()?;
             let (&Extras { is_avatar, layer, .. }, shared) =
                 (object.data.extras(), root.data.extras().layer);
-            let layer = if shared.is_private() && !is_avatar { shared } else { layer };
+            let layer = if is_avatar || shared == Layer::CAMERA { layer } else { shared };
             let mut object = object.clone();
             object.data.edit_extras(|extras| {
                 extras.control = Control::new(None, extras.control.is_claimable, Version(0));
@@ -104,4 +119,48 @@ async fn patiently<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, 
         }
     }
     request().await
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Data, World};
+
+    use super::*;
+
+    const ROOM: Layer = Layer(7);
+
+    /// An export of objects that were seen in these groups, each as its id, version, parent and layer.
+    fn export(scans: &[&[(u64, u64, u64, Layer)]]) -> Backup {
+        let config = "name = 'p'\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 1";
+        let (land, mut backup) = (World::from_toml(config).unwrap().land, Backup::default());
+        for scan in scans {
+            let objects = Vec::from_iter(scan.iter().map(|&(id, version, parent, layer)| {
+                let parent = (parent > 0).then_some(ObjectId(parent));
+                let data =
+                    Data::default().with_extras(Extras { parent, layer, ..Extras::default() });
+                Object { id: ObjectId(id), version: Version(version), pose: Pose::default(), data }
+            }));
+            Item::of_groups(&objects, &land).for_each(|item| backup.keep_newest(item));
+        }
+        backup.detach_secrets();
+        backup
+    }
+
+    #[test]
+    fn a_child_that_was_seen_only_on_a_draft_is_not_hung_on_the_published_version() {
+        let draft = [(1, 1, 0, ROOM), (2, 1, 1, Layer::PUBLIC)];
+        let child = |backup: Backup| {
+            let data = &backup.items[&ObjectId(2)].object.data;
+            (data.parent(), data.extras().layer)
+        };
+        assert_eq!(child(export(&[&draft, &[(1, 2, 0, Layer::PUBLIC)]])), (None, ROOM));
+        let published = [(1, 2, 0, Layer::PUBLIC), draft[1]];
+        assert_eq!(child(export(&[&draft, &published])), (Some(ObjectId(1)), Layer::PUBLIC));
+    }
+
+    #[test]
+    fn a_gem_in_a_public_hand_would_be_put_down_in_public() {
+        let backup = export(&[&[(1, 1, 0, Layer::PUBLIC), (2, 1, 1, ROOM)]]);
+        assert_eq!(backup.items[&ObjectId(2)].detached().data.extras().layer, Layer::PUBLIC);
+    }
 }

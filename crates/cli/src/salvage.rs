@@ -35,6 +35,7 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
         copies += 1;
     }
     ensure!(copies > 0, "{folder} holds no copy that was set aside; `meridian recover` lists them");
+    backup.detach_secrets();
 
     let write = || backup.write(&world, BufWriter::new(File::create(&file)?));
     write().with_context(|| format!("can't write {}", file.display()))?;

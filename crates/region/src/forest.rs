@@ -90,10 +90,7 @@ impl Forest {
 
     /// How far from the object its descendants can be.
     pub fn reach_mm(&self, id: ObjectId) -> u32 {
-        match self[id].parent() {
-            None => self[id].bounds().map_or(0, |it| it.radius_mm),
-            Some(_) => self.downward(id).map(|it| it.radius_mm()).max().unwrap_or(0),
-        }
+        self.downward(id).map(|it| it.radius_mm()).max().unwrap_or(0)
     }
 
     /// Where the object is and which way it faces, unless it is deleted.

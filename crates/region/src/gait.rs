@@ -51,6 +51,11 @@ impl Gait {
         self.teleported_at = self.teleported_at.min(now);
     }
 
+    /// Whether it was last charged by a clock that ran ahead, or `now` is from before an outage.
+    pub fn is_far_ahead_of(&self, now: Stamp) -> bool {
+        self.walked_until.max(self.teleported_at).0 > now.0.saturating_add(SAVED_UP_US)
+    }
+
     /// What it is after walking so far, if there has been time for that.
     pub fn walk(self, distance_mm: u64, pace: Pace) -> Option<Self> {
         Some(Self { walked_until: arrival(self.walked_until, distance_mm, pace)?, ..self })
@@ -60,7 +65,7 @@ impl Gait {
     pub fn ride(self, distance_mm: u64, pace: Pace) -> Option<Self> {
         // No change of the rider's own need come to rewind this, so a stamp that is far ahead is ignored.
         let is_sound = self.ridden_until.0 <= pace.at.0.saturating_add(SAVED_UP_US);
-        let since = if is_sound { self.ridden_until.min(pace.at) } else { Stamp(0) };
+        let since = if is_sound { self.ridden_until } else { Stamp(0) };
         Some(Self { ridden_until: arrival(since, distance_mm, pace)?, ..self })
     }
 

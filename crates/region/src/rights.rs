@@ -147,11 +147,13 @@ impl Rights<'_> {
             && riders.any(|it| Some(it.id) != self.player.avatar);
         if rides_an_avatar || shows_riders_a_secret {
             return Err(Refusal::Forbidden);
+        } else if is_rider {
+            return Ok(());
         }
         // An avatar's load is its own, wherever it rides. Any other counts towards the highest of the
         // player's objects above it, or towards the first avatar.
         let mut carrier = None;
-        for above in forest.upward(parent).take_while(|_| !is_rider) {
+        for above in forest.upward(parent) {
             carrier = Some(above.id)
                 .filter(|&it| self.player.owns(it) || above.record.is_avatar())
                 .or(carrier);
@@ -204,13 +206,18 @@ impl Rights<'_> {
         let after =
             || Placement { parent, place: pose.place, rotation: pose.rotation }.transform(forest);
         let to = if parent.is_some() { after().place(self.land) } else { pose.place };
-        let turn = match record.pose().filter(|_| !record.children().is_empty()) {
-            None => None,
-            Some(old) if parent == record.parent() => Some((old.rotation, pose.rotation)),
-            // Rotations under two parents can't be compared, but those in the world can.
-            Some(_) => forest.transform(id).map(|old| (old.rotation(), after().rotation())),
+        let way_mm = from.map_or(0, |from| from.distance_squared(to).isqrt());
+        let carrier = record.pose().filter(|_| !record.children().is_empty());
+        let Some((old, before)) = carrier.and_then(|it| Some((it, forest.transform(id)?))) else {
+            return way_mm;
         };
-        from.map_or(0, |from| from.distance_squared(to).isqrt())
-            + turn.map_or(0, |(from, to)| gait::swing_mm(from, to, forest.reach_mm(id)))
+        let (from, to) = match parent == record.parent() {
+            true => (old.rotation, pose.rotation),
+            // Rotations under two parents can't be compared, but those in the world can.
+            false => (before.rotation(), after().rotation()),
+        };
+        let swing_mm = if from == to { 0 } else { gait::swing_mm(from, to, forest.reach_mm(id)) };
+        // Children go the whole way, even while the object itself is off the land and counts as at its edge.
+        before.distance_mm(&after()) + swing_mm
     }
 }

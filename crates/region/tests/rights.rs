@@ -407,3 +407,48 @@ fn all_that_a_player_carries_takes_no_more_receipts_over_a_border_than_one_objec
     let answer = serve(&mut stage.regions, 7, Operation::Change(retry));
     assert_eq!(answer, Answer::Changed(Err(Refusal::DuplicateId), A));
 }
+
+#[test]
+fn a_turn_costs_nothing_for_a_boom_that_has_been_drawn_in() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.hang(ADA + 2, ADA + 1, 400_000)))
+        .unwrap();
+    let drawn_in =
+        Patch::attach_at(ObjectId(ADA + 1), Offset::new(1000, 0, 0), Rotation::default());
+    stage.update(ADA + 2, drawn_in).unwrap();
+    capped(stage);
+    assert_eq!(stage.update(ADA + 1, Patch { rotation: Some(NORTH), ..Patch::default() }), Ok(()));
+}
+
+#[test]
+fn an_avatar_may_board_however_much_a_service_has_hung_on_it() {
+    let stage = &mut town();
+    [6, 7].into_iter().for_each(|id| stage.hang(id, ADA, 0).unwrap());
+    stage.player = player(ADA).map(|it| Player { most_carried: Some(1), ..it });
+    assert_eq!(stage.update(ADA, attach(CART)), Ok(()));
+}
+
+#[test]
+fn a_seat_that_moves_below_the_ground_pays_for_the_way_that_it_takes_its_rider() {
+    let stage = &mut town();
+    let at =
+        |parent, z| Patch::attach_at(ObjectId(parent), Offset::new(0, 0, z), Rotation::default());
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.hang(ADA + 2, ADA + 1, 0))).unwrap();
+    stage.update(ADA, at(ADA + 2, 250_000)).unwrap();
+    capped(stage);
+    let jumps = [-249_000, 0, -249_000].map(|z| stage.update(ADA + 2, at(ADA + 1, z)));
+    assert_eq!(jumps, [Ok(()), Ok(()), Err(Refusal::OverLimit)]);
+}
+
+#[test]
+fn a_change_that_was_held_up_gives_the_avatar_none_of_its_walking_back() {
+    let stage = &mut town();
+    let walk_to = |x| Patch { place: Some(Place::new(x, 0, 0)), ..Patch::default() };
+    capped(stage);
+    // That uses up both teleports, and the 5 mm that she had saved.
+    [1100, 1200, 1205].into_iter().for_each(|x| stage.update(ADA, walk_to(x)).unwrap());
+    stage.player.as_mut().unwrap().pace.as_mut().unwrap().at.0 -= 3_000_000;
+    stage.hang(ADA + 1, ADA, 0).unwrap();
+    capped(stage);
+    assert_eq!(stage.update(ADA, walk_to(1207)), Err(Refusal::OverLimit));
+}

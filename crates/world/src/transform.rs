@@ -85,6 +85,12 @@ impl Transform {
         self.place_at(Offset::default(), land)
     }
 
+    /// How far apart the two are, even if either is off the land.
+    pub fn distance_mm(&self, other: &Self) -> u64 {
+        let gaps = (0..3).map(|axis| u128::from(self.origin[axis].abs_diff(other.origin[axis])));
+        gaps.map(|gap| gap * gap).sum::<u128>().isqrt() as u64
+    }
+
     /// Which way it faces in the world.
     pub fn rotation(&self) -> Rotation {
         self.axes.angles()

@@ -188,10 +188,11 @@ impl Case<'_> {
 
     fn carries_too_much(&self, at: &mut Instant) -> bool {
         let parent = self.named().filter(|&to| at.parent(self.id) != Some(to));
-        let Some((parent, most)) = parent.zip(self.caps.carried) else { return false };
+        let cap = self.caps.carried.filter(|_| !self.is_avatar());
+        let Some((parent, most)) = parent.zip(cap) else { return false };
         // An avatar's load is its own, wherever it rides. Any other counts towards the first avatar
         // above it, or else towards the highest of the player's objects.
-        let above = if self.is_avatar() { Vec::new() } else { at.upward(parent) };
+        let above = at.upward(parent);
         let avatar = above.iter().copied().find(|&it| at.is_avatar(it));
         let carrier = avatar.or_else(|| above.into_iter().rfind(|&it| self.owns(it)));
         let carried = self.load(at, self.id) + carrier.map_or(0, |it| self.load(at, it)) - 1;
