@@ -55,6 +55,8 @@ Fourteen of 24,000 hostile seeds showed it, once the checker stopped taking any 
 
 The price is that the deleted parent is shown for as long as that news is late, and so for the whole outage if the child's new region stops just then. We put "no flicker" above that deadline, as the promises do.
 
+The reverse happens too, in one seed of 30,000: a mirror gets a child's new version while it still withholds the new parent. A view that holds the child then starts again, with the child among what it has brought, and so waits for the parent.
+
 ## Forced recovery
 
 A census finds the newest record of each id, and two copies of a group may disagree about who belongs to it. Taking a group as a unit would need an order between groups, which there isn't.

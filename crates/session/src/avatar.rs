@@ -36,6 +36,8 @@ pub(crate) struct Avatar {
     /// The newest version heard of when the last touch was sent.
     touched_version: Version,
     login: Login,
+    /// How long the client has to log in.
+    login_time: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +81,13 @@ impl Avatar {
             touched_at: None,
             touched_version: Version(0),
             login: Login::Awaited { absent_since: None, was_refused: false },
+            login_time: timing::LOGIN_TIME,
         }
+    }
+
+    /// The client has brought a set. If its avatar is gone, that set stands still until it is told.
+    pub fn note_brought_set(&mut self) {
+        self.login_time = timing::LOGIN_TIME_WITH_A_SET;
     }
 
     pub fn id(&self) -> ObjectId {
@@ -228,10 +236,8 @@ impl Avatar {
             // A login that is on its way may yet be made, and would leave an avatar with no client.
             _ if self.unanswered_logins > 0 => return Ok(()),
             Login::Lost { why, since } => (why, since),
-            Login::Awaited { absent_since: Some(since), .. }
-                if now - since > timing::LOGIN_TIME =>
-            {
-                (Refusal::UnknownId, since + timing::LOGIN_TIME)
+            Login::Awaited { absent_since: Some(since), .. } if now - since > self.login_time => {
+                (Refusal::UnknownId, since + self.login_time)
             }
             _ => return Ok(()),
         };
@@ -317,6 +323,16 @@ mod tests {
             avatar.note_answer(NOW, (2, &move_to(HOME)), Ok(Version(last)), None);
             assert_eq!(destination(&avatar), (HOME, last));
         }
+    }
+
+    #[test]
+    fn a_set_whose_avatar_no_region_knows_is_not_left_standing_for_long() {
+        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        avatar.note_touch(NOW, None);
+        let later = NOW + timing::RECOVERY;
+        assert!(avatar.check(later, || (0, 0)).is_ok());
+        avatar.note_brought_set();
+        assert!(avatar.check(later, || (0, 0)).is_err());
     }
 
     #[test]

@@ -118,6 +118,7 @@ impl Viewing {
             held.floor = floor.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
             *cx.clock = held.floor.max(*cx.clock);
             held.is_replayable = true;
+            self.avatar.note_brought_set();
             shared.counters.resumes += 1;
         }
         if shared.drops_floors {

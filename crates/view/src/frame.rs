@@ -118,9 +118,11 @@ impl View {
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
         viewer.must_reopen |= self.groups.reparented_since(viewer.looked).any(|key| {
-            self.index.place_of(key).is_some()
-                && !viewer.admission.allows(key, &viewer.eye, &mut gate)
-                && viewer.eye.has(key)
+            let must_wait = match self.index.place_of(key) {
+                Some(_) => !viewer.admission.allows(key, &viewer.eye, &mut gate),
+                None => !self.objects.is_removed(key),
+            };
+            must_wait && viewer.eye.has(key)
         });
         if viewer.must_reopen {
             viewer.hurry();

@@ -290,7 +290,7 @@ impl View {
             let last = self.objects.observe_key(key, &self.index);
             // The next view may drop it for this news, and must then not show it as it was before.
             floor = floor.max(entry.source.stamp);
-            let is_gone = self.objects.is_removed(key) || last.pose.is_none();
+            let is_gone = self.objects.is_removed(key);
             let lacks = if is_gone || entry.history.data_changed > since {
                 Carry::StateAndData
             } else if is_owed || entry.history.changed > since {
@@ -300,7 +300,13 @@ impl View {
             };
             let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
             parents.extend(parent.map(|parent| (entry.object.id, parent)));
-            objects.push((entry.object.id, Known::Observed { last, lacks }));
+            let known = match (last.pose, lacks) {
+                // One whose parent the mirror lacks may be anywhere, so the next view must find out.
+                (None, Carry::Nothing) => Known::AtLeast(last.version),
+                (None, _) if !is_gone => Known::AtLeast(Version(0)),
+                _ => Known::Observed { last, lacks },
+            };
+            objects.push((entry.object.id, known));
         }
         objects.sort_unstable_by_key(|(id, _)| *id);
         let (heard, is_replayable) =

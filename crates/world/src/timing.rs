@@ -126,6 +126,8 @@ pub const HELLO_TIME_IN_A_FLOOD: Duration = ms(1000);
 pub const WATCH_TIME: Duration = ms(10_000);
 /// How long a session has to log in, counted from when its avatar's region can answer.
 pub const LOGIN_TIME: Duration = ms(10_000);
+/// The same for one that has brought a set, and so has logged in before.
+pub const LOGIN_TIME_WITH_A_SET: Duration = ms(2000);
 /// How long a client may leave what it is sent unread.
 pub const MAX_BACKED_UP: Duration = ms(15_000);
 /// A view whose session has said nothing for this long is forgotten. It has long had no credit.

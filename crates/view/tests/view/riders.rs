@@ -213,3 +213,24 @@ fn an_event_is_not_judged_by_a_place_that_its_object_may_have_left_before_it() {
     stage.put(AVATAR, east(0));
     assert_eq!(step(&mut stage, &mut viewer, &mut set).1, 0);
 }
+
+#[test]
+fn a_held_object_waits_for_a_new_parent_that_the_mirror_has_yet_to_get() {
+    let mut stage = Stage::new();
+    [AVATAR, FRIEND].into_iter().for_each(|id| stage.put(id, east(id as i32)));
+    let mut client = stage.connect(AVATAR, 0, Set::default());
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    stage.edit(FRIEND, |it| {
+        it.pose.place = Offset::default().into();
+        it.data = it.data.clone().with_parent(Some(ObjectId(VAN)));
+    });
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert!(stage.view.is_overdue(&client.viewer));
+    let held = stage.export(&client);
+    stage.open(&mut client, &held);
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 2);
+    stage.put(VAN, east(3));
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert!([VAN, FRIEND].iter().all(|&id| stage.view.is_held(&client.viewer, ObjectId(id))));
+}

@@ -12,7 +12,11 @@ use super::truth::Truth;
 use super::viewing::Trace;
 use crate::eye::Eye;
 use crate::record::{MS, SECOND};
-use crate::wire::change::Verb;
+use crate::wire::{Place, change::Verb};
+use crate::world::distance_squared;
+
+/// What rounding can add to the distance between two objects of one group.
+const ROUNDING_MM: u32 = 10;
 
 /// Every event that was emitted, or may have been, with its session. No two have one payload.
 pub(super) type Emissions = HashMap<Bytes, (usize, Submission)>;
@@ -34,12 +38,21 @@ pub(super) struct Hearing<'a> {
     last: HashMap<u64, (Option<u64>, usize, u64)>,
     /// When a frame counted events as dropped, or the client had found a server.
     gaps_us: Vec<u64>,
+    /// The last three places that frames were seen from, newest first.
+    trail: Vec<Place>,
 }
 
 impl<'a> Hearing<'a> {
     pub fn new(transcript: &'a Transcript<'a>, truth: &'a Truth, report: &'a Report) -> Self {
-        let (heard_us, last, gaps_us) = Default::default();
-        Self { transcript, truth, report, heard_us, last, gaps_us }
+        let (heard_us, last, gaps_us, trail) = Default::default();
+        Self { transcript, truth, report, heard_us, last, gaps_us, trail }
+    }
+
+    pub fn note_eye(&mut self, eye: &Eye) {
+        if self.trail.first() != Some(&eye.place) {
+            self.trail.insert(0, eye.place);
+            self.trail.truncate(3);
+        }
     }
 
     pub fn note_gap(&mut self, at_us: u64) {
@@ -104,7 +117,7 @@ impl<'a> Hearing<'a> {
         })
     }
 
-    /// Whether the emitter is the viewer's own avatar, or has been near `eye` since the emission.
+    /// Whether the emitter is the viewer's own avatar, or the viewer has come with it since the emission.
     fn is_with(&self, eye: &Eye, emission: &Submission, version: u64, at_us: u64) -> bool {
         let Submission { question: change, scheduled_us, answered_us, .. } = emission;
         let history = &self.truth.histories[&change.id];
@@ -116,9 +129,25 @@ impl<'a> Hearing<'a> {
         let Some(emitted) = history.get(version).filter(|_| eye.settings.area.is_none()) else {
             return false;
         };
-        let is_allowed = |look: Look| look.body().is_some_and(|it| eye.settings.allows(it.layer));
-        let is_near =
-            |look: Look| look.body().is_some_and(|it| eye.is_within(change.radius_mm, it.place));
+        let ways = self.trail.iter().map(|&it| distance_squared(it, eye.place).isqrt() as u32);
+        let travelled_mm = ways.max().unwrap_or(0);
+        let is_parent = |id| self.truth.parents.contains(&id);
+        let is_in_a_group = |id| is_parent(id) || self.truth.children.contains(&id);
+        // Riders may be carried away and back between two frames.
+        let may_have_ridden = is_in_a_group(change.id) && is_in_a_group(eye.avatar);
+        let reach_mm = change.radius_mm.map(|it| it.saturating_add(travelled_mm + ROUNDING_MM));
+        let is_allowed = |look: Look| {
+            look.body().is_some_and(|it| {
+                eye.settings.allows(it.layer)
+                    && (may_have_ridden || travelled_mm > 0 && eye.is_within(reach_mm, it.place))
+            })
+        };
+        let is_near = |look: Look| {
+            look.body().is_some_and(|it| {
+                (eye.sees(change.id, it) || is_parent(change.id))
+                    && eye.is_within(change.radius_mm, it.place)
+            })
+        };
         change.id == self.transcript.log.avatar
             || scene(*answered_us).looks_of(emitted).any(is_allowed)
                 && scene(at_us).looks(history).any(is_near)

@@ -24,6 +24,8 @@ pub(super) struct Truth {
     pub emissions: Emissions,
     /// The ids that any change has named as a parent.
     pub parents: HashSet<u64>,
+    /// The ids that a change has given a parent.
+    pub children: HashSet<u64>,
     /// What the regions held once all had settled.
     pub stored: HashMap<u64, State>,
     pub settled_us: u64,
@@ -42,8 +44,11 @@ impl Truth {
         let Record { world, settled_us, .. } = *record;
         let (sieve, emissions) = (Sieve::new(record, &histories), events::gather(transcripts));
         let changes = transcripts.iter().flat_map(|it| &it.changes);
-        let parents = changes.filter_map(|it| it.question.parent).collect();
-        let truth = Self { world, histories, sieve, emissions, parents, stored, settled_us };
+        let hung = changes.filter_map(|it| Some((it.question.id, it.question.parent?)));
+        let children = hung.clone().filter(|it| it.1 != 0).map(|it| it.0).collect();
+        let parents = hung.map(|it| it.1).collect();
+        let truth =
+            Self { world, histories, sieve, emissions, parents, children, stored, settled_us };
         truth.check_stored(report);
         truth.check_revocations(transcripts, report);
         truth.check_lapses(report);

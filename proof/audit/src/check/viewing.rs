@@ -159,6 +159,7 @@ impl<'a> Viewing<'a> {
                 );
             }
         }
+        eye.iter().for_each(|eye| self.hearing.note_eye(eye));
         for event in &news.events {
             let has_just_left = || told.iter().any(|it| it.1 == event.0);
             let trace = self.traces.get(&event.0).filter(|it| it.is_held || has_just_left());

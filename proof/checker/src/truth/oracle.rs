@@ -81,6 +81,7 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
     (Refusal::Forbidden, "it became a camera while it carried something", |it, at| {
         it.change.verb == Verb::Login
             && it.change.asked().is_camera()
+            && at.seen_layer(it.id) != Some(CAMERA)
             && it.descendant(at).is_some()
     }),
     (Refusal::OverLimit, "it passed the cap on what is carried", |it, at| it.carries_too_much(at)),

@@ -101,15 +101,18 @@ fn check_changes(
     let may_vanish = is_attached
         || (changes.iter())
             .any(|it| it.verb == Verb::Login || (it.verb == Verb::Delete && it.is_open()));
-    // A layer can be granted to an id that has no object.
-    let leaves_an_object = |it: &Submission| it.verb != Verb::Delete && !it.is_lone_access();
+    // A layer can be granted to an id that has no object, so a grant leaves what the change before it left.
+    let leaves_an_object = |version| {
+        let before = accepted.iter().rfind(|(its, it)| *its <= version && !it.is_lone_access());
+        before.is_some_and(|(_, it)| it.verb != Verb::Delete && it.scheduled >= forced_at)
+    };
     let mut later = accepted.iter().skip_while(|(_, change)| change.scheduled < forced_at);
     for (&(version, one), &(next_version, next)) in accepted.iter().zip(accepted.iter().skip(1)) {
         if version == next_version {
             let describe = || format!("version {version} of {id} was made by {one} and by {next}");
             findings.broke(Promise::TwoOwners, next.answered, describe);
         }
-        let has_vanished = leaves_an_object(one) && next.verb == Verb::Create && !may_vanish;
+        let has_vanished = leaves_an_object(version) && next.verb == Verb::Create && !may_vanish;
         if has_vanished && one.scheduled >= forced_at {
             findings.broke(Promise::Lost, next.answered, || format!("{id} vanished after {one}"));
         }
@@ -117,7 +120,7 @@ fn check_changes(
     findings.timed_changes += later.clone().count() as u64;
     let Some(&(version, last)) = later.by_ref().last() else { return };
     let is_kept = match stored {
-        None => !leaves_an_object(last) || may_vanish,
+        None => !leaves_an_object(version) || may_vanish,
         // A census may have restored it, even after the last change, if that was in mid-handoff.
         // That adds a multiple of 2^32 to its version, and must change nothing else.
         Some(object)

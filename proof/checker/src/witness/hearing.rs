@@ -17,6 +17,8 @@ const BUDGET_TO_BURST: u32 = 8;
 const OVERHEAD_BYTES: u32 = 10;
 /// One event may overdraw what is saved up.
 const OVERDRAFT_BYTES: u32 = 1024 + OVERHEAD_BYTES;
+/// What rounding can add to the distance between two objects of one group.
+const ROUNDING_MM: i64 = 10;
 
 /// All the events that one witness was sent.
 #[derive(Default)]
@@ -26,6 +28,24 @@ pub(super) struct Hearing<'a> {
     last: HashMap<ObjectId, &'a Emitted>,
     /// The frames that had any.
     frames: Vec<EventFrame>,
+    trail: Trail,
+}
+
+/// The way that a viewer has come.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Trail {
+    /// How many frames it has had.
+    pub frames: u32,
+    /// The last three places that they were seen from, newest first. One that is in doubt is `None`.
+    places: [Option<Place>; 3],
+}
+
+impl Trail {
+    /// How far it is from the farther of its two places before, unless that is in doubt.
+    fn travelled_mm(&self) -> Option<i64> {
+        let [here, last, first] = self.places;
+        Some(distance_squared(here?, last?).max(distance_squared(here?, first?)).isqrt())
+    }
 }
 
 /// What one frame's events came to.
@@ -48,6 +68,18 @@ impl EventFrame {
 }
 
 impl<'a> Hearing<'a> {
+    /// Notes where a frame is seen from.
+    pub fn follow(&mut self, eyes: &[State]) -> Trail {
+        let (Trail { frames, places }, here) = (&mut self.trail, EventFrame::new(0, eyes, 0).from);
+        if *frames == 0 {
+            *places = [here; 3];
+        } else if places[0] != here {
+            *places = [here, places[0], places[1]];
+        }
+        *frames += 1;
+        self.trail
+    }
+
     /// Takes one event of a frame that `listener` was sent, or says what is wrong with it.
     pub fn take(
         &mut self,
@@ -110,6 +142,7 @@ pub(super) struct Listener<'a> {
     pub viewer: Option<&'a Track>,
     /// Where it may be in the world.
     pub eyes: &'a [State],
+    pub trail: Trail,
     pub truth: &'a Truth,
     pub rule: &'a Rule,
 }
@@ -153,9 +186,20 @@ impl Listener<'_> {
             let mut before = viewer.in_world().states.iter().take_while(until_then).chain(loose);
             before.any(|it| it.presence != Presence::Absent && it.place != self.eyes[0].place)
         };
+        let has_come_far_enough = || {
+            let Some(travelled_mm) = self.trail.travelled_mm() else { return true };
+            let was_near = |eye: &State, state: &State| {
+                let way_mm = distance_squared(state.place, eye.place).isqrt();
+                event.carries((way_mm - travelled_mm - ROUNDING_MM).max(0).pow(2))
+            };
+            travelled_mm > 0 && emission.any_of_version(object, version, |it| holds(it, &was_near))
+        };
+        // Riders may be carried away and back between two frames.
+        let is_in_a_group = |it: &Track| !it.parents.is_empty() || self.truth.is_parent(it.id);
+        let may_have_ridden = || is_in_a_group(viewer) && is_in_a_group(object) && has_moved();
         let is_for_it = emission.any_of_version(object, version, |it| holds(it, &is_audible))
-            || seen.was_held_before(at)
-                && has_moved()
+            || seen.was_held_before(self.trail.frames)
+                && (has_come_far_enough() || may_have_ridden())
                 && since.any(object, |it| holds(it, &is_audible));
         match is_for_it {
             true => Ok(()),

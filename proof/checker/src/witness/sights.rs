@@ -37,6 +37,8 @@ pub(super) struct Seen<'a> {
     pub events: Vec<(Time, Option<u32>)>,
     /// The lowest version that may come next.
     floor: u64,
+    /// The number of the frame that first named it.
+    first_frame: u32,
 }
 
 impl Seen<'_> {
@@ -49,10 +51,9 @@ impl Seen<'_> {
         self.events.last().is_some_and(|&(then, version)| version.is_some() || then == at)
     }
 
-    /// Whether it was in the set before the frame that was read `at`. Frames may share a time.
-    pub fn was_held_before(&self, at: Time) -> bool {
-        let mut last = self.events.iter().rev().take(2);
-        last.any(|&(then, version)| version.is_some() && (then < at || self.events.len() > 1))
+    /// Whether it was in the set before the frame with this number, which is the latest.
+    pub fn was_held_before(&self, frame: u32) -> bool {
+        self.first_frame < frame && self.events.iter().rev().take(2).any(|it| it.1.is_some())
     }
 
     /// When it was in the set. Leaving and entering in one frame is a flicker, and leaves a gap.
@@ -221,6 +222,7 @@ impl Reader<'_, '_> {
             placed = held.map(|eye| groups.place(eye, &terms.run.world.land)).collect();
             eyes = placed.as_deref().unwrap_or_default();
         }
+        let trail = self.sights.hearing.follow(eyes);
         let findings = &mut *self.findings;
         let mut frame = Frame { at, avatar, viewer, version, eyes, groups, truth, terms, findings };
         frame.findings.sightings += self.events.len() as u64;
@@ -228,7 +230,7 @@ impl Reader<'_, '_> {
             if let Some(seen) = self.sights.seen.get_mut(&id) {
                 frame.take(seen, event);
             } else if let Some(track) = self.truth.track(id) {
-                let seen = Seen { track, events: Vec::new(), floor: 0 };
+                let seen = Seen { track, events: Vec::new(), floor: 0, first_frame: trail.frames };
                 frame.take(self.sights.seen.entry(id).or_insert(seen), event);
             } else {
                 frame.broke(Promise::WrongState, id, "was sent, but nobody made it".to_owned());
@@ -238,7 +240,7 @@ impl Reader<'_, '_> {
             return;
         }
         let mut events = EventFrame::new(at, eyes, std::mem::take(&mut self.dropped));
-        let listener = Listener { viewer, eyes, truth, rule: &terms.rule };
+        let listener = Listener { viewer, eyes, trail, truth, rule: &terms.rule };
         frame.findings.events_heard += self.heard.len() as u64;
         for (id, payload) in self.heard.drain(..) {
             let seen = self.sights.seen.get(&id).filter(|seen| seen.is_held_in_frame(at));

@@ -111,3 +111,15 @@ fn a_state_has_exactly_its_properties_and_says_whether_it_is_an_avatar() {
     avatar.data.edit_extras(|extras| extras.is_avatar = false);
     story.check(&[WrongState]);
 }
+
+#[test]
+fn a_whisper_does_not_follow_its_speaker_to_a_bystander_who_has_only_strolled() {
+    let mut story = Story::new();
+    story.write(500, BELL, create(130_000));
+    story.write(2000, AVATAR, move_to(101_000));
+    story.write(5000, BELL, emit(b"psst", Some(3000)));
+    story.write(5000, BELL, move_to(102_000));
+    let mut story = story.serve();
+    story.frame(5200).events.push(heard(BELL, b"psst"));
+    story.check(&[WrongState]);
+}

@@ -15,7 +15,7 @@ use crate::{
 const RECOVERY: Duration = Duration::from_secs(5);
 /// A cluster that has not come to rest by then never will.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// After a forced recovery, or a stop that outlasts the retry limit, a region may know nothing of a
+/// After a forced recovery, a region may know nothing of a
 /// session that has lost its avatar. A server can't tell that from a login that is on its way, and
 /// gives a new connection this long before it closes it.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
@@ -24,7 +24,7 @@ const GLANCE: Duration = Duration::from_millis(250);
 impl Simulation<'_> {
     pub(super) fn settle(&mut self) {
         self.play_until(self.scenario.healed + RECOVERY);
-        if self.operator.forced.is_some() || self.scenario.long_stop.is_some() {
+        if self.operator.forced.is_some() {
             self.play_until(self.agenda.now + LOGIN_PATIENCE);
         }
         self.wait_for("the cluster never came to rest", |simulation| {
