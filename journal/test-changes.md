@@ -303,7 +303,7 @@ A camera can't be attached. The checker took that refusal for one without cause 
 requires exactly five, each with every fault marked, and a line for each server in the last two. Its plans, workloads and other assertions are the same.
 The inspector's test of a paused server has one more assertion, that the stall is listed among the slow steps.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict. The count is still exact, and there is one more assertion.
 
 ## Events whose emitters move
 
@@ -311,7 +311,8 @@ An event is now also for a viewer who [has come with its emitter](events.md#emit
 They now allow the viewer's own events, and an event whose object has been in range at some time since the emission, on a layer that the viewer may see. What they require to be heard is unchanged.
 The kit in `crates/server/tests/server` skips pongs, which one new test provokes.
 
-**Not yet read by a second person.**
+**Read by a second person: too weak.** A whisper could follow its speaker to a bystander who had walked at any time in the run. [It has been replaced](#after-the-second-reading).
+The reader also noted that the check that the farthest events are dropped first no longer counts attached emitters. That is still so.
 
 ## The region's tests, with format 3
 
@@ -324,7 +325,7 @@ The kit in `crates/server/tests/server` skips pongs, which one new test provokes
 
 `every_attack_is_played_and_breaks_nothing` plays 34 attacks where it played 23, and now requires the verdict `repelled` of each. It still requires that every flood was welcomed. Attackers now log in as the timed part begins, and not during the warm-up.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict, though `repelled` says little of a flood. The same reader found the section above as strict, but for the test of a snapshot's parts.
 
 ## What this list had left out
 
@@ -348,7 +349,7 @@ Two passages above were added under a verdict that had been given before they we
 - In "The handoff model's planted bug", e28b276 added that a delivery counts as failed after 10,000 rounds. That is still so.
 - In "Where a vague object is stored", ccdae32 added the seeds 2000013001408 and 2000013002431 to those that the blind spot excused. The blind spot is gone, with all vague states.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict or stricter in the rows that were traced. The rows on an event's term and on the four bounds, and the 10,000 rounds, were not traced. `a_pause_is_not_slowness` has no successor.
 
 ## The checker stops guessing
 
@@ -370,21 +371,21 @@ Three rules are **wider** than they were.
 - The record of a forgotten id gets a version with no object when it travels to a parent's region. The checker ignores that version.
 - An event that reaches an attached viewer in time, or comes from an attached object in time, is counted in `event_lag_ms` without asking whether it was owed.
 
-**Not yet read by a second person.**
+**Read by a second person:** the table is as strict or stricter, and the three wider rules are weaker but justified. A login that is made twice within one log entry shows as one commit, so the simulator would miss it. The bench keeps the old rule.
 
 ## Whether a listener has moved
 
 A viewer may hear an event by its object's later place only if the viewer has itself moved. The checker looked for a move only in the viewer's places by scheduled time, which leave out a version if a later one was scheduled earlier.
 In hostile seed 4047 that left out every move of a camera, and the checker raised a false alarm. It now also looks at each version of the viewer that had no parent.
 
-**Not yet read by a second person.**
+**Read by a second person:** justified in itself, but the condition that it fed was too weak. [It has been replaced](#after-the-second-reading).
 
 ## Stories that differ only in a viewer's settings
 
 A fingerprint leaves out a viewer's settings. So when unanswered changes left several stories of an avatar, the one that the checker took for its last version could have a threshold that was never set
 (`simulate 120396 --hostile` and 114903, at d35719c: the commits show that the server was right). It now drops the stories whose settings differ from the commit's, if any agrees. That only narrows what may have happened.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict. It only chooses among stories that were legal already.
 
 ## False alarms in the first large hostile sweeps
 
@@ -397,22 +398,39 @@ A fingerprint leaves out a viewer's settings. So when unanswered changes left se
 | 123928, 114502 | A change that follows a login never meets the absence before that login | It may, if an earlier session's avatar was there just before. The view then answers from that one |
 | 11773 | A session that had lost its avatar was closed before the run's end | A region forgets a session during a long stop, and the server then gives it 10 s to log in. The simulator waits for that, as after a forced recovery |
 
+**Read by a second person:** the first row was too weak by a little, and the last changed a failing test's timing to wait out a real fault. [Both have been replaced](#after-the-second-reading).
+The third is as strict, but there the documents were changed to fit the server. The others are weaker but justified.
+
 ## A rider that claims its own vehicle
 
 An object is in a player's set while the player's avatar hangs from it. The checker left the avatar's newest version out of that, so that a boarding can't be its own excuse. It did so even when the change
 was to another object, and so raised a false alarm when a rider claimed its vehicle (hostile seed 117861 at d35719c). It now leaves that version out only when it judges a change to the avatar.
 
-**Not yet read by a second person.**
+**Read by a second person:** weaker but justified. An avatar's ancestors are in its set, and a boarding still can't be its own excuse.
 
 ## The seed that catches a planted bug
 
 Each test of a planted bug took any seed that caught it, whichever thread found one first, and then required that seed to pass without the bug. So one test failed now and then, when it
 happened on 1000000003283, which is `late` with no bug. The tests now take the lowest seed that catches the bug and is not a known failure, and that seed is listed as one.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict, and now repeatable.
 
 ## A rider's load
 
 The checker copied the server's rule that an avatar may not board while it carries more than the cap. The guide has no such rule, and a service can give an avatar that much. Both now leave a rider's load alone, so the checker calls such a refusal false.
+
+**Not yet read by a second person.**
+
+## After the second reading
+
+- **The simulator's longer wait after a long stop is gone.** The server was mended instead: a client that brings a set, and whose avatar no region knows, is told so after 2 s and not 10.
+- **An event may follow its object only to a viewer that has come far enough** in its last two moves to have been within the radius, or that may have ridden with it. The checker and the audit both require that, and the audit
+  now requires that the object is in sight too. `a_whisper_does_not_follow_its_speaker_to_a_bystander_who_has_only_strolled` is new.
+- **After a forced recovery, a grant leaves what the change before it left.** So it no longer hides the loss of an object.
+
+Two false alarms were mended at the same time.
+
+- The checker told frames apart by their times. So when two came at once, it missed that an object had entered in the first (hostile seed 217352).
+- It forbade a camera's login while something hung from it, even if it was a camera already (228501). Such a login changes no layer.
 
 **Not yet read by a second person.**

@@ -346,7 +346,10 @@ impl Brought {
             gate.objects.observe(self.id, gate.index).filter(|_| key.is_none() || placed.is_some());
         if let Known::Observed { last, .. } = self.known {
             let newest = mirrored.filter(|it| it.version > last.version).unwrap_or(last);
-            if !gate.sees(newest) {
+            // Two mirrors may place one version of a child by different versions of its ancestors.
+            let is_disputed =
+                mirrored.is_some_and(|it| it.version == last.version && gate.sees(it));
+            if !gate.sees(newest) && !is_disputed {
                 return Some(floor);
             }
         }

@@ -43,6 +43,16 @@ fn the_first_seeds_with_hostile_players_keep_every_promise() {
     check_first(60, "0 --hostile");
 }
 
+/// Each showed a fault in the servers or in the checker.
+#[test]
+fn the_hostile_seeds_that_failed_once_keep_every_promise() {
+    let seeds = [
+        1239, 1491, 1811, 3618, 4047, 4468, 11679, 11773, 20080, 101860, 105029, 113360, 117861,
+        120396, 209888, 217352, 228501,
+    ];
+    check_recipes(Vec::from(seeds.map(|seed| format!("{seed} --hostile").parse().unwrap())));
+}
+
 #[test]
 fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
     let giveaways: Vec<_> =

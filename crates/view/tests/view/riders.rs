@@ -234,3 +234,24 @@ fn a_held_object_waits_for_a_new_parent_that_the_mirror_has_yet_to_get() {
     step(&mut stage, &mut client.viewer, &mut client.set);
     assert!([VAN, FRIEND].iter().all(|&id| stage.view.is_held(&client.viewer, ObjectId(id))));
 }
+
+#[test]
+fn a_brought_child_is_not_dropped_by_where_the_last_view_placed_it_if_this_one_sees_it() {
+    let (mut old, _) = ride(Layer::PUBLIC);
+    let mut new = Stage::new();
+    [AVATAR, VAN].into_iter().for_each(|id| new.put(id, east(0)));
+    old.put(4, east(1));
+    new.put(4, east(1));
+    let friend = old.live[&FRIEND].1.clone();
+    new.edit(FRIEND, |it| *it = friend);
+    let mut client = old.connect(4, 0, Set::default());
+    step(&mut old, &mut client.viewer, &mut client.set);
+    // The old mirror has the van far away. The new one is held back, since its feed is below the floor.
+    old.put(VAN, east(500));
+    let held = HeldSet { floor: Stamp(9), ..old.export(&client) };
+    let objects = held.objects.iter().filter(|it| [FRIEND, 4].contains(&it.0.0)).copied().collect();
+    let held = HeldSet { objects, parents: Vec::new(), ..held };
+    let mut viewer = new.view.add_viewer(ObjectId(4), &held.into());
+    new.view.step(&mut [&mut viewer]);
+    assert_eq!(new.view.write_frame(&mut viewer, &mut new.scratch, &mut Vec::new()).leaves, 0);
+}
