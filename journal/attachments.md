@@ -57,6 +57,11 @@ The price is that the deleted parent is shown for as long as that news is late, 
 
 The reverse happens too, in one seed of 30,000: a mirror gets a child's new version while it still withholds the new parent. A view that holds the child then starts again, with the child among what it has brought, and so waits for the parent.
 
+## A child waits for a parent that its writer is creating
+
+A session may create a parent and name it without waiting. The gateway used to wait only if it found no such parent. So after a deletion and a new creation, the child could be hung on the old object,
+and come off as that was deleted. Hostile seed 205695 showed it as a refusal. The gateway now holds the child until that creation is answered, whatever has the id meanwhile. That costs a round trip when both are in one region.
+
 ## Forced recovery
 
 A census finds the newest record of each id, and two copies of a group may disagree about who belongs to it. Taking a group as a unit would need an order between groups, which there isn't.

@@ -93,8 +93,11 @@ The review was repeated on the mended code, by another reader. Each fault but th
 | A turn was charged by a group's widest reach so far, and not by its present one. | The group is measured at each turn. That removed a special case. |
 | An avatar to which a service had given over 16 things couldn't board. The checker had copied the mistake. | Boarding hangs nothing new, so it isn't counted. |
 | A seat below the ground counts as on it, so moving it cost nothing, though its rider went 249 m. | An object with children pays for the way that its origin goes. |
-| A change that had been held up set the avatar's allowance back to its own time, which refunded the walking since. | Only a change to the object itself does that, or one that is over 5 s behind. |
+| A change that had been held up set the avatar's allowance back to its own time, which refunded the walking since. | Only a change to the object itself does that, or one whose time is over 5 s before the allowance's own. |
 | The recipe for throwing someone out of a layer didn't work for a rider. | The guide has it detach the avatar too. |
+
+A fourth reader found no way to exceed a right or to learn a secret, and one fault in the first of these fixes. An export took apart a group that it had seen whole on two private layers.
+Of two sightings of one version, it now keeps the one that came with the newest root.
 
 ## What is left
 

@@ -419,7 +419,7 @@ happened on 1000000003283, which is `late` with no bug. The tests now take the l
 
 The checker copied the server's rule that an avatar may not board while it carries more than the cap. The guide has no such rule, and a service can give an avatar that much. Both now leave a rider's load alone, so the checker calls such a refusal false.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict.
 
 ## After the second reading
 
@@ -433,4 +433,5 @@ Two false alarms were mended at the same time.
 - The checker told frames apart by their times. So when two came at once, it missed that an object had entered in the first (hostile seed 217352).
 - It forbade a camera's login while something hung from it, even if it was a camera already (228501). Such a login changes no layer.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict, or justified, but for two narrow cases, which were then mended as the reader proposed. A frame whose place was in doubt excused a viewer that had never moved.
+And a change that was scheduled before a recovery, but made after it, could be lost unnoticed.

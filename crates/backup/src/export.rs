@@ -66,7 +66,7 @@ impl Census {
     /// Only an owner's copy is known to be current: one in an outbox may since have been deleted.
     fn count(&mut self, scan: Scan, land: &Land) {
         self.scanned.extend(scan.owned.iter().map(|object| object.id));
-        Item::of_groups(&scan.owned, land).for_each(|item| self.backup.keep_newest(item));
+        self.backup.add_groups(&scan.owned, land);
         self.known_to_homes.extend(scan.away);
         self.backup.revoked.extend(scan.revoked);
     }
@@ -86,7 +86,7 @@ impl Census {
                 Ok(chain) => {
                     regions.extend(chain.last().map(|root| land.region_at(root.pose.place)));
                     let own = Item::of_groups(&chain, &land).take(1);
-                    own.for_each(|item| self.backup.keep_newest(item));
+                    own.for_each(|(item, _)| self.backup.keep_newest(item));
                 }
                 Err(Error::Refused(Refusal::UnknownId)) => {
                     regions.insert(land.home_of(id));

@@ -27,12 +27,25 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// Adds an item, unless there is one of the same object that is as new. A child keeps its version
-    /// when its root is published, so of two that are equally new, a public one is kept.
-    pub fn keep_newest(&mut self, item: Item) {
-        let rank = |it: &Item| (it.object.version, it.layer == Layer::PUBLIC);
-        if self.items.get(&item.object.id).is_none_or(|seen| rank(seen) < rank(&item)) {
-            self.items.insert(item.object.id, item);
+    /// Adds an item, unless there is one of the same object that is as new.
+    fn keep_newest(&mut self, item: Item) {
+        let Object { id, version, .. } = item.object;
+        if self.items.get(&id).is_none_or(|seen| seen.object.version < version) {
+            self.items.insert(id, item);
+        }
+    }
+
+    /// The same for whole groups from one moment. A child keeps its version when its root moves or changes
+    /// layer, so of two that are equally new, the one that came with the newest root is kept.
+    pub fn add_groups(&mut self, objects: &[Object], land: &Land) {
+        for (item, root) in Item::of_groups(objects, land) {
+            let is_newest = |it: &Object| {
+                self.items.get(&it.id).is_none_or(|seen| seen.object.version <= it.version)
+            };
+            if is_newest(root) && is_newest(&item.object) {
+                self.items.remove(&item.object.id);
+            }
+            self.keep_newest(item);
         }
     }
 
@@ -78,9 +91,12 @@ pub struct Item {
 }
 
 impl Item {
-    /// Each of `objects`, which are whole groups from one moment. What ends with a player's session
+    /// Each of `objects`, which are whole groups from one moment, with its root. What ends with a player's session
     /// is left out: its control, and its settings.
-    pub fn of_groups<'a>(objects: &'a [Object], land: &'a Land) -> impl Iterator<Item = Self> + 'a {
+    fn of_groups<'a>(
+        objects: &'a [Object],
+        land: &'a Land,
+    ) -> impl Iterator<Item = (Self, &'a Object)> {
         let parents = HashSet::from_iter(objects.iter().filter_map(|it| it.data.parent()));
         let parents = objects.iter().filter(|it| parents.contains(&it.id)).map(|it| (it.id, it));
         let parents = HashMap::from_iter(parents);
@@ -96,7 +112,7 @@ impl Item {
                 extras.control = Control::new(None, extras.control.is_claimable, Version(0));
                 extras.settings = ViewSettings::NONE;
             });
-            Some(Self { object, is_avatar, world, layer })
+            Some((Self { object, is_avatar, world, layer }, root))
         })
     }
 
@@ -140,7 +156,7 @@ mod tests {
                     Data::default().with_extras(Extras { parent, layer, ..Extras::default() });
                 Object { id: ObjectId(id), version: Version(version), pose: Pose::default(), data }
             }));
-            Item::of_groups(&objects, &land).for_each(|item| backup.keep_newest(item));
+            backup.add_groups(&objects, &land);
         }
         backup.detach_secrets();
         backup
@@ -156,6 +172,15 @@ mod tests {
         assert_eq!(child(export(&[&draft, &[(1, 2, 0, Layer::PUBLIC)]])), (None, ROOM));
         let published = [(1, 2, 0, Layer::PUBLIC), draft[1]];
         assert_eq!(child(export(&[&draft, &published])), (Some(ObjectId(1)), Layer::PUBLIC));
+    }
+
+    #[test]
+    fn a_group_that_was_seen_whole_on_two_layers_stays_whole_in_whichever_order() {
+        let on = |version, layer| [(2, 1, 1, Layer::PUBLIC), (1, version, 0, layer)];
+        for scans in [[on(1, ROOM), on(2, Layer(8))], [on(2, Layer(8)), on(1, ROOM)]] {
+            let backup = export(&[&scans[0], &scans[1]]);
+            assert_eq!(backup.items[&ObjectId(2)].object.data.parent(), Some(ObjectId(1)));
+        }
     }
 
     #[test]

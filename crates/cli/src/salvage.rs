@@ -3,7 +3,7 @@
 use std::{fs::File, io::BufWriter, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use meridian_backup::{Backup, Item};
+use meridian_backup::Backup;
 use meridian_directory::lock_folder;
 use meridian_region::{Contents, Region, Unheard};
 use meridian_replication::{Disk, OnDamage};
@@ -47,6 +47,6 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
 fn add_newest(backup: &mut Backup, contents: Contents, land: &Land) {
     backup.revoked.extend(contents.revoked);
     for objects in [contents.owned, contents.departed] {
-        Item::of_groups(&objects, land).for_each(|item| backup.keep_newest(item));
+        backup.add_groups(&objects, land);
     }
 }

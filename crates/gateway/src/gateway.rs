@@ -261,15 +261,24 @@ impl Gateway {
     }
 
     /// A parent that is in the mirror needn't be looked for. But no group is sent to a region that
-    /// has no owner, since it would be stuck on the way there.
+    /// has no owner, since it would be stuck on the way there. And a parent that the writer is still
+    /// creating is looked for first, or the child could be hung on an earlier object with that id.
     fn give_leads(&mut self, clients: &impl Clients) {
         self.attaching.sort_unstable();
         self.attaching.dedup();
         for key in self.attaching.drain(..) {
-            let parents = self.writers[key].queue.iter_mut().filter_map(Pending::parent);
-            for (parent, lead) in parents.filter(|(_, lead)| **lead == Lead::Unknown) {
+            for at in 0..self.writers[key].queue.len() {
+                let pending = &mut self.writers[key].queue[at];
+                let (number, was_sent) = (pending.number, pending.was_sent);
+                let Some((parent, &mut Lead::Unknown)) = pending.parent() else { continue };
                 let seen = clients.locate(parent).filter(|it| clients.owner(it.0).is_some());
-                *lead = seen.map_or(Lead::Unknown, |(region, _)| Lead::In(region));
+                let must_wait = !was_sent && self.writers.is_creating(key, parent, number);
+                let track = &mut self.writers[key];
+                let found = match must_wait {
+                    true => Lead::SoughtFor(track.region),
+                    false => seen.map_or(Lead::Unknown, |(region, _)| Lead::In(region)),
+                };
+                track.queue[at].parent().into_iter().for_each(|(_, lead)| *lead = found);
             }
         }
     }
@@ -472,16 +481,18 @@ impl Gateway {
 
     /// Takes the answer to a track's read of the `parent` that its first change names.
     fn land_search(&mut self, key: TrackKey, parent: ObjectId, answer: Option<Answer>) {
-        // A writer may create a parent and its children without waiting for any answer.
-        let is_being_made = self.writers.has_earlier_change(key, parent);
+        let first = self.writers[key].queue.iter().find(|it| it.is_change());
+        let is_being_made =
+            first.is_some_and(|it| self.writers.is_creating(key, parent, it.number));
         let coin = parent.0.wrapping_add(self.next_batch.wrapping_mul(self.next_batch));
         let track = &mut self.writers[key];
         match answer {
+            Some(Answer::Read(_)) if is_being_made => {}
             Some(Answer::Read(Some(_))) if track.should_wait(coin) => {}
             Some(Answer::Read(Some(it))) => {
                 track.end_search(Lead::In(self.land.region_at(it.bounds.place)));
             }
-            Some(Answer::Read(None)) if !is_being_made => {
+            Some(Answer::Read(None)) => {
                 track.end_search(Lead::Refused(Refusal::UnknownParent));
             }
             Some(Answer::Elsewhere(next)) => (track.region, track.is_told) = (next, true),

@@ -5,7 +5,7 @@
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
 use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
-use meridian_world::{Moment, ObjectId, RegionId, Stamp, Version, timing};
+use meridian_world::{Edit, Moment, ObjectId, RegionId, Stamp, Version, timing};
 use smallvec::SmallVec;
 
 use crate::{
@@ -36,7 +36,7 @@ pub struct Pending {
     /// The earlier moves that it stands for. Each needs its own answer.
     pub replaced: Option<Box<Replaced>>,
     /// Once it has been in a batch, it stays as it is.
-    was_sent: bool,
+    pub(crate) was_sent: bool,
     /// How often its object's group has been sent off to the parent that it names.
     pub(crate) visits: u8,
 }
@@ -51,6 +51,20 @@ impl Pending {
     /// The lowest number that it stands for.
     fn first_number(&self) -> u64 {
         self.replaced.as_ref().map_or(self.number, |replaced| replaced.first())
+    }
+
+    pub(crate) fn is_change(&self) -> bool {
+        matches!(self.operation, Operation::Change(_))
+    }
+
+    /// Whether it waits for its parent to be found.
+    fn is_seeking(&self) -> bool {
+        matches!(&self.operation, Operation::Change(it) if matches!(it.lead, Lead::SoughtFor(_)))
+    }
+
+    pub(crate) fn is_creation(&self) -> bool {
+        let Operation::Change(it) = &self.operation else { return false };
+        matches!(it.change.edit, Edit::Create(..) | Edit::Login(..))
     }
 
     /// The parent that it names, and what is known of where that is.
@@ -150,7 +164,8 @@ impl Track {
         }
         self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
         let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
-        let count = self.queue.len().min(most);
+        let is_free = |it: &&Pending| !it.is_seeking();
+        let count = self.queue.iter().take(most).take_while(is_free).count();
         requests.extend(self.queue[..count].iter_mut().map(|pending| {
             pending.was_sent = true;
             let mut operation = pending.operation.clone();

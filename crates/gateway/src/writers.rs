@@ -9,13 +9,13 @@ use std::{
 };
 
 use meridian_index::prefetch;
-use meridian_region::{Operation, WriterId};
+use meridian_region::WriterId;
 use meridian_world::{HashMap, Moment, ObjectId, RegionId, Stamp, timing};
 use slab::Slab;
 
 use crate::{
     ConnectionId,
-    track::{Pending, Subject, Track},
+    track::{Subject, Track},
 };
 
 /// How long the route to an object that isn't being changed is remembered.
@@ -143,13 +143,14 @@ impl Writers {
         Some(key)
     }
 
-    /// Whether a track's writer has an unanswered change to `other`, from before the track's first.
-    pub fn has_earlier_change(&self, key: TrackKey, other: ObjectId) -> bool {
-        let (writer, track) = &self.tracks[key.0 as usize];
-        let Some(theirs) = self.writers[*writer].find(Subject::Object(other)) else { return false };
-        let is_change = |it: &&Pending| matches!(it.operation, Operation::Change(_));
-        let first = |track: &Track| track.queue.iter().find(is_change).map(|it| it.number);
-        first(&self[theirs]).is_some_and(|number| Some(number) < first(track))
+    /// Whether a track's writer has an unanswered creation of `parent`, from before the change `number`.
+    /// A writer needn't wait for that, and whatever has that id meanwhile isn't the parent that it means.
+    pub fn is_creating(&self, key: TrackKey, parent: ObjectId, number: u64) -> bool {
+        let (writer, _) = &self.tracks[key.0 as usize];
+        let Some(theirs) = self.writers[*writer].find(Subject::Object(parent)) else {
+            return false;
+        };
+        self[theirs].queue.iter().any(|it| it.number < number && it.is_creation())
     }
 
     pub fn with_writer(&mut self, key: TrackKey) -> (&mut Track, &mut Writer) {

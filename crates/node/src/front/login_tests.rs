@@ -25,6 +25,28 @@ fn children_wait_for_a_private_parent_that_was_sent_with_the_login() {
     }
 }
 
+#[test]
+fn a_child_waits_for_the_parent_that_was_sent_just_before_it_and_not_for_the_one_that_it_replaces()
+{
+    for first in (200..300).step_by(10) {
+        let mut town = Town::quiet();
+        let [avatar, desk, drawer] = [0, 1, 2].map(|it| ObjectId(first + it));
+        let guest = town.invite(grant_of(avatar));
+        let desk_at = |x_m| Edit::Create(pose(x_m, 190, 1000), Data::default());
+        town.submit(guest, avatar, Edit::Login(pose(190, 190, 1800), Data::default()));
+        town.submit(guest, desk, desk_at(191));
+        town.run(30);
+        town.submit(guest, desk, Edit::Delete);
+        town.submit(guest, desk, desk_at(10));
+        town.submit(guest, drawer, create_on(desk));
+        town.run(50);
+        let answers = town.answers(guest);
+        assert!(answers.len() == 5 && answers.iter().all(Result::is_ok), "{answers:?}");
+        let drawer = town.guests[guest].session.set().get(drawer);
+        assert!(drawer.is_none_or(|it| it.data.parent() == Some(desk)), "{drawer:?}");
+    }
+}
+
 /// The client tries again once a second, so its region comes back at each point of that second.
 #[test]
 fn a_login_that_is_retried_through_a_long_outage_succeeds_when_its_region_returns() {

@@ -101,10 +101,13 @@ fn check_changes(
     let may_vanish = is_attached
         || (changes.iter())
             .any(|it| it.verb == Verb::Login || (it.verb == Verb::Delete && it.is_open()));
+    let first_later = accepted.iter().find(|(_, it)| it.scheduled >= forced_at).map(|it| it.0);
     // A layer can be granted to an id that has no object, so a grant leaves what the change before it left.
     let leaves_an_object = |version| {
         let before = accepted.iter().rfind(|(its, it)| *its <= version && !it.is_lone_access());
-        before.is_some_and(|(_, it)| it.verb != Verb::Delete && it.scheduled >= forced_at)
+        before.is_some_and(|(its, it)| {
+            it.verb != Verb::Delete && first_later.is_some_and(|first| *its >= first)
+        })
     };
     let mut later = accepted.iter().skip_while(|(_, change)| change.scheduled < forced_at);
     for (&(version, one), &(next_version, next)) in accepted.iter().zip(accepted.iter().skip(1)) {

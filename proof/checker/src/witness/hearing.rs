@@ -187,7 +187,7 @@ impl Listener<'_> {
             before.any(|it| it.presence != Presence::Absent && it.place != self.eyes[0].place)
         };
         let has_come_far_enough = || {
-            let Some(travelled_mm) = self.trail.travelled_mm() else { return true };
+            let Some(travelled_mm) = self.trail.travelled_mm() else { return has_moved() };
             let was_near = |eye: &State, state: &State| {
                 let way_mm = distance_squared(state.place, eye.place).isqrt();
                 event.carries((way_mm - travelled_mm - ROUNDING_MM).max(0).pow(2))
