@@ -219,7 +219,9 @@ impl Admission {
         let Some(mut groups) = self.groups.take() else { return };
         groups.pin(|id, groups| {
             let Some(at) = self.position_of(id) else { return true };
-            let key = self.brought[at].find(gate).filter(|&key| gate.index.place_of(key).is_some());
+            let key = self.brought[at]
+                .find(gate)
+                .filter(|&key| gate.objects.placed(key, gate.index).is_some());
             self.brought[at].is_mirrored =
                 key.is_some_and(|key| self.allows_under(Some(groups), key, eye, gate));
             self.brought[at].is_mirrored

@@ -118,7 +118,7 @@ impl View {
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
         viewer.must_reopen |= self.groups.reparented_since(viewer.looked).any(|key| {
-            let must_wait = match self.index.place_of(key) {
+            let must_wait = match self.objects.placed(key, &self.index) {
                 Some(_) => !viewer.admission.allows(key, &viewer.eye, &mut gate),
                 None => !self.objects.is_removed(key),
             };

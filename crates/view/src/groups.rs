@@ -110,6 +110,12 @@ impl Groups {
         self.longest_ride = u64::MAX;
     }
 
+    /// A parent is on another layer. Until its children are told of too, it is as if they had a new one.
+    pub fn note_new_layer(&mut self, parent: ObjectId, now: Step) {
+        let children = self.children.get(&parent).into_iter().flatten();
+        self.reparented.extend(children.map(|child| (now, child.key, Some(parent))));
+    }
+
     /// The objects that have had another parent since step `then`.
     pub fn reparented_since(&self, then: Step) -> impl Iterator<Item = Key> {
         self.reparented.iter().rev().take_while(move |(step, ..)| *step > then).map(|it| it.1)

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
-use meridian_world::{Data, HashMap, Object, ObjectId, Pose, Version};
+use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Version};
 
 use crate::{Key, Source, Step, records::History};
 
@@ -158,12 +158,15 @@ impl Objects {
         }
     }
 
-    /// An object's pose with its place in the world, unless the mirror lacks one of its ancestors.
+    /// An object's pose with its place in the world, unless the mirror lacks one of its ancestors,
+    /// or has one from a time when the two can't have been together.
     #[inline]
     pub fn placed(&self, key: Key, index: &Index) -> Option<Pose> {
         let Object { pose, ref data, .. } = self.entry(key).object;
         let Some(_) = data.parent() else { return Some(pose) };
-        index.place_of(key).map(|place| Pose { place, ..pose })
+        let is_torn = index.layer(key) == Layer::CAMERA
+            && index.upward(key).last().is_some_and(|root| index.layer(root) != Layer::CAMERA);
+        index.place_of(key).filter(|_| !is_torn).map(|place| Pose { place, ..pose })
     }
 
     pub fn is_removed(&self, key: Key) -> bool {

@@ -385,7 +385,9 @@ impl View {
         let data = &self.objects.entry(key).object.data;
         // The feed says which layer one that has a parent is on.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
-        self.groups.set_layer(key, layer);
+        if self.groups.set_layer(key, layer) {
+            self.groups.note_new_layer(self.objects.entry(key).object.id, self.now + 1);
+        }
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
@@ -524,6 +526,7 @@ impl Scene for View {
 
     fn set_group_layer(&mut self, key: Key, layer: Layer) {
         if self.groups.set_layer(key, layer) {
+            self.groups.note_new_layer(self.objects.entry(key).object.id, self.now + 1);
             // It may have the version that its viewers hold, so this is no edit.
             self.groups.place(key, &self.objects, &mut self.index);
         }

@@ -255,3 +255,22 @@ fn a_brought_child_is_not_dropped_by_where_the_last_view_placed_it_if_this_one_s
     new.view.step(&mut [&mut viewer]);
     assert_eq!(new.view.write_frame(&mut viewer, &mut new.scratch, &mut Vec::new()).leaves, 0);
 }
+
+#[test]
+fn a_late_child_stays_when_its_former_parent_goes_from_one_of_the_viewers_layers_to_another() {
+    let (mut stage, _) = ride(ROOM);
+    stage.edit(4, |it| {
+        it.data.edit_extras(|extras| extras.settings.layers = vec![ROOM, Layer(8)].into());
+    });
+    let mut client = stage.connect(4, 0, Set::default());
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+    // The riders have stepped off into another region, so nothing says that they are on the new layer.
+    stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer(8)));
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert!(stage.view.is_overdue(&client.viewer));
+    let held = stage.export(&client);
+    stage.open(&mut client, &held);
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+}
