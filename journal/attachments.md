@@ -56,6 +56,7 @@ Fourteen of 24,000 hostile seeds showed it, once the checker stopped taking any 
 The price is that the deleted parent is shown for as long as that news is late, and so for the whole outage if the child's new region stops just then. We put "no flicker" above that deadline, as the promises do.
 
 The reverse happens too, in one seed of 30,000: a mirror gets a child's new version while it still withholds the new parent. A view that holds the child then starts again, with the child among what it has brought, and so waits for the parent.
+The same is done for a late child whose former parent has gone from one private layer to another, since the index can give an object only one layer (two seeds of 100,000).
 
 ## A child waits for a parent that its writer is creating
 

@@ -435,3 +435,13 @@ Two false alarms were mended at the same time.
 
 **Read by a second person:** as strict, or justified, but for two narrow cases, which were then mended as the reader proposed. A frame whose place was in doubt excused a viewer that had never moved.
 And a change that was scheduled before a recovery, but made after it, could be lost unnoticed.
+
+## Three changes after the sweep of 100,000 seeds
+
+- `a_player_cannot_make_its_avatar_heavy_with_receipts` allowed 20 bytes for each of 2,048 receipts, at the end of its run only. But a receipt takes a little over 20, and the test passed only while its run ended short of the cap.
+  An unrelated change moved that end from 40,586 bytes to 41,079. It now allows 21 bytes, and checks after each of its eight sessions.
+- The test of upgrades compares an export with one that the old release made. That release gave a child of a public root its own hidden layer as "the layer if detached", which [was a fault](rights.md#what-a-third-reader-found).
+  The test now works that one field out from the old file's objects. Each object's own state must still be the same.
+- The checker lets a child's last version under a parent meet later versions of that parent. But if one log entry moves a child and then detaches it, mirrors never get the move. So the version before that entry now counts as the last too (hostile seeds 1002751 and 1048981).
+
+**Not yet read by a second person.**

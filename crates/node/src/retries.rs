@@ -168,10 +168,10 @@ fn a_player_cannot_make_its_avatar_heavy_with_receipts() {
         run(&mut town, 1000);
         town.hang_up(town.guests.len() - 1);
         town.guests.pop();
+        let regions = town.hosts.iter().flat_map(|host| host.owned_regions());
+        let stored_bytes: usize = regions.map(|region| region.snapshot().len()).sum();
+        assert!(stored_bytes < 21 * MAX_PLAYER_RECEIPTS, "{stored_bytes}");
     }
-    let regions = town.hosts.iter().flat_map(|host| host.owned_regions());
-    let stored_bytes: usize = regions.map(|region| region.snapshot().len()).sum();
-    assert!(stored_bytes < 20 * MAX_PLAYER_RECEIPTS, "{stored_bytes}");
 }
 
 #[test]

@@ -27,7 +27,14 @@ fn check(format: u32) {
     let (folder, world) = (TempDir::new().unwrap(), World::from_toml(&read("world.toml")).unwrap());
     let mut unpack = Command::new("tar");
     output_of(unpack.arg("-xzmf").arg(fixture.join("data.tar.gz")).current_dir(&folder)).unwrap();
-    let expected = Backup::read(read("objects.jsonl").as_bytes(), &world.land).unwrap();
+    let mut expected = Backup::read(read("objects.jsonl").as_bytes(), &world.land).unwrap();
+    // The old release gave a child of a public root its own layer, where it is now given the root's.
+    let objects = Vec::from_iter(expected.items.values().map(|it| it.object.clone()));
+    let mut regrouped = Backup::default();
+    regrouped.add_groups(&objects, &world.land);
+    for (id, item) in expected.items.iter_mut().filter(|it| it.1.object.data.parent().is_some()) {
+        item.layer = regrouped.items[id].layer;
+    }
     let cluster = LocalCluster::start(ClusterPlan::new(MERIDIAN, folder.path(), world, 3)).unwrap();
     let mut stage = Stage { cluster, folder, runtime: Runtime::new().unwrap() };
     let export = |stage: &Stage| {

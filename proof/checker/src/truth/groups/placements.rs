@@ -86,8 +86,14 @@ impl<'a> Placements<'a> {
                     if below.len() <= MAX_DEPTH && below.iter().all(|it| it.0 != parent.id) =>
                 {
                     let mut together = overlap(&track.era(version, self.truth.clock_error), span);
-                    let next = track.possible(version + 1);
-                    if next.is_empty() || next.iter().any(|it| it.parent != state.parent) {
+                    // Of the versions that one entry makes, only the last is published.
+                    let made_at = |version| track.era(version, 0).start;
+                    let mut next_entry = (version + 1..track.states.len() as u64 + 1)
+                        .take_while(|&it| made_at(it) == made_at(version + 1))
+                        .map(|it| track.possible(it));
+                    if next_entry
+                        .any(|it| it.is_empty() || it.iter().any(|it| it.parent != state.parent))
+                    {
                         together.end = self.span.end;
                     }
                     self.walk(parent, &together, below, test)
