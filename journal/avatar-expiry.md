@@ -35,10 +35,17 @@ A second reader found two more mistakes:
   The same count decides whether a server is cut off.
 - A rider could meet the roll calls of several regions one after another, and so use up its grace in half the time, if its server had died too. A roll call in another region now counts only a whole interval after the last.
 
+**Still open.** In hostile seeds 1044674 and 1074203, a vanished client's avatar went under a quarter of its grace early. Its region kept its rhythm of roll calls through an outage of 40 s, and the first
+after it, under a second later, counted as a whole interval. We first blamed a handoff, but a change for that mended neither seed and was dropped. A scripted test did show that an outage between the roll calls of
+two regions also counts as one interval.
+
 ## Logins
 
 Two refusals of legal logins had the same shape: a session was closed for having no avatar, on a timer that ran while it could not have had one. The 10 s for a login now start when the avatar's region first answers,
 and no session is closed while a login awaits its answer. A third turned up while mending those. After a refused login the region knew the session, and the next touch was taken to mean that its avatar had gone.
+
+A session that brings a set has 2 s and not 10, because its set stands still if the avatar is gone. A sweep of 100,000 hostile seeds showed that a set which came by a transfer, with no Watch, still stood for 10 s, and for 10 s more after each
+further transfer (seeds 1003252 and 1072747, among others). A transfer now counts as bringing a set.
 
 ## Tests
 

@@ -88,6 +88,7 @@ impl Viewing {
         let at = self.fresh_address(server, shared);
         shared.to_views.push_back((at, ToView::Adopt { from: view, writer: self.writer }));
         self.link = ViewLink::Adopting { at };
+        self.avatar.note_brought_set();
     }
 
     pub fn watch(

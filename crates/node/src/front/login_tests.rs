@@ -1,6 +1,7 @@
 //! Legal requests around a login, which must not be refused.
 
 use meridian_access::Grant;
+use meridian_client::CloseReason;
 use meridian_world::{Data, Edit, Layer, ObjectId, Refusal, ServerId, Version};
 
 use super::script::{create_on, grant_of, on_layer};
@@ -87,4 +88,23 @@ fn a_login_may_follow_a_refused_one_after_a_pause() {
     }
     assert_eq!(town.answers(guest), [Err(Refusal::OverLimit), Ok(Version(1))]);
     assert!(town.farewells.is_empty());
+}
+
+#[test]
+fn a_set_that_came_by_a_transfer_is_not_left_standing_if_the_avatar_is_not_the_sessions() {
+    let mut town = Town::quiet();
+    let avatar = ObjectId(200);
+    let owner = town.invite(grant_of(avatar));
+    town.submit(owner, avatar, Edit::Login(pose(190, 190, 1800), Data::default()));
+    town.run(50);
+    // No region knows this session, as is the case once its receipts have been forgotten.
+    let guest = town.invite(grant_of(avatar));
+    let is_transferred = (0..400).any(|_| {
+        town.step();
+        town.guests[guest].session.url() == Some("1")
+    });
+    assert!(is_transferred && town.guests[guest].session.set().get(avatar).is_some());
+    town.run(150);
+    let ends = town.farewells.iter().filter_map(|pipe| pipe.last_notice()?.close);
+    assert_eq!(Vec::from_iter(ends.map(|close| close.reason())), [CloseReason::AvatarGone]);
 }
