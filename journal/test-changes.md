@@ -444,4 +444,10 @@ And a change that was scheduled before a recovery, but made after it, could be l
   The test now works that one field out from the old file's objects. Each object's own state must still be the same.
 - The checker lets a child's last version under a parent meet later versions of that parent. But if one log entry moves a child and then detaches it, mirrors never get the move. So the version before that entry now counts as the last too (hostile seeds 1002751 and 1048981).
 
+## An unanswered creation of a forgotten id
+
+An id that has been forgotten is at version 0 again, so a creation that expects 0 may be made. The checker allowed that only if the creation was answered, and called the version `replayed` otherwise (hostile seeds 1028267 and 1070704, at 2b14d6e).
+It now allows an unanswered one on the same terms: the id has no object, and the retry limit has passed between its last accepted change and the commit, or the run's end if commits aren't reported.
+`an_unanswered_creation_may_expect_nothing_of_a_deleted_id_only_once_that_is_forgotten` tests both sides of the limit.
+
 **Not yet read by a second person.**

@@ -9,7 +9,7 @@ use super::{
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
     reports::{Reports, Versions},
-    skips::{Skips, waive_expecting_nothing, without_placeholders},
+    skips::{Skips, may_skip, waive_expecting_nothing, without_placeholders},
     stored::{Record, Stored},
 };
 use crate::{
@@ -65,6 +65,7 @@ pub(super) fn trace(
         track,
         guesses: vec![Guess::default()],
         allowances: Vec::new(),
+        changes,
         open,
         reports,
         others,
@@ -162,6 +163,7 @@ struct Chain<'a> {
     guesses: Vec<Guess>,
     /// The versions that get extra time because their writers are far away.
     allowances: Vec<(usize, Allowance)>,
+    changes: &'a [Submission],
     open: Vec<(&'a Submission, [u64; 2])>,
     /// With the gaps in their versions closed.
     reports: Versions,
@@ -318,6 +320,9 @@ impl Chain<'_> {
         }
         let (mut next, guesses) = (Vec::new(), std::mem::take(&mut self.guesses));
         let commit = committed(&self.reports, version + 1);
+        let run = self.terms.run;
+        let may_be_forgotten =
+            may_skip(self.changes, version, commit.unwrap_or(time(run.end)), run);
         for guess in &guesses {
             next.extend(guess.orphaned());
             next.extend(
@@ -329,8 +334,11 @@ impl Chain<'_> {
                     .flat_map(|it| guess.released(version + 1, it)),
             );
             for &(change, [before, after]) in &self.open {
+                // An id that has been forgotten is at version 0 again.
+                let is_unused =
+                    change.expected == Some(0) && may_be_forgotten && !guess.is_present();
                 if (before..after.saturating_sub(1)).contains(&version)
-                    && guess.allows(change, version)
+                    && guess.allows(change, if is_unused { 0 } else { version })
                 {
                     next.extend(guess.after(change, version + 1, &mut self.track.settings));
                 }

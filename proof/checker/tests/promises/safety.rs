@@ -355,6 +355,24 @@ fn a_later_creation_may_skip_versions_only_once_the_retry_limit_has_passed() {
 }
 
 #[test]
+fn an_unanswered_creation_may_expect_nothing_of_a_deleted_id_only_once_that_is_forgotten() {
+    for (again_ms, broken) in [(604_000, &[Replayed][..]), (605_000, &[])] {
+        let mut story = town();
+        story.write(5000, FAR_CRATE, Edit::Delete);
+        let again = story.write(again_ms, FAR_CRATE, create(250_000));
+        (again.change.expected, again.answer) = (Some(Version(0)), None);
+        story.quits.push((FAR_CRATE, again_ms + 5));
+        story.run.end = ms(610_000);
+        let mut story = story.serve();
+        let object = story.version(FAR_CRATE, 4);
+        story.report_commits();
+        story.commits.push((again_ms + 10, object.id, object.version, Some(object.clone())));
+        story.stored.push((RegionId(0), object));
+        story.check(broken);
+    }
+}
+
+#[test]
 fn an_unanswered_creation_may_skip_versions_only_in_a_run_that_is_longer_than_the_retry_limit() {
     for (end_ms, broken, untraced) in [(END_MS, &[Replayed][..], 0), (610_000, &[], 1)] {
         let mut story = town();
