@@ -57,4 +57,6 @@ cores, and `storm` and `border` gained nothing. [past-runs.md](past-runs.md) has
   several threads (1f8166a). In one pair of runs of `concert --fans 1500 --servers 3` that moved the
   slowest acknowledgement from 234 to 211 ms, and the worst sight lag from 264 to 348: no gain that we can
   claim.
+- **That a write would wait for one hop at most.** Each slot that closed put the write off again, and pursuits close one at every hop. In hostile seed 1087960 (at 2b14d6e) a server
+  so never saved its promise to a recovery, and the region stayed stopped. A write that has waited once now goes to the disk.
 - **That a flat profile meant the end.** [The next entry](cold-memory.md) goes on from here, and weighs a longer tick.

@@ -271,11 +271,12 @@ impl Host {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + self.settings.slot);
             self.tick();
         }
-        self.next_write.take_if(|due| now >= *due);
+        let is_write_due = self.next_write.take_if(|due| now >= *due).is_some();
         if now >= self.next_slot {
             let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.settings.slot };
             self.next_slot = now.next_beat(slot, timing::SLOT_PHASE);
-            if self.has_waiting && !self.is_hurried() {
+            // A write waits only once, or slots that close on every hop would keep it from the disk.
+            if self.has_waiting && !self.is_hurried() && !is_write_due {
                 // Other servers close their slots now too, and their entries can share the fsync.
                 self.next_write.get_or_insert(now.next_beat(timing::HOP, Duration::ZERO));
             }

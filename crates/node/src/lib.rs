@@ -17,6 +17,8 @@ mod fuzz;
 mod retries;
 mod settings;
 #[cfg(test)]
+mod slots;
+#[cfg(test)]
 mod town;
 
 pub use front::{Front, FrontCounters};
