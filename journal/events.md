@@ -98,3 +98,5 @@ than the event. Seed 100000000000064 showed it. The place now counts only if the
   and only if the mirror had the object's size at the emission too. The hostile seeds 3908, 4154 and 4231 found it.
 - **An event was judged by a place that its object had left long before.** One region's feed brought the event while another's had yet to say that the object had gone there. A live object's place now counts
   only if its own feed has passed the event, or the mirror had it at the place of emission. Two of 24,000 hostile seeds found it.
+- **A subscriber heard two events twice.** Its new view kept them waiting for their object, and meant to check them against the last view's list afterwards. But that list is dropped once the log has forgotten
+  a later stamp, which another object's event may bring about. Now an event is checked before it waits. The hostile seed 1087516 found it, at 2b14d6e.

@@ -58,3 +58,8 @@ fail, each rule was taken out in turn:
 The first sketch gave a grave to whatever a snapshot left out, stamped like the snapshot. That is
 wrong: the object may have been handed off, and its new owner's older event would be ignored for
 good. Such an object gets no grave, and raises the floor instead.
+
+We took a stamp to name one version of an object. But one entry may publish several, all with its own stamp. That does no harm while the mirror takes them all. In hostile seed 1083491, at 2b14d6e, an
+entry changed an object, deleted it, and made it again far away. A mirror whose interest had just grown took the first of those versions, and then kept it as an orphan. A viewer that had
+seen the object leave on another server came with that very stamp as its floor, and was sent the version from before the deletion. A deleted parent that stays for its children could do the same. So an
+object that no feed vouches for must now have a stamp *above* the viewer's floor. That goes for one in mid-handoff too, where it costs only the usual wait for its admission.

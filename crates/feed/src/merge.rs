@@ -67,7 +67,7 @@ pub trait Scene {
 pub struct Source {
     /// The owner whose feed would tell of a newer version. In mid-handoff there is none.
     pub region: Option<RegionId>,
-    /// Any newer version has a higher stamp than this.
+    /// Any newer version has a higher stamp than this, or for an orphan perhaps the same one.
     pub stamp: Stamp,
 }
 

@@ -141,8 +141,9 @@ pub(crate) struct Gate<'a> {
 
 impl Gate<'_> {
     fn passes(&mut self, Source { region, stamp }: Source, floor: Stamp) -> bool {
-        let Some(region) = region.filter(|_| stamp < floor) else { return stamp >= floor };
-        let passes = self.feeds.0[region.index()] >= floor;
+        // One entry may make several versions, and an orphan's need not be the last of them.
+        let Some(region) = region else { return stamp > floor };
+        let passes = stamp >= floor || self.feeds.0[region.index()] >= floor;
         if !passes {
             let awaited = self.awaited.floors.entry(region).or_default();
             *awaited = floor.max(*awaited);

@@ -117,7 +117,8 @@ impl Hearing {
             waiting.chain(log.since(std::mem::replace(&mut self.next, log.end())))
         {
             if must_wait(logged.id) {
-                self.waiting.push(number);
+                // The list of what the client has had may be gone by the end of the wait.
+                self.waiting.extend((!self.earlier.has(logged)).then_some(number));
                 continue;
             }
             let distance = distance_to(logged).filter(|_| !self.earlier.has(logged));

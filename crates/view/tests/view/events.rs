@@ -182,3 +182,29 @@ fn a_subscribers_event_waits_until_its_new_view_has_named_the_object() {
     new.step([&mut client]);
     assert_eq!((heard(&client), client.ids()), (vec![10], vec![AVATAR]));
 }
+
+#[test]
+fn an_event_that_the_last_view_sent_is_not_sent_again_however_long_its_object_goes_unnamed() {
+    let mut old = Stage::new();
+    furnish(&mut old);
+    subscribe(&mut old, [0, 200]);
+    let mut client = old.connect(AVATAR, 0, Set::default());
+    old.step([&mut client]);
+    ring(&mut old, 10);
+    old.step([&mut client]);
+
+    // The new mirror has a later event of another object first, and so forgets that one first.
+    let mut new = old.twin();
+    new.put(AVATAR, east(0));
+    subscribe(&mut new, [0, 200]);
+    new.view.hear(ObjectId(9), event(&old, BELL, 11, 1), false);
+    (0..25).for_each(|_| new.step([]));
+    new.view.hear(ObjectId(BELL), event(&old, BELL, 10, 1), false);
+    let held = HeldSet { floor: Stamp(11), ..old.export(&client) };
+    new.open(&mut client, &held);
+    (0..35).for_each(|_| new.step([&mut client]));
+    new.source.stamp = held.floor;
+    new.put(BELL, east(10));
+    new.step([&mut client]);
+    assert_eq!(heard(&client), [10]);
+}

@@ -1,5 +1,6 @@
 //! A set that one view hands to the next, whose mirror may be behind or ahead.
 
+use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
 use meridian_world::{ObjectId, Place};
 
@@ -210,4 +211,19 @@ fn what_one_view_could_not_account_for_is_handed_on_with_its_evidence() {
     old.remove(3);
     hand_over(&new, &mut old, &mut client);
     assert_eq!((client.left, old.missing()), (vec![3], vec![]));
+}
+
+#[test]
+fn an_orphan_does_not_come_back_after_a_deletion_in_the_very_entry_that_last_told_of_it() {
+    let (mut old, mut new, mut client) = scene();
+    [&mut old, &mut new].into_iter().for_each(|stage| put(stage, east(6)));
+    // The same entry goes on to delete it and make it again far away. That is out of reach of
+    // the interest that the new mirror's page was made for, but not of the one that it has now.
+    old.remove(THING);
+    old.put(THING, east(200));
+    new.view.orphan(new.live[&THING].0);
+    old.step([&mut client]);
+    assert_eq!(client.left, [THING]);
+    hand_over(&old, &mut new, &mut client);
+    assert_eq!(client.ids(), [AVATAR]);
 }
