@@ -451,3 +451,11 @@ It now allows an unanswered one on the same terms: the id has no object, and the
 `an_unanswered_creation_may_expect_nothing_of_a_deleted_id_only_once_that_is_forgotten` tests both sides of the limit.
 
 **Not yet read by a second person.**
+
+## An object that was made and deleted in one entry, unanswered
+
+Such an entry reports one version with no object, just as the empty record of a forgotten id does when it travels. The checker ignores that version, so it took the id to be still at version 0, and called
+a true `WrongVersion` false (hostile seed 1058990, at 2b14d6e). It now believes that refusal if such a version was committed before the answer, and both an unanswered creation and an unanswered deletion
+had been scheduled by then. `an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_unanswered` also tests that it is not believed without the deletion, or before the commit.
+
+**Not yet read by a second person.**

@@ -9,7 +9,7 @@ use super::{
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
     reports::{Reports, Versions},
-    skips::{Skips, may_skip, waive_expecting_nothing, without_placeholders},
+    skips::{Skips, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders},
     stored::{Record, Stored},
 };
 use crate::{
@@ -50,8 +50,11 @@ pub(super) fn trace(
     waive_expecting_nothing(changes, terms.run);
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
+    let lives = unseen_lives(reports.of(id), &own, changes);
+    let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
     let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
     let mut track = Track::new(id, skips);
+    track.unseen_lives = lives;
     track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());
     track.events = Events::among(changes);
     if track.skips.is_in_doubt {

@@ -204,7 +204,11 @@ impl Request<'_> {
                         && version > 0
                         && may_skip(self.changes, version, change.answered, self.terms.run)
                 };
-                !change.expects(version) || !change.expects(0) && may_be_forgotten()
+                let has_moved_on =
+                    |&(from, at): &(u64, _)| from == version && at <= change.answered;
+                !change.expects(version)
+                    || !change.expects(0) && may_be_forgotten()
+                    || track.unseen_lives.iter().any(has_moved_on)
             }
             Refusal::BadArea => updated.is_some_and(|it| {
                 change.place.is_some()

@@ -157,6 +157,23 @@ pub(super) fn without_placeholders(
     kept
 }
 
+/// An entry that makes an object and deletes it again reports just what a placeholder does. These are the
+/// commits that were not `kept`, though unanswered changes may have done that: the version before each, and its time.
+pub(super) fn unseen_lives(
+    commits: &Versions,
+    kept: &Versions,
+    changes: &[Submission],
+) -> impl Iterator<Item = (u64, Time)> {
+    let dropped = commits.iter().filter(|(version, _)| !kept.contains_key(version));
+    dropped.filter_map(|(version, report)| {
+        let at = report.committed?;
+        let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
+        let before = kept.range(..version).next_back().map_or(0, |(&before, _)| before);
+        (open().any(is_creation) && open().any(|it| it.verb == Verb::Delete))
+            .then_some((before, at))
+    })
+}
+
 /// An id that has been forgotten is at version 0 again, so a creation that expects that may be made.
 pub(super) fn waive_expecting_nothing(changes: &mut [Submission], run: &Run) {
     for at in 0..changes.len() {

@@ -189,6 +189,8 @@ pub(crate) struct Track {
     pub steps: BTreeMap<u64, Vec<Option<Step>>>,
     /// Each accepted creation or login: its writer, its sequence number and its version.
     pub(super) births: Vec<(Writer, u32, u64)>,
+    /// Each absence during which unanswered changes may have made and deleted it in one entry, and when.
+    pub(super) unseen_lives: Vec<(u64, Time)>,
     /// Whether any login was left unanswered.
     pub has_open_login: bool,
     /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
@@ -228,6 +230,7 @@ impl Track {
             losses: BTreeMap::new(),
             steps: BTreeMap::new(),
             births: Vec::new(),
+            unseen_lives: Vec::new(),
             has_open_login: false,
             round_trip: RoundTrip::default(),
             parents: Vec::new(),

@@ -373,6 +373,25 @@ fn an_unanswered_creation_may_expect_nothing_of_a_deleted_id_only_once_that_is_f
 }
 
 #[test]
+fn an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_unanswered() {
+    for (is_deleted, refused_ms, broken) in
+        [(true, 7000, &[][..]), (false, 7000, &[Refused]), (true, 4000, &[Refused])]
+    {
+        let mut story = town();
+        story.submit(5000, GUEST, create(250_000), None);
+        if is_deleted {
+            story.submit(5001, GUEST, Edit::Delete, None);
+        }
+        story.quits.push((GUEST, 5005));
+        let late = story.submit(refused_ms, GUEST, create(1), Some(Err(Refusal::WrongVersion)));
+        (late.session, late.change.expected) = (9, Some(Version(0)));
+        story.report_commits();
+        story.commits.push((5010, ObjectId(GUEST), Version(2), None));
+        story.serve().check(broken);
+    }
+}
+
+#[test]
 fn an_unanswered_creation_may_skip_versions_only_in_a_run_that_is_longer_than_the_retry_limit() {
     for (end_ms, broken, untraced) in [(END_MS, &[Replayed][..], 0), (610_000, &[], 1)] {
         let mut story = town();
