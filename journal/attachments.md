@@ -63,6 +63,8 @@ The same is done for a late child whose former parent has gone from one private 
 A session may create a parent and name it without waiting. The gateway used to wait only if it found no such parent. So after a deletion and a new creation, the child could be hung on the old object,
 and come off as that was deleted. Hostile seed 205695 showed it as a refusal. The gateway now holds the child until that creation is answered, whatever has the id meanwhile. That costs a round trip when both are in one region.
 
+Whether to believe a search is decided when it leaves. It was first decided when the answer came. So a search that had found nothing was believed if the creation's answer overtook its own, and the child was refused (hostile seed 1036910).
+
 ## Forced recovery
 
 A census finds the newest record of each id, and two copies of a group may disagree about who belongs to it. Taking a group as a unit would need an order between groups, which there isn't.

@@ -305,6 +305,11 @@ impl Gateway {
                 self.writers.prefetch(tracks.iter().rev().take(LOOKAHEAD).copied());
             }
             if !self.drop_if_forsaken(now, key) {
+                if let Some(parent) = self.writers[key].sought() {
+                    let number = self.writers[key].queue[0].number;
+                    self.writers[key].is_search_early =
+                        self.writers.is_creating(key, parent, number);
+                }
                 let (track, writer) = self.writers.with_writer(key);
                 runs.push((key, track.fill(&mut requests, MAX_RUN, writer, clock)));
             }
@@ -481,13 +486,10 @@ impl Gateway {
 
     /// Takes the answer to a track's read of the `parent` that its first change names.
     fn land_search(&mut self, key: TrackKey, parent: ObjectId, answer: Option<Answer>) {
-        let first = self.writers[key].queue.iter().find(|it| it.is_change());
-        let is_being_made =
-            first.is_some_and(|it| self.writers.is_creating(key, parent, it.number));
         let coin = parent.0.wrapping_add(self.next_batch.wrapping_mul(self.next_batch));
         let track = &mut self.writers[key];
         match answer {
-            Some(Answer::Read(_)) if is_being_made => {}
+            Some(Answer::Read(_)) if track.is_search_early => {}
             Some(Answer::Read(Some(_))) if track.should_wait(coin) => {}
             Some(Answer::Read(Some(it))) => {
                 track.end_search(Lead::In(self.land.region_at(it.bounds.place)));

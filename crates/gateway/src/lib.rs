@@ -5,6 +5,8 @@
 
 mod connection_id;
 mod gateway;
+#[cfg(test)]
+mod tests;
 mod track;
 mod writers;
 

@@ -53,10 +53,6 @@ impl Pending {
         self.replaced.as_ref().map_or(self.number, |replaced| replaced.first())
     }
 
-    pub(crate) fn is_change(&self) -> bool {
-        matches!(self.operation, Operation::Change(_))
-    }
-
     /// Whether it waits for its parent to be found.
     fn is_seeking(&self) -> bool {
         matches!(&self.operation, Operation::Change(it) if matches!(it.lead, Lead::SoughtFor(_)))
@@ -82,6 +78,9 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
+    /// Whether its last search left while the writer was still creating the parent. The answer then
+    /// proves nothing, even if it comes after the creation's.
+    pub is_search_early: bool,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -98,6 +97,7 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
+            is_search_early: false,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
