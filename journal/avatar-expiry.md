@@ -35,9 +35,23 @@ A second reader found two more mistakes:
   The same count decides whether a server is cut off.
 - A rider could meet the roll calls of several regions one after another, and so use up its grace in half the time, if its server had died too. A roll call in another region now counts only a whole interval after the last.
 
-**Still open.** In hostile seeds 1044674 and 1074203, a vanished client's avatar went under a quarter of its grace early. Its region kept its rhythm of roll calls through an outage of 40 s, and the first
-after it, under a second later, counted as a whole interval. We first blamed a handoff, but a change for that mended neither seed and was dropped. A scripted test did show that an outage between the roll calls of
-two regions also counts as one interval.
+## An outage between two roll calls
+
+In hostile seeds 1044674 and 1074203, a vanished client's avatar went up to a quarter of its grace early. The server was wrong, and the simulator's record was right.
+We had thought that the avatar's region kept its rhythm of roll calls through its own outage. In fact that region never stopped. The avatar was away for 40 s, on a handoff to a region that had stopped, and came back as soon as that one did.
+The next roll call counted as a whole interval. It would have done so in a third region too, since over an interval had passed by the clock.
+
+| option | why not |
+| --- | --- |
+| Require one more absence | Every avatar would linger, and two outages would still end one early |
+| Count only the time since the avatar came to the region | A rider that crosses a border every second would stay for over ten times its grace |
+| **The region that was stopped says so, in the avatars that it hands off** | Chosen |
+
+An owner already starts its own interval again when it takes over, or after a stall of over 250 ms. For one interval after that, it now does the same for each avatar that it sends away, by marking it as counted there and then.
+So each absence stands for a whole interval in which every region that had the avatar was running. No format has changed. A rider that leaves a region just after a failover may linger for up to two more intervals.
+
+With only this change made to the failing commit, seed 1044674 runs as before and loses the avatar one interval later. Seed 1074203 passes too, but takes another course.
+The scripted test is `nor_does_the_time_that_a_rider_spends_in_a_stopped_region_between_two_roll_calls`. Without the change, 12 of its 18 cases fail.
 
 ## Logins
 

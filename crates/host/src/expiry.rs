@@ -6,6 +6,9 @@
 //! counts as absent only once each server in reach has said that it doesn't have it, and only if
 //! those servers are most of the cluster. The region deletes an avatar after five absences in a row.
 //!
+//! Each absence stands for a whole interval in which the avatar's region ran. So after a stop, the
+//! owner starts the interval again, both for its own roll calls and for the avatars that it hands off.
+//!
 //! A server that is out of reach is not waited for. It has either failed or is cut off, and in both
 //! cases its clients go to the others.
 
@@ -61,6 +64,8 @@ pub(crate) struct Expiry {
     grace: Duration,
     /// The last time that the region was seen to be running.
     polled_at: Moment,
+    /// Since when it has been running under this owner without a break.
+    running_since: Moment,
     next_at: Moment,
     current: Option<Round>,
     /// When the last roll call that counted began.
@@ -88,6 +93,7 @@ impl Expiry {
         Self {
             grace,
             polled_at: now,
+            running_since: now,
             next_at,
             current: None,
             counted_at: now,
@@ -106,12 +112,18 @@ impl Expiry {
         }
     }
 
+    /// Whether the region may have been stopped at any time in the last interval between roll calls.
+    pub fn was_lately_stopped(&self, now: Moment) -> bool {
+        now - self.polled_at > BACKED_UP
+            || now - self.running_since < self.grace / u32::from(ROLL_CALLS_PER_GRACE)
+    }
+
     /// Call it at every tick at which the region is known to be running.
     pub fn poll(&mut self, now: Moment, region: &Region, reach: &Reach) -> Option<Chore> {
         let interval = self.grace / u32::from(ROLL_CALLS_PER_GRACE);
         if now - std::mem::replace(&mut self.polled_at, now) > BACKED_UP {
             // A roll call stands for a whole interval in which the region ran, so this one starts again.
-            (self.next_at, self.current) = (now + interval, None);
+            (self.running_since, self.next_at, self.current) = (now, now + interval, None);
         }
         if now >= self.next_at {
             if self.current.take().is_some() {

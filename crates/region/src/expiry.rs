@@ -60,7 +60,7 @@ pub(crate) fn call_roll(
     interval_ms: u32,
 ) {
     let roll = HashMap::from_iter(roll);
-    let now = Occasion { region: commit.here.0 as u16, ms: (commit.stamp.0 / 1000) as u32 };
+    let now = Occasion::new(commit.here, commit.stamp);
     let logins = commit
         .forest
         .iter_mut()

@@ -7,7 +7,7 @@ use crate::{
     Submission, WriterId,
     census::{Offer, Verdict},
     group::Group,
-    record::Record,
+    record::{Occasion, Record},
     request::Attempt,
     whereabouts::Hint,
 };
@@ -120,6 +120,23 @@ impl Shipment {
     /// The sequence number after this shipment's last.
     pub fn end(&self) -> u64 {
         self.first + self.handoffs.len() as u64
+    }
+
+    /// Keeps other regions from counting the time before `now` against the avatars in it.
+    /// Only the source's owner knows whether they have spent that time in a stopped region.
+    pub fn restart_roll_call_intervals(&mut self, now: Stamp) {
+        let restart = |record: &mut Record| {
+            if let Some(login) = record.body.as_mut().and_then(|it| it.login.as_mut()) {
+                login.counted = Occasion::new(self.source, now);
+            }
+        };
+        for handoff in &mut self.handoffs {
+            match handoff {
+                Handoff::Record { record, .. } => restart(record),
+                Handoff::Group { group, .. } => group.0.iter_mut().for_each(|(_, it)| restart(it)),
+                Handoff::Note(_) => {}
+            }
+        }
     }
 
     pub(crate) fn fits(&self, land: &Land) -> bool {

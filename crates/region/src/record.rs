@@ -43,7 +43,7 @@ pub(crate) struct Login {
     pub is_player: bool,
     /// How many roll calls there have been since its session was last known to be there.
     pub silent_rounds: u8,
-    /// The last of those.
+    /// The last of those, or its departure from a region that had just been stopped.
     pub counted: Occasion,
 }
 
@@ -56,6 +56,10 @@ pub(crate) struct Occasion {
 }
 
 impl Occasion {
+    pub fn new(region: RegionId, stamp: Stamp) -> Self {
+        Self { region: region.0 as u16, ms: (stamp.0 / 1000) as u32 }
+    }
+
     /// Whether it comes a whole interval after `last`. An owner spaces its own roll calls, but a
     /// rider may meet those of several regions one after another.
     pub fn is_due_after(self, last: Self, interval_ms: u32) -> bool {

@@ -233,7 +233,11 @@ impl Host {
             return;
         }
         self.clock = self.clock.max(region.stamp());
-        for (target, shipment) in ownership.courier.dispatch(self.now, region) {
+        let was_stopped = ownership.expiry.was_lately_stopped(self.now);
+        for (target, mut shipment) in ownership.courier.dispatch(self.now, region) {
+            if was_stopped {
+                shipment.restart_roll_call_intervals(self.clock);
+            }
             self.command(target, &Command::Admit(shipment));
         }
     }

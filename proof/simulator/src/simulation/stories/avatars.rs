@@ -166,3 +166,40 @@ fn the_time_for_which_a_regions_servers_were_paused_uses_up_none_of_the_grace() 
     simulation.play_until(scenario.healed + 2 * GRACE);
     assert!(!simulation.has_avatar(avatar));
 }
+
+/// A ferry takes a vanished rider into a stopped region. Once that is back, the ferry goes on to
+/// a region which has kept its rhythm of roll calls. That may be the one that it came from.
+fn check_passage_through_an_outage(gone_ms: u64, longer_ms: u64, goes_back: bool) {
+    let mut scenario = Scenario::with_short_grace(6);
+    let (placement, stopped) = (scenario.placement(), RegionId(2));
+    let victims = &placement[stopped.index()][..2];
+    let runs = |it: &RegionId| !victims.iter().all(|victim| placement[it.index()].contains(victim));
+    let running = Vec::from_iter(scenario.world.land.regions().filter(runs));
+    let (first, last) = (running[0], running[usize::from(!goes_back)]);
+    let length = FAULT_LENGTH + Duration::from_millis(longer_ms);
+    scenario.strike(Blow::Kill, victims, after_opening(1000), length);
+
+    let (ferry, rider) = (ObjectId(10), scenario.add_idler(first));
+    let (gone_at, wait) = (after_opening(3000 + gone_ms), Duration::from_millis(400));
+    scenario.roles[0].cues.push((gone_at, Cue::Vanish));
+    let mut service = Role { entrance: Some(placement[stopped.index()][2]), ..Role::default() };
+    service.create(after_opening(0), ferry, spot(first, 0), 3000);
+    service.submit(after_opening(500), rider, Edit::Update(Patch::attach(ferry)));
+    service.move_to(gone_at + wait, ferry, spot(stopped, 0));
+    for ms in (0..1000).step_by(50) {
+        service.move_to(scenario.healed + Duration::from_millis(ms), ferry, spot(last, 0));
+    }
+    scenario.roles.push(service);
+
+    let mut simulation = played_until(&scenario, scenario.healed + (GRACE - wait));
+    assert!(simulation.has_avatar(rider), "early with {:?}", (gone_ms, longer_ms, goes_back));
+    simulation.play_until(scenario.healed + 2 * GRACE);
+    assert!(!simulation.has_avatar(rider));
+}
+
+#[test]
+fn nor_does_the_time_that_a_rider_spends_in_a_stopped_region_between_two_roll_calls() {
+    (0..18).into_par_iter().for_each(|case| {
+        check_passage_through_an_outage(case % 3 * 333, case / 3 % 3 * 333, case < 9);
+    });
+}
