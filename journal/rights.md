@@ -99,6 +99,17 @@ The review was repeated on the mended code, by another reader. Each fault but th
 A fourth reader found no way to exceed a right or to learn a secret, and one fault in the first of these fixes. An export took apart a group that it had seen whole on two private layers.
 Of two sightings of one version, it now keeps the one that came with the newest root.
 
+## What a fifth reader found
+
+Three of these four faults came from the fixes before them. Each has a test that failed before its fix.
+
+| fault | fix |
+| --- | --- |
+| A player hung a seat 249 m below the ground, boarded it, and deleted its root. The seat was put on the ground, and lifted her with no teleport counted. | Under a cap on speed, such a rider is detached where it is. Refusing the deletion would have let any passenger keep a vehicle from being deleted. |
+| An export detached the child of a part that had been taken off a draft and published. | All of a sighting's ancestors must be the newest, and not only its root. |
+| An attachment to a new parent was refused as `UNAVAILABLE`, because an earlier one of the same object had needed a stopped region. | For a change that was never sent, the region is only a guess. |
+| A grandchild whose news was late blinked when its former root changed layer. | A change of layer is noted for all descendants. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

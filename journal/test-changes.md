@@ -450,7 +450,8 @@ An id that has been forgotten is at version 0 again, so a creation that expects 
 It now allows an unanswered one on the same terms: the id has no object, and the retry limit has passed between its last accepted change and the commit, or the run's end if commits aren't reported.
 `an_unanswered_creation_may_expect_nothing_of_a_deleted_id_only_once_that_is_forgotten` tests both sides of the limit.
 
-**Not yet read by a second person.**
+**Read by a second person:** the three changes above are weaker but justified, though the third has no scripted test. This one was too weak, since it took no notice of an unanswered deletion just before the creation.
+It was mended as the reader proposed, and `an_unanswered_creation_may_not_expect_nothing_of_an_id_that_an_unanswered_change_has_just_deleted` is the reader's test. From reading, the older rule for answered creations has the same gap.
 
 ## An object that was made and deleted in one entry, unanswered
 

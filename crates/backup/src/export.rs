@@ -86,7 +86,7 @@ impl Census {
                 Ok(chain) => {
                     regions.extend(chain.last().map(|root| land.region_at(root.pose.place)));
                     let own = Item::of_groups(&chain, &land).take(1);
-                    own.for_each(|(item, _)| self.backup.keep_newest(item));
+                    own.for_each(|item| self.backup.keep_newest(item));
                 }
                 Err(Error::Refused(Refusal::UnknownId)) => {
                     regions.insert(land.home_of(id));

@@ -35,14 +35,16 @@ impl Backup {
         }
     }
 
-    /// The same for whole groups from one moment. A child keeps its version when its root moves or changes
-    /// layer, so of two that are equally new, the one that came with the newest root is kept.
+    /// The same for whole groups from one moment. A child keeps its version when an ancestor moves or changes
+    /// layer, so of two that are equally new, the one that came with the newest ancestors is kept.
     pub fn add_groups(&mut self, objects: &[Object], land: &Land) {
-        for (item, root) in Item::of_groups(objects, land) {
+        let by_id = HashMap::from_iter(objects.iter().map(|it| (it.id, it)));
+        for item in Item::of_groups(objects, land) {
             let is_newest = |it: &Object| {
                 self.items.get(&it.id).is_none_or(|seen| seen.object.version <= it.version)
             };
-            if is_newest(root) && is_newest(&item.object) {
+            let above = |it: &&Object| by_id.get(&it.data.parent()?).copied();
+            if std::iter::successors(Some(&item.object), above).all(is_newest) {
                 self.items.remove(&item.object.id);
             }
             self.keep_newest(item);
@@ -91,12 +93,9 @@ pub struct Item {
 }
 
 impl Item {
-    /// Each of `objects`, which are whole groups from one moment, with its root. What ends with a player's session
+    /// Each of `objects`, which are whole groups from one moment. What ends with a player's session
     /// is left out: its control, and its settings.
-    fn of_groups<'a>(
-        objects: &'a [Object],
-        land: &'a Land,
-    ) -> impl Iterator<Item = (Self, &'a Object)> {
+    fn of_groups<'a>(objects: &'a [Object], land: &'a Land) -> impl Iterator<Item = Self> {
         let parents = HashSet::from_iter(objects.iter().filter_map(|it| it.data.parent()));
         let parents = objects.iter().filter(|it| parents.contains(&it.id)).map(|it| (it.id, it));
         let parents = HashMap::from_iter(parents);
@@ -112,7 +111,7 @@ impl Item {
                 extras.control = Control::new(None, extras.control.is_claimable, Version(0));
                 extras.settings = ViewSettings::NONE;
             });
-            Some((Self { object, is_avatar, world, layer }, root))
+            Some(Self { object, is_avatar, world, layer })
         })
     }
 
@@ -180,6 +179,17 @@ mod tests {
         for scans in [[on(1, ROOM), on(2, Layer(8))], [on(2, Layer(8)), on(1, ROOM)]] {
             let backup = export(&[&scans[0], &scans[1]]);
             assert_eq!(backup.items[&ObjectId(2)].object.data.parent(), Some(ObjectId(1)));
+        }
+    }
+
+    #[test]
+    fn a_part_that_was_taken_off_a_draft_and_published_keeps_its_child_in_whichever_order() {
+        let public = Layer::PUBLIC;
+        let draft = [(1, 1, 0, ROOM), (2, 1, 1, public), (3, 1, 2, public)];
+        let published = [(2, 2, 0, public), (3, 1, 2, public)];
+        for scans in [[&draft[..], &published], [&published, &draft]] {
+            let child = &export(&scans).items[&ObjectId(3)];
+            assert_eq!((child.object.data.parent(), child.layer), (Some(ObjectId(2)), public));
         }
     }
 

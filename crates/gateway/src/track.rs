@@ -199,7 +199,8 @@ impl Track {
     pub fn end_search(&mut self, found: Lead) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
-            (self.region, self.is_told) = (region, true);
+            // For a change that was never sent, that region is only where an earlier one ended up.
+            (self.region, self.is_told) = (region, self.queue[0].was_sent);
         }
     }
 

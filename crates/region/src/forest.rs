@@ -251,6 +251,30 @@ impl Forest {
         self[id].delete()
     }
 
+    /// Prepares for [`Self::delete`], so that it moves no avatar.
+    ///
+    /// An object that is detached while it is off the land is put at the land's edge, and takes along
+    /// whatever hangs from it. That would be a teleport that no cap on speed has counted.
+    pub fn let_off_riders_that_would_jump(
+        &mut self,
+        id: ObjectId,
+        is_doomed: &dyn Fn(ObjectId, &Record) -> bool,
+        land: &Land,
+    ) {
+        for child in self[id].children().to_vec() {
+            if is_doomed(child, &self[child]) && !self[child].is_avatar() {
+                self.let_off_riders_that_would_jump(child, is_doomed, land);
+            } else if self.transform(child).is_some_and(|it| !it.is_on(land)) {
+                let riders = self.downward(child).skip(1).filter(|it| it.record.is_avatar());
+                // The lowest first, since a rider may be off the land too, and carry another.
+                for rider in Vec::from_iter(riders.map(|it| it.id)).into_iter().rev() {
+                    self.detach(rider, land);
+                    self[rider].take_version();
+                }
+            }
+        }
+    }
+
     /// Detaches an object's children, which take a version each, and then the object.
     fn cut_loose(&mut self, id: ObjectId, land: &Land) {
         for child in self[id].children().to_vec() {

@@ -452,3 +452,25 @@ fn a_change_that_was_held_up_gives_the_avatar_none_of_its_walking_back() {
     capped(stage);
     assert_eq!(stage.update(ADA, walk_to(1207)), Err(Refusal::OverLimit));
 }
+
+#[test]
+fn deleting_the_root_of_a_seat_that_is_below_the_ground_gives_its_rider_no_free_ride() {
+    let stage = &mut town();
+    let at =
+        |parent, z| Patch::attach_at(ObjectId(parent), Offset::new(0, 0, z), Rotation::default());
+    capped(stage);
+    let here = stage.find(ADA).unwrap().1.pose;
+    // That uses up both teleports.
+    let walk_to = |x| Patch { place: Some(Place { x, ..here.place }), ..Patch::default() };
+    [here.place.x + 100, here.place.x]
+        .into_iter()
+        .for_each(|x| stage.update(ADA, walk_to(x)).unwrap());
+    assert_eq!(stage.update(ADA, walk_to(here.place.x + 100)), Err(Refusal::OverLimit));
+    stage.edit(ADA + 1, Edit::Create(here, Data::default())).unwrap();
+    stage.hang(ADA + 2, ADA + 1, 0).unwrap();
+    stage.update(ADA + 2, at(ADA + 1, -249_000)).unwrap();
+    stage.update(ADA, attach(ADA + 2)).unwrap();
+    stage.edit(ADA + 1, Edit::Delete).unwrap();
+    let rider = stage.find(ADA).unwrap().1;
+    assert_eq!((rider.data.parent(), rider.pose.place), (None, here.place));
+}

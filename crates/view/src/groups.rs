@@ -110,10 +110,17 @@ impl Groups {
         self.longest_ride = u64::MAX;
     }
 
-    /// A parent is on another layer. Until its children are told of too, it is as if they had a new one.
+    /// A parent is on another layer. Until its descendants are told of too, it is as if each had a new parent.
     pub fn note_new_layer(&mut self, parent: ObjectId, now: Step) {
-        let children = self.children.get(&parent).into_iter().flatten();
-        self.reparented.extend(children.map(|child| (now, child.key, Some(parent))));
+        let mut level = vec![parent];
+        for _ in 0..MAX_GROUP_DEPTH {
+            for parent in std::mem::take(&mut level) {
+                for child in self.children.get(&parent).into_iter().flatten() {
+                    self.reparented.push_back((now, child.key, Some(parent)));
+                    level.push(child.id);
+                }
+            }
+        }
     }
 
     /// The objects that have had another parent since step `then`.

@@ -85,6 +85,12 @@ impl Transform {
         self.place_at(Offset::default(), land)
     }
 
+    /// Whether the object is where its offsets put it, and not just counted as at the land's edge.
+    pub fn is_on(&self, land: &Land) -> bool {
+        let Place { x, y, z } = self.place(land);
+        self.origin == [x, y, z].map(i64::from)
+    }
+
     /// How far apart the two are, even if either is off the land.
     pub fn distance_mm(&self, other: &Self) -> u64 {
         let gaps = (0..3).map(|axis| u128::from(self.origin[axis].abs_diff(other.origin[axis])));

@@ -108,3 +108,35 @@ fn a_set_that_came_by_a_transfer_is_not_left_standing_if_the_avatar_is_not_the_s
     let ends = town.farewells.iter().filter_map(|pipe| pipe.last_notice()?.close);
     assert_eq!(Vec::from_iter(ends.map(|close| close.reason())), [CloseReason::AvatarGone]);
 }
+
+#[test]
+fn an_attachment_to_a_new_parent_is_not_refused_for_a_stopped_region_that_an_earlier_one_needed() {
+    use meridian_world::Patch;
+
+    use super::script::SERVICE;
+    let mut town = Town::quiet();
+    let land = town.guests[0].session.world().unwrap().land;
+    let owners = Vec::from_iter(town.fronts[0].owners().map(|(_, owner)| owner));
+    let with_home_on = |server| {
+        let owners = &owners;
+        (200..)
+            .map(ObjectId)
+            .filter(move |id| owners[land.home_of(*id).index()] == ServerId(server))
+    };
+    let places = [pose(10, 10, 500), pose(110, 10, 500), pose(10, 110, 500), pose(110, 110, 500)];
+    let near =
+        *places.iter().find(|it| owners[land.region_at(it.place).index()] == ServerId(0)).unwrap();
+    let mut here = with_home_on(0);
+    let ([cup, tray], lost) =
+        ([(); 2].map(|()| here.next().unwrap()), with_home_on(1).next().unwrap());
+    town.submit(SERVICE, cup, Edit::Create(near, Data::default()));
+    town.run(30);
+    town.answers(SERVICE);
+    town.step_apart(100);
+    town.submit(SERVICE, cup, Edit::Update(Patch::attach(lost)));
+    town.step_apart(20);
+    town.submit(SERVICE, tray, Edit::Create(near, Data::default()));
+    town.submit(SERVICE, cup, Edit::Update(Patch::attach(tray)));
+    town.step_apart(600);
+    assert_eq!(town.answers(SERVICE), [Ok(Version(1)), Err(Refusal::Unavailable), Ok(Version(2))]);
+}

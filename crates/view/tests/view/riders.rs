@@ -274,3 +274,64 @@ fn a_late_child_stays_when_its_former_parent_goes_from_one_of_the_viewers_layers
     step(&mut stage, &mut client.viewer, &mut client.set);
     assert_eq!(client.viewer.set_size(), 4);
 }
+
+#[test]
+fn a_late_grandchild_stays_when_its_former_root_goes_to_another_of_the_viewers_layers() {
+    let (mut stage, _) = ride(ROOM);
+    stage.edit(FRIEND, |it| it.data = it.data.clone().with_parent(Some(ObjectId(AVATAR))));
+    stage.edit(4, |it| {
+        it.data.edit_extras(|extras| extras.settings.layers = vec![ROOM, Layer(8)].into());
+    });
+    let mut client = stage.connect(4, 0, Set::default());
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    // The friend has left for another region, whose feed is late. The van is published.
+    stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer::PUBLIC));
+    stage.view.set_group_layer(stage.live[&AVATAR].0, Layer::PUBLIC);
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+    // Its former parent has left too, and the van goes to another layer.
+    stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer(8)));
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+}
+
+#[test]
+fn a_late_child_stays_when_its_former_parent_goes_to_another_layer_while_it_is_brought() {
+    let (mut stage, _) = ride(ROOM);
+    stage.edit(4, |it| {
+        it.data.edit_extras(|extras| extras.settings.layers = vec![ROOM, Layer(8)].into());
+    });
+    let mut client = stage.connect(4, 0, Set::default());
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    let held = stage.export(&client);
+    stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer(8)));
+    stage.open(&mut client, &held);
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+}
+
+#[test]
+fn a_late_child_stays_when_the_id_of_its_deleted_parent_is_created_again_on_another_layer() {
+    let (mut stage, _) = ride(ROOM);
+    stage.edit(4, |it| {
+        it.data.edit_extras(|extras| extras.settings.layers = vec![ROOM, Layer(8)].into());
+    });
+    let mut client = stage.connect(4, 0, Set::default());
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    stage.remove(VAN);
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer(8)));
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+}
+
+#[test]
+fn a_former_rider_does_not_see_from_a_new_object_that_has_its_deleted_vehicles_id() {
+    let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    step(&mut stage, &mut viewer, &mut set);
+    stage.remove(VAN);
+    stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
+    stage.view.set_passed(RegionId(1), Stamp(9));
+    stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = ROOM));
+    assert_eq!(step(&mut stage, &mut viewer, &mut set).0, []);
+}

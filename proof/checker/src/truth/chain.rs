@@ -326,6 +326,7 @@ impl Chain<'_> {
         let run = self.terms.run;
         let may_be_forgotten =
             may_skip(self.changes, version, commit.unwrap_or(time(run.end)), run);
+        let at = commit.unwrap_or(time(run.end));
         for guess in &guesses {
             next.extend(guess.orphaned());
             next.extend(
@@ -338,8 +339,10 @@ impl Chain<'_> {
             );
             for &(change, [before, after]) in &self.open {
                 // An id that has been forgotten is at version 0 again.
-                let is_unused =
-                    change.expected == Some(0) && may_be_forgotten && !guess.is_present();
+                let is_unused = change.expected == Some(0)
+                    && may_be_forgotten
+                    && !guess.is_present()
+                    && guess.scheduled + run.retry_limit() <= at;
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, if is_unused { 0 } else { version })
                 {

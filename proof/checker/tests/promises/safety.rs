@@ -419,3 +419,22 @@ fn a_change_may_not_be_forgotten_before_the_retry_limit_even_while_machines_fail
         story.serve().check(broken);
     }
 }
+
+#[test]
+fn an_unanswered_creation_may_not_expect_nothing_of_an_id_that_an_unanswered_change_has_just_deleted()
+ {
+    let mut story = town();
+    story.write(604_900, FAR_CRATE, Edit::Delete).answer = None;
+    let again = story.write(605_000, FAR_CRATE, create(250_000));
+    (again.change.expected, again.answer) = (Some(Version(0)), None);
+    story.quits.push((FAR_CRATE, 605_005));
+    story.run.end = ms(610_000);
+    let mut story = story.serve();
+    let object = story.version(FAR_CRATE, 4);
+    story.report_commits();
+    story.commits.push((604_910, object.id, Version(3), None));
+    story.stored.retain(|it| it.1.id != object.id);
+    story.commits.push((605_010, object.id, object.version, Some(object.clone())));
+    story.stored.push((RegionId(0), object));
+    story.check(&[Replayed]);
+}
