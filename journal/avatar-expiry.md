@@ -75,7 +75,7 @@ Three fault plans outlast the grace. Each row is one run, on a machine that was 
 | plan | players | avatars lost by b2a2ed5 | avatars lost now | what still fails the run |
 | --- | --- | --- | --- | --- |
 | `long-split` | 396 | 136 | 0 | nothing |
-| `long-stop` | 396 | 0 | 0 | 20 changes to one object were refused as `UNAVAILABLE` |
+| `long-stop` | 396 | 0 | 0 | 20 changes to one object were refused as `UNAVAILABLE`. That has since been mended |
 | `two-slow` | 2,813 | 6, in each of two runs | 0 | a near object paused for 60 s, as it did on b2a2ed5. The limit is 5 s |
 
 With 396 players, `two-slow` cost b2a2ed5 no avatar, even with a hundredth of the CPU.
@@ -83,8 +83,14 @@ With 396 players, `two-slow` cost b2a2ed5 no avatar, even with a hundredth of th
 The first two plans also found a fault in the gateway, in both versions. A change that reached a region just ahead of its object was sent on to the id's home. If that had stopped, the change stayed there, and about 370 later
 changes to an object in a healthy region were refused. Such a change now goes back to the region that the object was handed to.
 
-The 20 refusals that remain are of an object that had not changed since before the fault, and whose next move crossed a border. From its history we take it that the gateway looked in the wrong region and then needed the stopped home.
-[The guarantees](../docs/guarantees.md) allow that, but the checker doesn't excuse it, so the plan fails. We changed neither.
+The 20 refusals in the table had another cause, which a second run with logging in the gateway showed. Object 4875 stood in region 6, 27 cm from region 7, and its first move took it over that border.
+Its writer's server had neither changed it nor seen it, so it tried region 7, where the move ended. That region sent it to the id's home, region 8, which had stopped. All 20 moves were refused there.
+
+If the home has no owner, a gateway that has never found the object now tries the three other regions round the corner nearest to the move's end, once each. That finds it after any move of under half a region's side.
+With this change, one run of `long-stop` broke no promise. The scripted test is `an_object_whose_home_has_stopped_is_found_when_a_writers_first_move_takes_it_over_a_border`.
+
+A longer move, or a change that names no place, still needs the home if the server doesn't know where the object is, as [the guarantees](../docs/guarantees.md) say. The checker is unchanged, and would not excuse such a refusal.
+Asking every region would mend that, but each of the thousands of objects that really are in the stopped region would then cost a commit in every other region.
 
 ## Was this the flicker of the overloaded runs?
 

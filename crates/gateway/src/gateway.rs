@@ -4,8 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Answer, Batch, Command, Lead, Operation, Request, WriterId};
 use meridian_world::{
-    Edit, HashSet, Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, Version, limits,
-    timing,
+    HashSet, Land, Moment, ObjectId, Refusal, RegionId, ServerId, Stamp, Version, limits, timing,
 };
 
 use crate::{
@@ -349,7 +348,8 @@ impl Gateway {
     ) {
         keys.retain(|&key| {
             let (track, writer) = self.writers.with_writer(key);
-            let target = track.turn_back(now, writer, out);
+            let target =
+                track.turn_back(now, writer, out).or_else(|| track.look_nearby(&self.land, out));
             target.inspect(|&it| self.ready.entry(it).or_default().push(key)).is_none()
         });
         if now - *self.routes[region.index()].ownerless_since.get_or_insert(now)
@@ -566,11 +566,5 @@ impl Gateway {
 
 /// Most moves stay in their region, so an update's new place is a good guess at the old one.
 fn guess(land: &Land, id: ObjectId, pending: &Pending) -> RegionId {
-    let place = match &pending.operation {
-        Operation::Change(it) if matches!(it.change.edit, Edit::Update(_)) => {
-            it.change.edit.place()
-        }
-        _ => None,
-    };
-    place.map_or_else(|| land.home_of(id), |place| land.region_at(place))
+    pending.destination().map_or_else(|| land.home_of(id), |place| land.region_at(place))
 }

@@ -5,7 +5,7 @@
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
 use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
-use meridian_world::{Edit, Moment, ObjectId, RegionId, Stamp, Version, timing};
+use meridian_world::{Edit, Land, Moment, ObjectId, Place, RegionId, Stamp, Version, timing};
 use smallvec::SmallVec;
 
 use crate::{
@@ -63,6 +63,13 @@ impl Pending {
         matches!(it.change.edit, Edit::Create(..) | Edit::Login(..))
     }
 
+    /// Where it moves an object that exists already.
+    pub(crate) fn destination(&self) -> Option<Place> {
+        let Operation::Change(it) = &self.operation else { return None };
+        let Edit::Update(patch) = &it.change.edit else { return None };
+        patch.place
+    }
+
     /// The parent that it names, and what is known of where that is.
     #[inline]
     pub(crate) fn parent(&mut self) -> Option<(ObjectId, &mut Lead)> {
@@ -81,6 +88,8 @@ pub(crate) struct Track {
     /// Whether its last search left while the writer was still creating the parent. The answer then
     /// proves nothing, even if it comes after the creation's.
     pub is_search_early: bool,
+    /// How many of the regions near its object's destination it has tried, for want of a home to ask.
+    nearby_tried: u8,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -98,6 +107,7 @@ impl Track {
             region: guess,
             is_told: false,
             is_search_early: false,
+            nearby_tried: 0,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -127,6 +137,23 @@ impl Track {
         let (target, since) = writer.handed_to(self.subject).filter(|_| self.sought().is_none())?;
         clients.owner(target).filter(|_| now - since < timing::RECOVERY)?;
         self.region = target;
+        Some(target)
+    }
+
+    /// A track that has never found its object is sent to the id's home. If that has no owner, it tries
+    /// each region from which a short move could have come, once.
+    pub fn look_nearby(&mut self, land: &Land, clients: &impl Clients) -> Option<RegionId> {
+        let Subject::Object(id) = self.subject else { return None };
+        if self.chased > Version(0) || self.region != land.home_of(id) || self.sought().is_some() {
+            return None;
+        }
+        let nearby = regions_near(land, self.queue.first()?.destination()?);
+        let mut untried = nearby.into_iter().skip(self.nearby_tried.into());
+        let target = untried.find(|&region| {
+            self.nearby_tried += 1;
+            clients.owner(region).is_some()
+        })?;
+        (self.region, self.is_told) = (target, false);
         Some(target)
     }
 
@@ -236,6 +263,22 @@ impl Track {
     }
 }
 
+/// The other regions within half a region's side of `place`, over the nearest border first.
+fn regions_near(land: &Land, place: Place) -> SmallVec<[RegionId; 3]> {
+    let side = land.region_side_mm;
+    // Along one axis: how far the nearer border is, and the first millimetre beyond it.
+    let cross = |at: u32| match at % side {
+        within if within < side / 2 => (within, at.wrapping_sub(within + 1)),
+        within => (side - within, at + (side - within)),
+    };
+    let ((x_gap, x), (y_gap, y)) = (cross(place.x), cross(place.y));
+    let mut beyond = [Place { x, ..place }, Place { y, ..place }, Place { x, y, ..place }];
+    if y_gap < x_gap {
+        beyond.swap(0, 1);
+    }
+    beyond.into_iter().filter(|&it| land.contains(it)).map(|it| land.region_at(it)).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use meridian_region::{Submission, WriterId};
@@ -268,6 +311,17 @@ mod tests {
         let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
         let operation = Operation::Change(Submission::new(change, sequence));
         Pending::new(operation, sequence, false)
+    }
+
+    #[test]
+    fn nearby_regions_are_on_the_land_and_the_nearest_comes_first() {
+        let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
+        let near =
+            |x, y| Vec::from_iter(regions_near(&land, Place::new(x, y, 0)).iter().map(|it| it.0));
+        assert_eq!(near(1000, 1900), [3, 7, 6]);
+        assert_eq!(near(1900, 1010), [1, 5, 2]);
+        assert_eq!(near(0, 999), [3]);
+        assert_eq!(near(2999, 2999), []);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use meridian_checker::{Excuse, Promise, Scope};
 use meridian_world::{Edit, Moment, RegionId};
 use rayon::prelude::*;
 
-use super::{Blow, Simulation, after_opening, assert_kept, judge, spot};
+use super::{Blow, SIDE_MM, Simulation, after_opening, assert_kept, judge, spot};
 use crate::{
     Scenario,
     scenario::{faults::Fault, workload::Role},
@@ -134,6 +134,30 @@ fn objects_whose_home_has_stopped_go_on_crossing_borders_elsewhere() {
         }
         scenario.roles.push(driver);
     }
+    let verdict = Simulation::new(&scenario).run();
+    assert_eq!(verdict.coverage.get("changes refused by a stopped region"), None);
+}
+
+/// A server that has neither changed nor seen an object looks for it where its move ends.
+#[test]
+fn an_object_whose_home_has_stopped_is_found_when_a_writers_first_move_takes_it_over_a_border() {
+    let mut scenario = Scenario::strip(7, 7, 0);
+    let (placement, from) = (scenario.placement(), after_opening(FAULT_AT_MS));
+    let victims = placement[3][..2].to_vec();
+    scenario.strike(Blow::Kill, &victims, from, Duration::from_secs(16));
+    scenario.quiet = scenario.healed;
+    let runs = |it: u32| !victims.iter().all(|victim| placement[it as usize].contains(victim));
+    let west = (0..6).find(|&it| runs(it) && runs(it + 1)).map(RegionId).unwrap();
+    let sides = [SIDE_MM / 2 - 500, SIDE_MM / 2 + 500].map(|east_mm| spot(west, east_mm));
+    let mut maker = Role::default();
+    for (id, server) in scenario.ids_of(RegionId(3)).zip(0..7).filter(|it| !victims.contains(&it.1))
+    {
+        maker.create(after_opening(0), id, sides[server % 2], 100);
+        let mut driver = Role { entrance: Some(server), ..Role::default() };
+        driver.move_to(after_opening(8000), id, sides[1 - server % 2]);
+        scenario.roles.push(driver);
+    }
+    scenario.roles.push(maker);
     let verdict = Simulation::new(&scenario).run();
     assert_eq!(verdict.coverage.get("changes refused by a stopped region"), None);
 }
