@@ -110,6 +110,16 @@ Three of these four faults came from the fixes before them. Each has a test that
 | An attachment to a new parent was refused as `UNAVAILABLE`, because an earlier one of the same object had needed a stopped region. | For a change that was never sent, the region is only a guess. |
 | A grandchild whose news was late blinked when its former root changed layer. | A change of layer is noted for all descendants. |
 
+## What a sixth reader found
+
+All three let a player beat the cap on speed, and each has a test that failed before its fix.
+
+| fault | fix |
+| --- | --- |
+| Turning was free within 5 m. So a player boarded a loose object 5 m ahead, turned it half round, and repeated that. | A rider's offsets count in full. |
+| A held-up change to the avatar itself still set its allowance back, which refunded its driving. | An allowance is set back only when it is over 5 s ahead. So after a clock has run ahead by less, a player's steps may be refused for that long. |
+| The fix for the seat below the ground covered deletions, and not an expiry or the end of control. | The rule moved into detaching itself, and the special case for deletions went. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

@@ -459,4 +459,4 @@ Such an entry reports one version with no object, just as the empty record of a 
 a true `WrongVersion` false (hostile seed 1058990, at 2b14d6e). It now believes that refusal if such a version was committed before the answer, and both an unanswered creation and an unanswered deletion
 had been scheduled by then. `an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_unanswered` also tests that it is not believed without the deletion, or before the commit.
 
-**Not yet read by a second person.**
+**Read by a second person:** too weak, since it also believed the refusal of a change that expects no version. With the reader's mend and test, it is weaker but justified.

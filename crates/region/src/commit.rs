@@ -134,8 +134,8 @@ impl<E: Effects> Commit<'_, E> {
                 player.avatar.filter(|&it| it != attempt.id()).into_iter().chain([attempt.id()])
             {
                 let gait = self.forest.get_mut(payer).and_then(|it| it.gait.as_mut());
-                // Changes to one object come in order. One to another object may just have been held up.
-                let gait = gait.filter(|it| payer == attempt.id() || it.is_far_ahead_of(pace.at));
+                // An avatar pays for changes to several objects, and any of them may have been held up.
+                let gait = gait.filter(|it| it.is_far_ahead_of(pace.at));
                 gait.into_iter().for_each(|it| it.rewind_to(pace.at));
             }
         }

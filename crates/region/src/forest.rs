@@ -228,6 +228,9 @@ impl Forest {
     /// Takes an object off its parent, if it has one, and leaves it where it is.
     pub fn detach(&mut self, id: ObjectId, land: &Land) {
         if let Some((parent, pose)) = self[id].parent().zip(self.world_pose(id, land)) {
+            if self.transform(id).is_some_and(|it| !it.is_on(land)) {
+                self.let_off_capped_riders(id, land);
+            }
             let layer = self.layer_once_detached(id, None);
             self[id].put_down(pose.place, pose.rotation, layer);
             self.relink(id, Some(parent), None);
@@ -251,27 +254,15 @@ impl Forest {
         self[id].delete()
     }
 
-    /// Prepares for [`Self::delete`], so that it moves no avatar.
-    ///
     /// An object that is detached while it is off the land is put at the land's edge, and takes along
-    /// whatever hangs from it. That would be a teleport that no cap on speed has counted.
-    pub fn let_off_riders_that_would_jump(
-        &mut self,
-        id: ObjectId,
-        is_doomed: &dyn Fn(ObjectId, &Record) -> bool,
-        land: &Land,
-    ) {
-        for child in self[id].children().to_vec() {
-            if is_doomed(child, &self[child]) && !self[child].is_avatar() {
-                self.let_off_riders_that_would_jump(child, is_doomed, land);
-            } else if self.transform(child).is_some_and(|it| !it.is_on(land)) {
-                let riders = self.downward(child).skip(1).filter(|it| it.record.is_avatar());
-                // The lowest first, since a rider may be off the land too, and carry another.
-                for rider in Vec::from_iter(riders.map(|it| it.id)).into_iter().rev() {
-                    self.detach(rider, land);
-                    self[rider].take_version();
-                }
-            }
+    /// whatever hangs from it. For a rider with a cap on its speed, that would be an uncounted teleport.
+    fn let_off_capped_riders(&mut self, id: ObjectId, land: &Land) {
+        let is_capped = |it: &Member| it.record.is_avatar() && it.record.gait.is_some();
+        let riders = Vec::from_iter(self.downward(id).skip(1).filter(is_capped).map(|it| it.id));
+        // The lowest first, since a rider may be off the land too, and carry another.
+        for rider in riders.into_iter().rev() {
+            self.detach(rider, land);
+            self[rider].take_version();
         }
     }
 

@@ -13,7 +13,7 @@ use crate::format2;
 
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
-/// What is this near may be swung about freely, so that turning on the spot costs nothing.
+/// A thing that is this near may be swung about freely, so that turning on the spot costs nothing.
 const ARMS_LENGTH_MM: u32 = 5000;
 const ANGLES_A_RADIAN: u64 = 10_430;
 
@@ -83,15 +83,20 @@ impl Gait {
 fn arrival(until: Stamp, distance_mm: u64, pace: Pace) -> Option<Stamp> {
     let set_out = until.0.max(pace.at.0.saturating_sub(SAVED_UP_US));
     let way_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
-    Some(Stamp(set_out.saturating_add(way_us))).filter(|&it| it <= pace.at)
+    Some(Stamp(set_out.saturating_add(way_us))).filter(|&it| it <= pace.at || distance_mm == 0)
 }
 
-/// How far a turn may swing what hangs from an object, if that is up to `radius_mm` from it.
-pub(crate) fn swing_mm(from: Rotation, to: Rotation, radius_mm: u32) -> u64 {
+/// How much of a descendant's distance counts in a turn. All of a rider's does, or it could be
+/// swung round one pivot after another for nothing.
+pub(crate) fn lever_mm(path_mm: u32, is_rider: bool) -> u32 {
+    if is_rider { path_mm } else { path_mm.saturating_sub(ARMS_LENGTH_MM) }
+}
+
+/// How far a turn may swing the end of a lever.
+pub(crate) fn swing_mm(from: Rotation, to: Rotation, lever_mm: u32) -> u64 {
     let angles = [(from.yaw, to.yaw), (from.pitch, to.pitch), (from.roll, to.roll)];
     let turn = angles.map(|(from, to)| (to.wrapping_sub(from) as i16).unsigned_abs());
-    let lever_mm = u64::from(radius_mm.saturating_sub(ARMS_LENGTH_MM));
-    lever_mm * turn.into_iter().map(u64::from).sum::<u64>() / ANGLES_A_RADIAN
+    u64::from(lever_mm) * turn.into_iter().map(u64::from).sum::<u64>() / ANGLES_A_RADIAN
 }
 
 impl From<format2::Gait> for Gait {

@@ -64,9 +64,6 @@ impl<'a> Permit<'a> {
                     *attempt.edit() == Edit::DeleteWithChildren
                         && attempt.player().is_none_or(|it| rights::may_delete(it, id, record))
                 };
-                if attempt.player().is_some_and(|it| it.pace.is_some()) {
-                    forest.let_off_riders_that_would_jump(id, &is_doomed, land);
-                }
                 forest.delete(id, &is_doomed, land)
             }
             Plan::Put(state) => {

@@ -216,7 +216,12 @@ impl Rights<'_> {
             // Rotations under two parents can't be compared, but those in the world can.
             false => (before.rotation(), after().rotation()),
         };
-        let swing_mm = if from == to { 0 } else { gait::swing_mm(from, to, forest.reach_mm(id)) };
+        let lever_mm = || {
+            let levers =
+                forest.downward(id).map(|it| gait::lever_mm(it.path_mm, it.record.is_avatar()));
+            levers.max().unwrap_or(0)
+        };
+        let swing_mm = if from == to { 0 } else { gait::swing_mm(from, to, lever_mm()) };
         // Children go the whole way, even while the object itself is off the land and counts as at its edge.
         before.distance_mm(&after()) + swing_mm
     }

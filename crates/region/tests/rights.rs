@@ -474,3 +474,85 @@ fn deleting_the_root_of_a_seat_that_is_below_the_ground_gives_its_rider_no_free_
     let rider = stage.find(ADA).unwrap().1;
     assert_eq!((rider.data.parent(), rider.pose.place), (None, here.place));
 }
+
+/// Caps Ada, and uses up both of her teleports. She is where she began, with 5 mm saved up.
+fn capped_with_no_teleports(stage: &mut Stage) {
+    capped(stage);
+    [1100, 1000].into_iter().for_each(|x| stage.update(ADA, step_to(x)).unwrap());
+    assert_eq!(stage.update(ADA, step_to(1100)), Err(Refusal::OverLimit));
+}
+
+fn step_to(x: u32) -> Patch {
+    Patch { place: Some(Place::new(x, 0, 0)), ..Patch::default() }
+}
+
+#[test]
+fn a_rider_gains_no_distance_by_being_swung_round_one_pivot_after_another() {
+    let stage = &mut town();
+    capped_with_no_teleports(stage);
+    let half_turn = Some(Rotation { yaw: 32_768, ..Rotation::default() });
+    for n in 1..=4 {
+        // An object with no children is put anywhere for nothing.
+        let place = Place::new(800 + 400 * n as u32, 0, 0);
+        let pivot = meridian_world::Pose { place, ..pose_in(B) };
+        stage.edit(ADA + n, Edit::Create(pivot, Data::default())).unwrap();
+        stage.update(ADA, attach(ADA + n)).unwrap();
+        _ = stage.update(ADA + n, Patch { rotation: half_turn, ..Patch::default() });
+    }
+    stage.update(ADA, Patch::detach()).unwrap();
+    assert_eq!(stage.at(ADA), Some((B, 0, [1000, 0])));
+}
+
+#[test]
+fn a_held_up_change_to_the_avatar_gives_it_none_of_its_driving_back() {
+    let stage = &mut town();
+    capped_with_no_teleports(stage);
+    stage.edit(ADA + 1, create_in(B)).and(stage.update(ADA, attach(ADA + 1))).unwrap();
+    stage.update(ADA + 1, step_to(1005)).unwrap();
+    assert_eq!(stage.update(ADA + 1, step_to(1007)), Err(Refusal::OverLimit));
+    // It was sent before the drive, and has waited in its own track. Even a refused one will do.
+    stage.player.as_mut().unwrap().pace.as_mut().unwrap().at.0 -= 3_000_000;
+    assert_eq!(stage.update(ADA, step_to(1005)), Err(Refusal::WrongParent));
+    capped(stage);
+    assert_eq!(stage.update(ADA + 1, step_to(1007)), Err(Refusal::OverLimit));
+}
+
+#[test]
+fn a_seat_below_the_ground_gives_no_free_ride_when_its_player_goes() {
+    let below =
+        |it| Patch::attach_at(ObjectId(it), Offset::new(0, 0, -249_000), Rotation::default());
+    let heights = ["an expiry", "the end of control"].map(|end| {
+        let stage = &mut town();
+        capped_with_no_teleports(stage);
+        stage.player = None;
+        if end == "an expiry" {
+            by(stage, BOB, |it| it.edit(BOB + 1, create_in(B))).unwrap();
+            by(stage, BOB, |it| {
+                it.hang(BOB + 2, BOB + 1, 0).and(it.update(BOB + 2, below(BOB + 1)))
+            })
+            .unwrap();
+            capped(stage);
+            stage.update(ADA, attach(BOB + 2)).unwrap();
+            by(stage, BOB, |it| it.update(BOB + 2, below(BOB))).unwrap();
+        } else {
+            by(stage, BOB, |it| it.edit(BOB + 1, create_in(B))).unwrap();
+            stage.update(GEM, give_to(Some(BOB))).unwrap();
+            as_holder(stage, GEM, ControlChange::Use, below(BOB + 1)).unwrap();
+            capped(stage);
+            stage.update(ADA, attach(GEM)).unwrap();
+            by(stage, BOB, |it| it.edit(BOB, Edit::Delete)).unwrap();
+        }
+        for _ in 0..6 {
+            let mut commands = vec![(B, absence_of(ObjectId(BOB)))];
+            while let Some((at, command)) = commands.pop() {
+                commands.extend(commit(&mut stage.regions[at.index()], &command).passed_on);
+                settle(&mut stage.regions);
+            }
+        }
+        assert!(stage.find(BOB).is_none());
+        capped(stage);
+        stage.update(ADA, Patch::detach()).unwrap();
+        stage.find(ADA).unwrap().1.pose.place.z
+    });
+    assert_eq!(heights, [0, 0]);
+}

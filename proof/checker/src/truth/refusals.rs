@@ -208,7 +208,7 @@ impl Request<'_> {
                     |&(from, at): &(u64, _)| from == version && at <= change.answered;
                 !change.expects(version)
                     || !change.expects(0) && may_be_forgotten()
-                    || track.unseen_lives.iter().any(has_moved_on)
+                    || change.expected.is_some() && track.unseen_lives.iter().any(has_moved_on)
             }
             Refusal::BadArea => updated.is_some_and(|it| {
                 change.place.is_some()

@@ -438,3 +438,15 @@ fn an_unanswered_creation_may_not_expect_nothing_of_an_id_that_an_unanswered_cha
     story.stored.push((RegionId(0), object));
     story.check(&[Replayed]);
 }
+
+#[test]
+fn a_change_that_expects_no_version_is_never_at_the_wrong_one_whatever_went_unanswered() {
+    let mut story = town();
+    story.submit(5000, GUEST, create(250_000), None);
+    story.submit(5001, GUEST, Edit::Delete, None);
+    story.quits.push((GUEST, 5005));
+    story.submit(7000, GUEST, create(1), Some(Err(Refusal::WrongVersion))).session = 9;
+    story.report_commits();
+    story.commits.push((5010, ObjectId(GUEST), Version(2), None));
+    story.serve().check(&[Refused]);
+}
