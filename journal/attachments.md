@@ -63,7 +63,17 @@ The same is done for a late child whose former parent has gone from one private 
 A session may create a parent and name it without waiting. The gateway used to wait only if it found no such parent. So after a deletion and a new creation, the child could be hung on the old object,
 and come off as that was deleted. Hostile seed 205695 showed it as a refusal. The gateway now holds the child until that creation is answered, whatever has the id meanwhile. That costs a round trip when both are in one region.
 
-Whether to believe a search is decided when it leaves. It was first decided when the answer came. So a search that had found nothing was believed if the creation's answer overtook its own, and the child was refused (hostile seed 1036910).
+**The rule is that a change which names a parent doesn't leave the gateway until the outcome of that creation is final.** It is final when a region has answered, or when the client has read the gateway's own refusal.
+
+Three earlier versions had the child search for its parent over and over meanwhile, and each left a case:
+
+- A search that had found nothing was believed if the creation's answer overtook its own (hostile seed 1036910).
+- A child that had never been sent came back from its search to a region that was only a guess, and took it for certain.
+- The gateway refused the creation as `UNAVAILABLE`, which no region remembers. The child then found no parent, and its region did remember that. The client read neither answer and sent both changes to another gateway.
+  So the parent was made, and the child was refused as `UNKNOWN_PARENT` (hostile seeds 2041052 and 2085067).
+
+A child that waits now sends nothing, which removes the first two and their guards. For the third, the gateway refuses the child as it did the parent, so a client that sends the one again sends the other again too.
+The child can't wait for the client to read the refusal instead, since an idle client needn't say that it has. The mirror's lead is now taken when a change first leaves, so no list of tracks that need leads is kept.
 
 ## Forced recovery
 

@@ -460,3 +460,9 @@ a true `WrongVersion` false (hostile seed 1058990, at 2b14d6e). It now believes 
 had been scheduled by then. `an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_unanswered` also tests that it is not believed without the deletion, or before the commit.
 
 **Read by a second person:** too weak, since it also believed the refusal of a change that expects no version. With the reader's mend and test, it is weaker but justified.
+
+## A child no longer searches while its parent is being created
+
+The gateway's test that such an early search is repeated has been replaced, since there is no such search now. The new test requires that the child sends nothing until the creation is answered. The checker is unchanged.
+
+**Not yet read by a second person.**

@@ -10,7 +10,7 @@ use meridian_world::{
 use crate::{
     ConnectionId,
     track::{Pending, Subject},
-    writers::{TrackKey, Writers},
+    writers::{Creation, TrackKey, Writers},
 };
 
 /// So many tracks are fetched at a time.
@@ -60,8 +60,6 @@ pub struct Gateway {
     flights: BTreeMap<u64, Flight>,
     /// The ready tracks that have just missed their object.
     outrun: HashSet<TrackKey>,
-    /// The tracks that have been given a change which names a parent, since the last flush.
-    attaching: Vec<TrackKey>,
     routes: Vec<Route>,
     /// The last known owner of each region.
     owners: BTreeMap<RegionId, ServerId>,
@@ -122,7 +120,6 @@ impl Gateway {
             ready: BTreeMap::new(),
             flights: BTreeMap::new(),
             outrun: HashSet::default(),
-            attaching: Vec::new(),
             routes,
             owners: BTreeMap::new(),
             next_batch,
@@ -202,7 +199,7 @@ impl Gateway {
         &mut self,
         now: Moment,
         (connection, subject): (ConnectionId, Subject),
-        mut pending: Pending,
+        pending: Pending,
         seen_in: impl Fn(ObjectId) -> Option<Sighting>,
     ) {
         let guess = || match subject {
@@ -221,9 +218,6 @@ impl Gateway {
             }
             self.ready.entry(track.region).or_default().push(key);
         }
-        if pending.parent().is_some() && self.attaching.last() != Some(&key) {
-            self.attaching.push(key);
-        }
         let added = usize::from(track.push(pending, writer));
         track.used_at = now;
         writer.waiting += added;
@@ -241,7 +235,6 @@ impl Gateway {
             let patience = &mut self.routes[region.index()].patience;
             *patience = timing::LAST_BATCH_PATIENCE.min(2 * *patience);
         }
-        self.give_leads(clients);
         let mut batches = Vec::new();
         for (region, mut tracks) in std::mem::take(&mut self.ready) {
             let Some(owner) = clients.owner(region) else {
@@ -249,37 +242,69 @@ impl Gateway {
                 continue;
             };
             for key in self.take_outrun(&mut tracks) {
-                batches.push(self.launch((now, clock), (region, owner), true, &mut vec![key]));
+                batches.extend(self.launch(
+                    (now, clock),
+                    (region, owner),
+                    true,
+                    &mut vec![key],
+                    clients,
+                ));
             }
             while !tracks.is_empty() {
-                batches.push(self.launch((now, clock), (region, owner), false, &mut tracks));
+                batches.extend(self.launch(
+                    (now, clock),
+                    (region, owner),
+                    false,
+                    &mut tracks,
+                    clients,
+                ));
             }
         }
         self.outrun.clear();
         batches
     }
 
-    /// A parent that is in the mirror needn't be looked for. But no group is sent to a region that
-    /// has no owner, since it would be stuck on the way there. And a parent that the writer is still
-    /// creating is looked for first, or the child could be hung on an earlier object with that id.
-    fn give_leads(&mut self, clients: &impl Clients) {
-        self.attaching.sort_unstable();
-        self.attaching.dedup();
-        for key in self.attaching.drain(..) {
-            for at in 0..self.writers[key].queue.len() {
-                let pending = &mut self.writers[key].queue[at];
-                let (number, was_sent) = (pending.number, pending.was_sent);
-                let Some((parent, &mut Lead::Unknown)) = pending.parent() else { continue };
-                let seen = clients.locate(parent).filter(|it| clients.owner(it.0).is_some());
-                let must_wait = !was_sent && self.writers.is_creating(key, parent, number);
-                let track = &mut self.writers[key];
-                let found = match must_wait {
-                    true => Lead::SoughtFor(track.region),
-                    false => seen.map_or(Lead::Unknown, |(region, _)| Lead::In(region)),
-                };
-                track.queue[at].parent().into_iter().for_each(|(_, lead)| *lead = found);
+    /// Returns how much of a ready track may be sent now.
+    ///
+    /// A writer may create a parent and name it without waiting. So a change that names one doesn't
+    /// leave, even to look for it, until nothing can alter the outcome of that creation.
+    fn release(&mut self, key: TrackKey, clients: &mut impl Clients) -> usize {
+        let mut count = 0;
+        while let Some(pending) = self.writers[key].queue.get_mut(count).filter(|_| count < MAX_RUN)
+        {
+            let (number, was_sent, is_in_doubt) =
+                (pending.number, pending.was_sent, pending.is_in_doubt);
+            let Some((parent, _)) = pending.parent().filter(|_| !was_sent) else {
+                count += 1;
+                continue;
+            };
+            match self.writers.creation(key, parent, number) {
+                Creation::Unanswered => break,
+                // If the client sends the one again, it sends the other again too.
+                Creation::RefusedHere if !is_in_doubt => {
+                    if count > 0 {
+                        break;
+                    }
+                    let (track, writer) = self.writers.with_writer(key);
+                    let refused = track.queue.remove(0);
+                    track.reply(writer, (refused, None), clients);
+                    writer.waiting -= 1;
+                    self.waiting -= 1;
+                }
+                Creation::RefusedHere | Creation::Settled => {
+                    // A parent that is in the mirror needn't be looked for. But no group is sent to a
+                    // region that has no owner, since it would be stuck on the way there.
+                    let seen = clients.locate(parent).filter(|it| clients.owner(it.0).is_some());
+                    if let Some(((_, lead), (region, _))) =
+                        self.writers[key].queue[count].parent().zip(seen)
+                    {
+                        *lead = Lead::In(region);
+                    }
+                    count += 1;
+                }
             }
         }
+        count
     }
 
     /// Removes and returns the tracks that have just missed their object.
@@ -296,22 +321,27 @@ impl Gateway {
         (region, owner): (RegionId, ServerId),
         is_pursuit: bool,
         tracks: &mut Vec<TrackKey>,
-    ) -> Order {
+        clients: &mut impl Clients,
+    ) -> Option<Order> {
         let room = tracks.len().min(limits::MAX_BATCH_REQUESTS);
         let (mut requests, mut runs) = (Vec::with_capacity(room), Vec::with_capacity(room));
         while let Some(key) = tracks.pop_if(|_| requests.len() < limits::MAX_BATCH_REQUESTS) {
             if runs.len().is_multiple_of(LOOKAHEAD) {
                 self.writers.prefetch(tracks.iter().rev().take(LOOKAHEAD).copied());
             }
-            if !self.drop_if_forsaken(now, key) {
-                if let Some(parent) = self.writers[key].sought() {
-                    let number = self.writers[key].queue[0].number;
-                    self.writers[key].is_search_early =
-                        self.writers.is_creating(key, parent, number);
-                }
-                let (track, writer) = self.writers.with_writer(key);
-                runs.push((key, track.fill(&mut requests, MAX_RUN, writer, clock)));
+            if self.drop_if_forsaken(now, key) {
+                continue;
             }
+            let count = self.release(key, clients);
+            let (track, writer) = self.writers.with_writer(key);
+            if count > 0 {
+                runs.push((key, track.fill(&mut requests, count, writer, clock)));
+            } else if !track.queue.is_empty() {
+                self.ready.entry(region).or_default().push(key);
+            }
+        }
+        if runs.is_empty() {
+            return None;
         }
         let give_up_at = now + self.routes[region.index()].patience;
         self.next_batch += 1;
@@ -323,7 +353,7 @@ impl Gateway {
             requests,
         });
         self.flights.insert(self.next_batch, flight);
-        order
+        Some(order)
     }
 
     /// Drops a ready track's operations if its client went a while ago, and says whether it did.
@@ -489,7 +519,6 @@ impl Gateway {
         let coin = parent.0.wrapping_add(self.next_batch.wrapping_mul(self.next_batch));
         let track = &mut self.writers[key];
         match answer {
-            Some(Answer::Read(_)) if track.is_search_early => {}
             Some(Answer::Read(Some(_))) if track.should_wait(coin) => {}
             Some(Answer::Read(Some(it))) => {
                 track.end_search(Lead::In(self.land.region_at(it.bounds.place)));

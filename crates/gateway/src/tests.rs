@@ -1,20 +1,28 @@
-//! Races that need the regions' answers to come in one exact order.
+//! A writer that creates a parent and names it, without waiting for the answer.
 
 use meridian_region::{Answer, Batch, Command, Operation, Submission, WriterId};
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, Version,
+    timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
 
 const LAND: Land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
+const PARENT: ObjectId = ObjectId(1);
 
-/// A front whose mirror is empty, and whose regions all have an owner.
-struct Blind;
+/// The rest of a front, whose mirror is empty.
+#[derive(Default)]
+struct Front {
+    stopped: Option<RegionId>,
+    /// Each answered change's sequence, and whether a region answered it.
+    replies: Vec<(u64, bool)>,
+}
 
-impl Clients for Blind {
-    fn reply(&mut self, _: ConnectionId, _: Pending, _: Option<Answer>) -> u64 {
-        0
+impl Clients for Front {
+    fn reply(&mut self, _: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
+        self.replies.push((pending.number, answer.is_some()));
+        self.replies.len() as u64 - 1
     }
 
     fn warn(&mut self, _: ConnectionId, _: RegionId) {}
@@ -23,42 +31,93 @@ impl Clients for Blind {
         None
     }
 
-    fn owner(&self, _: RegionId) -> Option<ServerId> {
-        Some(ServerId(0))
+    fn owner(&self, region: RegionId) -> Option<ServerId> {
+        (self.stopped != Some(region)).then_some(ServerId(0))
     }
 }
 
-fn flush<const N: usize>(gateway: &mut Gateway) -> [Batch; N] {
-    let orders = gateway.flush((Moment(0), Stamp(0)), &mut Blind);
-    let batches = orders.into_iter().map(|(.., command)| match command {
-        Command::Serve(batch) | Command::Pursue { batch, .. } => batch,
-        _ => unreachable!(),
-    });
-    Vec::from_iter(batches).try_into().unwrap()
+struct Stage {
+    gateway: Gateway,
+    front: Front,
+    connection: ConnectionId,
+    now: Moment,
+}
+
+impl Stage {
+    /// The parent's creation has been submitted, as change 1.
+    fn new(stopped: Option<RegionId>) -> Self {
+        let (mut gateway, connection) =
+            (Gateway::new(ServerId(0), LAND, 0), ConnectionId::new(1, 0));
+        gateway.open(connection, WriterId(2));
+        let front = Front { stopped, ..Front::default() };
+        let mut stage = Self { gateway, front, connection, now: Moment(0) };
+        stage.submit(1, PARENT, Edit::Create(Pose::default(), Data::default()));
+        stage
+    }
+
+    fn submit(&mut self, number: u64, id: ObjectId, edit: Edit) {
+        let submission = Submission::new(Change { id, edit, expected: None }, number);
+        let pending = Pending::new(Operation::Change(submission), number, false);
+        self.gateway.submit(self.now, (self.connection, Subject::Object(id)), pending, |_| None);
+    }
+
+    /// Attaches an object that has another home than the parent.
+    fn attach(&mut self, number: u64) {
+        let child = (2..).map(ObjectId).find(|&it| LAND.home_of(it) != LAND.home_of(PARENT));
+        self.submit(number, child.unwrap(), Edit::Update(Patch::attach(PARENT)));
+    }
+
+    fn flush<const N: usize>(&mut self) -> [Batch; N] {
+        let orders = self.gateway.flush((self.now, Stamp(0)), &mut self.front);
+        let batches = orders.into_iter().map(|(.., command)| match command {
+            Command::Serve(batch) | Command::Pursue { batch, .. } => batch,
+            _ => unreachable!(),
+        });
+        Vec::from_iter(batches).try_into().unwrap()
+    }
+
+    /// Waits until the parent's home counts as stopped, and then has it come back.
+    fn outlast_the_stop(&mut self) {
+        let [] = self.flush();
+        self.now = self.now + timing::REGION_STOPPED_AFTER;
+        let [] = self.flush();
+        self.front.stopped = None;
+    }
 }
 
 #[test]
-fn a_search_that_left_before_the_parent_was_made_is_repeated_though_it_is_answered_afterwards() {
-    let (mut gateway, connection) = (Gateway::new(ServerId(0), LAND, 0), ConnectionId::new(1, 0));
-    gateway.open(connection, WriterId(2));
-    let [parent, child] = [1, 2].map(ObjectId);
-    let mut submit = |number, id, edit| {
-        let submission = Submission::new(Change { id, edit, expected: None }, number);
-        let pending = Pending::new(Operation::Change(submission), number, false);
-        gateway.submit(Moment(0), (connection, Subject::Object(id)), pending, |_| None);
-        flush(&mut gateway)
-    };
-    let [creation] = submit(1, parent, Edit::Create(Pose::default(), Data::default()));
-    let [search] = submit(2, child, Edit::Update(Patch::attach(parent)));
-
+fn a_child_does_not_even_look_for_its_parent_until_the_creation_is_answered() {
+    let mut stage = Stage::new(None);
+    let [creation] = stage.flush();
+    stage.attach(2);
+    let [] = stage.flush();
     let made = Answer::Changed(Ok(Version(1)), RegionId(0));
-    gateway.handle_answers(Moment(0), creation.number, vec![made], &mut Blind);
-    gateway.handle_answers(Moment(0), search.number, vec![Answer::Read(None)], &mut Blind);
-    let [search] = flush(&mut gateway);
-    assert_eq!(search.requests[0].operation, Operation::Read(parent));
-
-    // This one is believed.
-    gateway.handle_answers(Moment(0), search.number, vec![Answer::Read(None)], &mut Blind);
-    let [change] = flush(&mut gateway);
+    stage.gateway.handle_answers(stage.now, creation.number, vec![made], &mut stage.front);
+    let [change] = stage.flush();
     assert!(matches!(change.requests[0].operation, Operation::Change(_)));
+}
+
+/// A region would remember that it found no parent, though the client may yet have one made by
+/// sending both changes to another gateway.
+#[test]
+fn a_child_is_refused_by_the_gateway_that_refused_to_create_its_parent() {
+    let mut stage = Stage::new(Some(LAND.home_of(PARENT)));
+    stage.attach(2);
+    stage.outlast_the_stop();
+    let [] = stage.flush();
+    assert_eq!(stage.front.replies, [(1, false), (2, false)]);
+    assert_eq!(stage.gateway.waiting(), 0);
+}
+
+#[test]
+fn a_later_child_is_refused_too_until_the_client_has_read_that_refusal() {
+    let mut stage = Stage::new(Some(LAND.home_of(PARENT)));
+    stage.outlast_the_stop();
+    stage.attach(2);
+    let [] = stage.flush();
+    assert_eq!(stage.front.replies, [(1, false), (2, false)]);
+
+    stage.gateway.begin_submit(stage.connection, (1, None), std::iter::empty());
+    stage.attach(3);
+    let [_] = stage.flush();
 }

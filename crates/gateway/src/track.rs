@@ -53,11 +53,6 @@ impl Pending {
         self.replaced.as_ref().map_or(self.number, |replaced| replaced.first())
     }
 
-    /// Whether it waits for its parent to be found.
-    fn is_seeking(&self) -> bool {
-        matches!(&self.operation, Operation::Change(it) if matches!(it.lead, Lead::SoughtFor(_)))
-    }
-
     pub(crate) fn is_creation(&self) -> bool {
         let Operation::Change(it) = &self.operation else { return false };
         matches!(it.change.edit, Edit::Create(..) | Edit::Login(..))
@@ -85,9 +80,6 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
-    /// Whether its last search left while the writer was still creating the parent. The answer then
-    /// proves nothing, even if it comes after the creation's.
-    pub is_search_early: bool,
     /// How many of the regions near its object's destination it has tried, for want of a home to ask.
     nearby_tried: u8,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
@@ -106,7 +98,6 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
-            is_search_early: false,
             nearby_tried: 0,
             is_contested: false,
             chased: Version(0),
@@ -177,11 +168,11 @@ impl Track {
         true
     }
 
-    /// Appends the front of the queue to a batch, and returns how much of it.
+    /// Appends the first `count` operations to a batch, or a search instead, and returns how many.
     pub fn fill(
         &mut self,
         requests: &mut Vec<Request>,
-        most: usize,
+        count: usize,
         writer: &Writer,
         clock: Stamp,
     ) -> usize {
@@ -191,8 +182,6 @@ impl Track {
         }
         self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
         let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
-        let is_free = |it: &&Pending| !it.is_seeking();
-        let count = self.queue.iter().take(most).take_while(is_free).count();
         requests.extend(self.queue[..count].iter_mut().map(|pending| {
             pending.was_sent = true;
             let mut operation = pending.operation.clone();
@@ -226,8 +215,7 @@ impl Track {
     pub fn end_search(&mut self, found: Lead) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
-            // For a change that was never sent, that region is only where an earlier one ended up.
-            (self.region, self.is_told) = (region, self.queue[0].was_sent);
+            (self.region, self.is_told) = (region, true);
         }
     }
 
@@ -243,13 +231,18 @@ impl Track {
     /// must be kept. Even one that is refused here may be made through that other gateway.
     pub fn reply(
         &mut self,
-        writer: &Writer,
+        writer: &mut Writer,
         (pending, answer): (Pending, Option<Answer>),
         clients: &mut impl Clients,
     ) {
         let sequence =
             matches!(pending.operation, Operation::Change(_)).then(|| pending.first_number());
+        let is_refused_creation =
+            pending.is_creation() && answer.as_ref().and_then(Answer::outcome).is_none();
         let ordinal = clients.reply(writer.connection, pending, answer);
+        if is_refused_creation {
+            writer.refused_creations.insert(self.subject, ordinal);
+        }
         if let Some(sequence) = sequence {
             self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));
             self.unread.push((ordinal, sequence));

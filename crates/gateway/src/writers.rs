@@ -27,6 +27,17 @@ const LINGER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct TrackKey(u32);
 
+/// How far a writer has got with creating an object.
+pub(crate) enum Creation {
+    /// Whatever has that id meanwhile isn't the object that the writer means.
+    Unanswered,
+    /// The gateway refused it, so no region has a receipt. The client may not have read that, and
+    /// so may yet have it made through another gateway.
+    RefusedHere,
+    /// There was none, or its outcome is final.
+    Settled,
+}
+
 #[derive(Default)]
 pub(crate) struct Writers {
     writers: Slab<Writer>,
@@ -51,6 +62,8 @@ pub(crate) struct Writer {
     /// Where a track's last answer said that its record was being handed off to, and when.
     /// Few tracks have one, so it isn't kept in them.
     handoffs: HashMap<Subject, (RegionId, Moment)>,
+    /// The ordinal of the gateway's own last refusal to create an object. Few tracks have that either.
+    pub refused_creations: HashMap<Subject, u64>,
 }
 
 impl Writer {
@@ -99,6 +112,7 @@ impl Writers {
             tracks,
             last: None,
             handoffs: HashMap::default(),
+            refused_creations: HashMap::default(),
         };
         self.by_connection.resize(self.by_connection.len().max(connection.index() + 1), 0);
         self.by_connection[connection.index()] = self.writers.insert(writer);
@@ -143,14 +157,19 @@ impl Writers {
         Some(key)
     }
 
-    /// Whether a track's writer has an unanswered creation of `parent`, from before the change `number`.
-    /// A writer needn't wait for that, and whatever has that id meanwhile isn't the parent that it means.
-    pub fn is_creating(&self, key: TrackKey, parent: ObjectId, number: u64) -> bool {
-        let (writer, _) = &self.tracks[key.0 as usize];
-        let Some(theirs) = self.writers[*writer].find(Subject::Object(parent)) else {
-            return false;
-        };
-        self[theirs].queue.iter().any(|it| it.number < number && it.is_creation())
+    /// How things stand with the creations of `parent` that a track's writer sent before the change `number`.
+    pub fn creation(&self, key: TrackKey, parent: ObjectId, number: u64) -> Creation {
+        let writer = &self.writers[self.tracks[key.0 as usize].0];
+        let parent = Subject::Object(parent);
+        let Some(theirs) = writer.find(parent) else { return Creation::Settled };
+        if self[theirs].queue.iter().any(|it| it.number < number && it.is_creation()) {
+            Creation::Unanswered
+        } else if writer.refused_creations.get(&parent).is_some_and(|&it| it >= writer.answers_read)
+        {
+            Creation::RefusedHere
+        } else {
+            Creation::Settled
+        }
     }
 
     pub fn with_writer(&mut self, key: TrackKey) -> (&mut Track, &mut Writer) {
@@ -185,6 +204,8 @@ impl Writers {
             writer.tracks.shrink_to(2 * writer.tracks.len());
             writer.handoffs.retain(|_, (_, since)| now - *since < timing::RECOVERY);
             writer.handoffs.shrink_to(2 * writer.handoffs.len());
+            writer.refused_creations.retain(|_, ordinal| *ordinal >= writer.answers_read);
+            writer.refused_creations.shrink_to(2 * writer.refused_creations.len());
             !is_done(writer)
         });
         if self.tracks.capacity() > 4 * self.tracks.len() {
