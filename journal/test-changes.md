@@ -466,3 +466,15 @@ had been scheduled by then. `an_id_is_no_longer_at_version_0_if_one_entry_may_ha
 The gateway's test that such an early search is repeated has been replaced, since there is no such search now. The new test requires that the child sends nothing until the creation is answered. The checker is unchanged.
 
 **Not yet read by a second person.**
+
+## Who attached a stored object
+
+An object's last version may have several stories, if one of two unanswered changes made an earlier version. The checker kept only the earliest story for the stored version, though the stored state doesn't tell who attached the object.
+In hostile seed 2088651, at dfcc72e, a service had attached an object, and its holder sent two changes that were never answered. One named the same parent again, and was lost. The other changed nothing, and was made 40 s later.
+The server rightly left the object on its parent when control ended. The checker believed in the first change, and so called the next move of the group `exceeded`.
+
+It now keeps the earliest story for each writer that may have attached the object. `a_stored_object_was_hung_by_a_player_only_if_no_other_unanswered_change_explains_it` also tests that it still objects without the second change.
+
+In the view's tests, `whispers_heard` now gives the changes that follow the whisper the whisper's stamp. They had an earlier one, which no feed would send.
+
+**Not yet read by a second person.**

@@ -488,7 +488,11 @@ impl Chain<'_> {
         }
         if self.track.alternatives.contains_key(&version) {
             let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
-            let earliest = Vec::from_iter(sights.min_by_key(|it| it.from));
+            // The stored state doesn't tell who attached the object, so each such story stays open.
+            let mut earliest = Vec::from_iter(sights);
+            earliest.sort_by_key(|it| it.from);
+            let (track, mut seen) = (&self.track, HashSet::default());
+            earliest.retain(|it| seen.insert(track.ties(it.ties).hung_by));
             self.track.alternatives.insert(version, earliest);
             self.track.surely_present.insert(version);
             self.note_ways(version);

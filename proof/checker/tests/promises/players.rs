@@ -108,6 +108,33 @@ fn a_player_carries_no_more_than_the_cap() {
 }
 
 #[test]
+fn a_stored_object_was_hung_by_a_player_only_if_no_other_unanswered_change_explains_it() {
+    const PART: u64 = 20;
+    let set = |holder| control(ControlChange::Set { holder, is_claimable: false });
+    for (has_other_cause, broken) in [(true, &[][..]), (false, &[Exceeded])] {
+        let mut story = market();
+        story.write(2500, PART, child_of(BAG, 0));
+        story.write(3000, PART, set(Some(ObjectId(AVATAR))));
+        let Edit::Update(mut rehang) = control(ControlChange::Use(in_term(2))) else { panic!() };
+        let extras = rehang.extras.as_mut().unwrap();
+        extras.attachment.parent = Some(Some(ObjectId(BAG)));
+        extras.attachment.offset = Some(meridian_world::Offset::new(0, 0, 0));
+        story.players.insert(8, story.players[&AVATAR].clone());
+        story.submit(3500, PART, Edit::Update(rehang), None).session = 8;
+        story.quits.push((8, 3600));
+        let nothing = Edit::Update(Default::default());
+        if has_other_cause {
+            story.submit(4000, PART, nothing.clone(), None).session = 9;
+            story.quits.push((9, 4100));
+        }
+        story.happen(4000, PART, &nothing);
+        story.write(5000, PART, set(None));
+        story.write(6000, BAG, move_to(102_000)).session = AVATAR;
+        story.serve().check(broken);
+    }
+}
+
+#[test]
 fn an_object_that_changes_hands_comes_off_the_parent_that_a_player_gave_it() {
     let mut story = market();
     story.write(3000, BAG, attach(AVATAR)).session = AVATAR;
