@@ -100,3 +100,5 @@ than the event. Seed 100000000000064 showed it. The place now counts only if the
   only if its own feed has passed the event, or the mirror had it at the place of emission. Two of 24,000 hostile seeds found it.
 - **A subscriber heard two events twice.** Its new view kept them waiting for their object, and meant to check them against the last view's list afterwards. But that list is dropped once the log has forgotten
   a later stamp, which another object's event may bring about. Now an event is checked before it waits. The hostile seed 1087516 found it, at 2b14d6e.
+- **A rider heard what a fellow rider had emitted 288 m away, before it came near.** The view asked whether either had changed since the event *came*. But a repeated event comes up to half a second after its emission,
+  and so after the changes that followed it. The view now compares stamps: it keeps one for each attached object's last change. The hostile seed 2009487 found it, at dfcc72e.

@@ -86,7 +86,7 @@ impl Earshot<'_> {
                     && !self.moves.leaves.contains(&key)
             }
         };
-        let was_near = || self.may_have_been_near(logged) || self.has_ridden_with(key, logged.came);
+        let was_near = || self.may_have_been_near(logged) || self.has_ridden_with(key, logged);
         (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
     }
 
@@ -97,11 +97,13 @@ impl Earshot<'_> {
     }
 
     /// Whether the viewer and this object have one root, and nothing else above either has changed
-    /// from step `since` on. Then they were just as far apart at that step as they are now.
-    fn has_ridden_with(&self, key: Key, since: Step) -> bool {
+    /// since the emission. Then they were just as far apart as they are now.
+    fn has_ridden_with(&self, key: Key, logged: &Logged) -> bool {
+        // Only stamps can tell, since a repeated event comes after changes that followed it.
+        let emitted = logged.event.order.stamp;
         let root_if_rigid = |key| {
             let (root, mut chain) = (self.index.upward(key).last(), self.index.upward(key));
-            let is_still = |it| Some(it) == root || self.objects.entry(it).history.changed < since;
+            let is_still = |it| Some(it) == root || self.objects.hung_since(it) < emitted;
             root.filter(|_| chain.all(is_still))
         };
         let own = self.objects.find(self.avatar, None).and_then(root_if_rigid);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
-use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Version};
+use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
 
 use crate::{Key, Source, Step, records::History};
 
@@ -37,6 +37,8 @@ struct Life {
     removed: Option<Step>,
     /// Whether a viewer has ever stood at it.
     is_avatar: bool,
+    /// If it has a parent: it has hung there as it does now since this stamp, if not before.
+    hung_since: Stamp,
 }
 
 impl Entry {
@@ -206,7 +208,7 @@ impl Objects {
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
         let entry = Entry { object, source, history, data_version };
-        let life = Life { born: now, removed: None, is_avatar: false };
+        let life = Life { born: now, removed: None, is_avatar: false, hung_since: source.stamp };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
         } else {
@@ -214,6 +216,16 @@ impl Objects {
             self.lives.push(life);
         }
         key
+    }
+
+    /// A stamp since which an attached object has not changed.
+    pub fn hung_since(&self, key: Key) -> Stamp {
+        self.lives[key as usize].hung_since
+    }
+
+    /// Notes that an attached object has changed, at `stamp` or before.
+    pub fn note_hung(&mut self, key: Key, stamp: Stamp) {
+        self.lives[key as usize].hung_since = stamp;
     }
 
     pub fn mark_avatar(&mut self, key: Key) {

@@ -517,6 +517,9 @@ impl Scene for View {
                 self.index_layer(key);
             }
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
+            if parent.is_some() {
+                self.objects.note_hung(key, source.stamp);
+            }
             if parent != old_parent {
                 self.reparent(key, old_parent);
             }

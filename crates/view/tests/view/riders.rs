@@ -82,6 +82,25 @@ fn but_not_one_from_the_far_end_of_the_van_though_the_speaker_comes_near_at_once
     assert_eq!(whispers_heard(9000), 0);
 }
 
+#[test]
+fn an_event_that_is_repeated_later_is_for_a_fellow_rider_only_if_that_was_near_at_the_time() {
+    for (offset_mm, heard) in [(300, 1), (9000, 0)] {
+        let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+        stage.put(FRIEND, Offset::new(offset_mm, 0, 0).into());
+        stage.put(VAN, east(200));
+        let whisper = whisper_of(&stage, FRIEND);
+        stage.put(VAN, east(0));
+        stage.source.stamp = whisper.order.stamp.next();
+        stage.view.set_passed(RegionId(0), stage.source.stamp);
+        if offset_mm != 300 {
+            stage.put(FRIEND, Offset::new(300, 0, 0).into());
+        }
+        (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+        stage.view.hear(ObjectId(FRIEND), whisper, true);
+        assert_eq!(step(&mut stage, &mut viewer, &mut set).1, heard, "from {offset_mm} mm");
+    }
+}
+
 /// The friend whispers from this offset, and is then at 300 mm.
 fn whispers_heard(offset_mm: i32) -> usize {
     let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
@@ -89,6 +108,7 @@ fn whispers_heard(offset_mm: i32) -> usize {
     (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
     stage.put(VAN, east(200));
     let whisper = whisper_of(&stage, FRIEND);
+    stage.source.stamp = whisper.order.stamp;
     stage.view.hear(ObjectId(FRIEND), whisper, false);
     stage.put(VAN, east(0));
     if offset_mm != 300 {
