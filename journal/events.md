@@ -102,3 +102,5 @@ than the event. Seed 100000000000064 showed it. The place now counts only if the
   a later stamp, which another object's event may bring about. Now an event is checked before it waits. The hostile seed 1087516 found it, at 2b14d6e.
 - **A rider heard what a fellow rider had emitted 288 m away, before it came near.** The view asked whether either had changed since the event *came*. But a repeated event comes up to half a second after its emission,
   and so after the changes that followed it. The view now compares stamps: it keeps one for each attached object's last change. The hostile seed 2009487 found it, at dfcc72e.
+- **A small rider's event was lost in calm weather.** An object's state goes to each mirror that its group reaches, but an event of an object with no children went only as far as that object could be seen.
+  When its parent turned and swung it 38 m, its view moved to a server that had the group, and so was sent no repeat, but had never had the event. Events now go wherever the state does. The hostile seed 600392 found it, at f4ca2ca.

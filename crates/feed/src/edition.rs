@@ -140,12 +140,19 @@ impl<'a> Edition<'a> {
         }
     }
 
-    /// Sends an event to each subscriber whose viewers may have its object in their sets.
+    /// Sends an event to each subscriber that mirrors its object, which is or is part of a group with
+    /// these `bounds`. A rider's view may move to any of them before its next frame.
     ///
     /// A mirror that still waits for the object's slice may have missed its `earlier` events, and
     /// would turn them away once it had this one. So it is sent those first.
-    pub fn add_event(&mut self, id: ObjectId, event: &Emitted, earlier: &[Emitted]) {
-        let reach = self.ruler.reach(event.group.unwrap_or(event.pose.into()));
+    pub fn add_event(
+        &mut self,
+        id: ObjectId,
+        event: &Emitted,
+        bounds: Bounds,
+        earlier: &[Emitted],
+    ) {
+        let reach = self.ruler.reach(bounds);
         let event = Event::Emitted(id, Cow::Borrowed(event));
         // If the object is outside the region, the audience's order is no help.
         let farthest = if reach.starts_in(self.audience.area) { reach.squared } else { u64::MAX };

@@ -193,7 +193,7 @@ impl<E: Effects> Serving<'_, '_, E> {
         let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
         let order = record.events.next_order(*stamp);
         let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        effects.emitted(id, &event, record.events.all());
+        effects.emitted(id, &event, bounds, record.events.all());
         record.events.push(event);
     }
 }

@@ -158,3 +158,23 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
     let events = Vec::from_iter(pages.iter().flat_map(|page| page.events(world().land)).flatten());
     assert!(matches!(events[..], [Event::Present { .. }, Event::Repeated(..)]), "{events:?}");
 }
+
+#[test]
+fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
+    let small = Pose { size_mm: 1, ..Pose::default() };
+    for (size_mm, is_sent) in [(9000, true), (1, false)] {
+        let (mut publisher, region) = (publisher(&[MIRROR], interest_in(2)), region(0));
+        publisher.open(&region);
+        sent(&mut publisher);
+        let (order, payload) = (EventOrder { stamp: Stamp(1), index: 0 }, Blob::default());
+        let layer = Layer::PUBLIC;
+        let event = Emitted { order, pose: small, layer, group: None, payload, radius_mm: None };
+        let mut edition = publisher.edition(region.id());
+        edition.add_event(ObjectId(7), &event, Pose { size_mm, ..small }.into(), &[]);
+        let reached = edition.finish();
+        publisher.publish(&region, reached);
+        let pages = pages(&mut publisher);
+        let mut events = pages.iter().flat_map(|page| page.events(world().land)).flatten();
+        assert_eq!(events.any(|it| matches!(it, Event::Emitted(..))), is_sent);
+    }
+}

@@ -42,7 +42,7 @@ impl Effects for Heard {
         self.repeated = transition.events.iter().map(|event| event.payload.clone()).collect();
     }
 
-    fn emitted(&mut self, _: ObjectId, event: &Emitted, _: &[Emitted]) {
+    fn emitted(&mut self, _: ObjectId, event: &Emitted, _: meridian_world::Bounds, _: &[Emitted]) {
         self.emitted.push(event.payload.clone());
     }
 
