@@ -140,23 +140,28 @@ impl<'a> Edition<'a> {
         }
     }
 
-    /// Sends an event to each subscriber that mirrors its object, which is or is part of a group with
-    /// these `bounds`. A rider's view may move to any of them before its next frame.
+    /// Sends an event to each subscriber that its object's group reaches, by the bounds that were last
+    /// published or by those that it has now. A view may move to any of them before its next frame.
     ///
-    /// A mirror that still waits for the object's slice may have missed its `earlier` events, and
+    /// A mirror that has yet to be told of the object may have missed its `earlier` events, and
     /// would turn them away once it had this one. So it is sent those first.
     pub fn add_event(
         &mut self,
         id: ObjectId,
         event: &Emitted,
-        bounds: Bounds,
+        (published, bounds): (Option<Bounds>, Bounds),
         earlier: &[Emitted],
     ) {
-        let reach = self.ruler.reach(bounds);
+        let reaches = [published, Some(bounds)].map(|it| it.map(|it| self.ruler.reach(it)));
         let event = Event::Emitted(id, Cow::Borrowed(event));
         // If the object is outside the region, the audience's order is no help.
-        let farthest = if reach.starts_in(self.audience.area) { reach.squared } else { u64::MAX };
-        let first = if self.audience.shares([Some(reach), None]) {
+        let limit =
+            |it: &Reach| if it.starts_in(self.audience.area) { it.squared } else { u64::MAX };
+        let farthest = reaches.iter().flatten().map(limit).max().unwrap_or(0);
+        let first = if self.audience.shares(reaches) {
+            if published.is_none() {
+                Event::repeat_all(id, earlier, &mut self.shared);
+            }
             event.append_to(&mut self.shared);
             self.audience.sharing
         } else {
@@ -165,8 +170,11 @@ impl<'a> Edition<'a> {
         };
         for (rank, at) in self.audience.within(first, farthest) {
             let them = &mut self.subscribers[at];
-            if them.interest().is_reached_by(Some(reach)) {
-                if self.audience.has_backfills && them.is_untold(self.audience.region, id) {
+            let [reached, reaches] = reaches.map(|it| them.interest().is_reached_by(it));
+            if reached || reaches {
+                if !reached
+                    || self.audience.has_backfills && them.is_untold(self.audience.region, id)
+                {
                     Event::repeat_all(id, earlier, them.events());
                 }
                 event.append_to(them.events());

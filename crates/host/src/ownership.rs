@@ -142,7 +142,13 @@ impl Effects for Consequences<'_> {
         self.edition.as_ref().is_some_and(|edition| edition.has_other_audience(before, after))
     }
 
-    fn emitted(&mut self, id: ObjectId, event: &Emitted, bounds: Bounds, earlier: &[Emitted]) {
+    fn emitted(
+        &mut self,
+        id: ObjectId,
+        event: &Emitted,
+        bounds: (Option<Bounds>, Bounds),
+        earlier: &[Emitted],
+    ) {
         self.edition.iter_mut().for_each(|edition| edition.add_event(id, event, bounds, earlier));
     }
 

@@ -18,8 +18,16 @@ pub trait Effects {
     fn has_other_audience(&mut self, _before: Option<Bounds>, _after: Option<Bounds>) -> bool {
         true
     }
-    /// An object emitted an event. It or its group has these `bounds`, and it had lately emitted the `earlier` ones.
-    fn emitted(&mut self, _id: ObjectId, _event: &Emitted, _bounds: Bounds, _earlier: &[Emitted]) {}
+    /// An object emitted an event. The `bounds` are those of it or its group, as last published and as
+    /// they are now. It had lately emitted the `earlier` ones.
+    fn emitted(
+        &mut self,
+        _id: ObjectId,
+        _event: &Emitted,
+        _bounds: (Option<Bounds>, Bounds),
+        _earlier: &[Emitted],
+    ) {
+    }
     /// A gateway's batch was served, with one answer for each request.
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
     /// `command` is for `region`. Like any command, it may be dropped.

@@ -189,11 +189,15 @@ impl<E: Effects> Serving<'_, '_, E> {
         let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
         let Some(Found { world, bounds, layer, .. }) = forest.read(id, land) else { return };
         let record = &mut forest[id];
+        let published = match self.unpublished.as_ref().filter(|_| record.parent().is_none()) {
+            Some(run) => run.before.map(|pose| record.bounds_at(pose)),
+            None => Some(bounds),
+        };
         let group = (!record.children().is_empty()).then_some(bounds);
         let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
         let order = record.events.next_order(*stamp);
         let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        effects.emitted(id, &event, bounds, record.events.all());
+        effects.emitted(id, &event, (published, bounds), record.events.all());
         record.events.push(event);
     }
 }

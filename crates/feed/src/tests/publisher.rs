@@ -170,7 +170,8 @@ fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
         let layer = Layer::PUBLIC;
         let event = Emitted { order, pose: small, layer, group: None, payload, radius_mm: None };
         let mut edition = publisher.edition(region.id());
-        edition.add_event(ObjectId(7), &event, Pose { size_mm, ..small }.into(), &[]);
+        let bounds = Pose { size_mm, ..small }.into();
+        edition.add_event(ObjectId(7), &event, (Some(bounds), bounds), &[]);
         let reached = edition.finish();
         publisher.publish(&region, reached);
         let pages = pages(&mut publisher);

@@ -107,3 +107,18 @@ fn a_moving_camera_hears_itself() {
     town.run(10);
     assert_eq!(heard(&town, camera), Vec::from_iter(0..10));
 }
+
+#[test]
+fn a_speaker_hears_what_it_said_on_both_sides_of_a_jump_in_one_entry() {
+    let mut town = Town::quiet();
+    let speaker = log_in(&mut town, SPEAKER, [10, 10]);
+    town.run(20);
+    let stops = [[190, 190], [10, 190], [190, 10], [10, 10]];
+    for (number, [x_m, y_m]) in (0..16).step_by(2).zip(stops.into_iter().cycle()) {
+        town.submit(speaker, SPEAKER, emit(number, None));
+        town.submit(speaker, SPEAKER, move_to(pose(x_m, y_m, 1).place));
+        town.submit(speaker, SPEAKER, emit(number + 1, None));
+        town.run(60);
+    }
+    assert_eq!(heard(&town, speaker), Vec::from_iter(0..16));
+}

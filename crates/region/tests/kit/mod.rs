@@ -9,8 +9,8 @@ use meridian_region::{
     Region, Request, Submission, Transition, WriterId,
 };
 use meridian_world::{
-    Blob, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId,
-    Stamp, Version,
+    Blob, Bounds, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId,
+    ServerId, Stamp, Version,
 };
 
 pub const LAND: Land = Land { columns: 3, rows: 1, region_side_mm: 1000 };
@@ -42,7 +42,13 @@ impl Effects for Heard {
         self.repeated = transition.events.iter().map(|event| event.payload.clone()).collect();
     }
 
-    fn emitted(&mut self, _: ObjectId, event: &Emitted, _: meridian_world::Bounds, _: &[Emitted]) {
+    fn emitted(
+        &mut self,
+        _: ObjectId,
+        event: &Emitted,
+        _: (Option<Bounds>, Bounds),
+        _: &[Emitted],
+    ) {
         self.emitted.push(event.payload.clone());
     }
 
