@@ -96,7 +96,7 @@ impl Earshot<'_> {
         region.map_or(stamp, |it| stamp.max(self.feeds.0[it.index()])) < logged.event.order.stamp
     }
 
-    /// Whether the viewer and this object have one root, and nothing else above either has changed
+    /// Whether the viewer and this object have one root, and nothing else above either has moved
     /// since the emission. Then they were just as far apart as they are now.
     fn has_ridden_with(&self, key: Key, logged: &Logged) -> bool {
         // Only stamps can tell, since a repeated event comes after changes that followed it.

@@ -218,12 +218,12 @@ impl Objects {
         key
     }
 
-    /// A stamp since which an attached object has not changed.
+    /// A stamp since which an attached object has kept its parent and its pose.
     pub fn hung_since(&self, key: Key) -> Stamp {
         self.lives[key as usize].hung_since
     }
 
-    /// Notes that an attached object has changed, at `stamp` or before.
+    /// Notes that an attached object may have moved, at `stamp` or before.
     pub fn note_hung(&mut self, key: Key, stamp: Stamp) {
         self.lives[key as usize].hung_since = stamp;
     }

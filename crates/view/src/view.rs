@@ -508,6 +508,9 @@ impl Scene for View {
                 let steps = [entry.history.data_changed, self.now + 1];
                 self.property_changes.note(key, [&entry.object.data, new], steps);
             }
+            // A version that was skipped may have had it anywhere.
+            let has_stayed =
+                (to.0, pose, parent) == (entry.object.version.0 + 1, entry.object.pose, old_parent);
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
             #[cfg(feature = "planted-bugs")]
@@ -517,7 +520,7 @@ impl Scene for View {
                 self.index_layer(key);
             }
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
-            if parent.is_some() {
+            if parent.is_some() && !has_stayed {
                 self.objects.note_hung(key, source.stamp);
             }
             if parent != old_parent {

@@ -122,3 +122,17 @@ fn a_speaker_hears_what_it_said_on_both_sides_of_a_jump_in_one_entry() {
     }
     assert_eq!(heard(&town, speaker), Vec::from_iter(0..16));
 }
+
+#[test]
+fn a_rider_whose_data_changes_still_hears_its_vehicle_between_two_jumps() {
+    let (mut town, riders) = town_with_riders();
+    for number in 0..10 {
+        town.submit(SERVICE, BUS, move_to(pose(40, 10, 1).place));
+        town.submit(SERVICE, BUS, emit(number, Some(5000)));
+        town.submit(SERVICE, BUS, move_to(pose(10, 10, 1).place));
+        let patch = Patch { data: Some([number][..].into()), ..Patch::default() };
+        town.submit(SERVICE, LISTENER, Edit::Update(patch));
+        town.run(21);
+    }
+    assert_eq!(riders.map(|it| heard(&town, it)), [(); 2].map(|()| Vec::from_iter(0..10)));
+}
