@@ -104,3 +104,21 @@ than the event. Seed 100000000000064 showed it. The place now counts only if the
   and so after the changes that followed it. The view now compares stamps: it keeps one for each attached object's last change. The hostile seed 2009487 found it, at dfcc72e.
 - **A small rider's event was lost in calm weather.** An object's state goes to each mirror that its group reaches, but an event of an object with no children went only as far as that object could be seen.
   When its parent turned and swung it 38 m, its view moved to a server that had the group, and so was sent no repeat, but had never had the event. Events now go wherever the state does. The hostile seed 600392 found it, at f4ca2ca.
+
+## Events that never came
+
+At dfcc72e, 207 of 100,000 hostile seeds had an event that was owed and never came. At 9170048, 102 of those seeds still did, and in 86 the first was a viewer's own. After these two fixes, 8 do, and none is a viewer's own.
+
+- **An event overtook its object's move.** A region publishes a run of changes to one object as one, but sent each event at once, to the mirrors around the object's new place. After "emit, jump, emit" in one batch, a mirror there got
+  the second event first. Then it got the object with its repeats, and turned the first event away as overtaken. Now a mirror that has yet to be told of the object is sent the earlier events first.
+  An event also goes to the mirrors that had the object as last published, since they get no repeat if it shrinks or leaves and then comes back within the run. The hostile seeds 630574 and 630053 show it, at f4ca2ca.
+- **Any change to a rider counted as a move.** A vehicle jumped, emitted and jumped back, and its rider was granted a layer before the next frame. The view then no longer knew that the two had ridden together.
+  Now the next version with the same parent and pose is no move. The hostile seed 640712 shows it, at 9170048.
+
+These remain. They are sorted by what their histories show, and their causes are not confirmed. Run each with `simulate SEED --hostile`.
+
+| seeds | what the history shows |
+| --- | --- |
+| 642253, 2042448, 2049211, 2061995, 2065217, 2086177 | Emitter and viewer are in one group, and one of them changes its offset, rotation or parent around the emission. The view then can't tell how far apart they were, since an event carries only a place in the world. It would need the emitter's place in its group, and the viewer's at that stamp |
+| 2029610, 2090315 | The frame dropped events for the budget, and said so. The checker doesn't accept that the missing one was among the farthest. Either the view or the checker may have the distances wrong |
+| 650390, 2084107 | Not looked into |
