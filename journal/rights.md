@@ -120,6 +120,13 @@ All three let a player beat the cap on speed, and each has a test that failed be
 | A held-up change to the avatar itself still set its allowance back, which refunded its driving. | An allowance is set back only when it is over 5 s ahead. So after a clock has run ahead by less, a player's steps may be refused for that long. |
 | The fix for the seat below the ground covered deletions, and not an expiry or the end of control. | The rule moved into detaching itself, and the special case for deletions went. |
 
+## What a seventh reader found
+
+| fault | fix |
+| --- | --- |
+| Changes that had waited over 5 s for a stopped region looked like a clock that had gone back, and each refunded the player's allowance. | A change says how long it waited in the gateway, so the region can tell the two apart. Giving it a newer time would have had honest backlogs refused. |
+| A child was refused as `UNAVAILABLE` because an earlier creation of its parent had been, though a later one was made. | A creation that a region answers clears that memory. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

@@ -465,7 +465,7 @@ had been scheduled by then. `an_id_is_no_longer_at_version_0_if_one_entry_may_ha
 
 The gateway's test that such an early search is repeated has been replaced, since there is no such search now. The new test requires that the child sends nothing until the creation is answered. The checker is unchanged.
 
-**Not yet read by a second person.**
+**Read by a second person:** stricter about the race, but it had dropped the check that a later search is believed. That check is back.
 
 ## Who attached a stored object
 
@@ -477,4 +477,4 @@ It now keeps the earliest story for each writer that may have attached the objec
 
 In the view's tests, `whispers_heard` now gives the changes that follow the whisper the whisper's stamp. They had an earlier one, which no feed would send.
 
-**Not yet read by a second person.**
+**Read by a second person:** the checker's change is weaker but justified, and the view's test is as strict.

@@ -32,6 +32,8 @@ pub trait Clients {
     fn locate(&self, id: ObjectId) -> Option<Sighting>;
     /// The server that owns a region, if it has one that can be reached.
     fn owner(&self, region: RegionId) -> Option<ServerId>;
+    /// The clock by which players are held to a speed.
+    fn wall_clock(&self) -> Stamp;
 }
 
 /// The region in which an object was last seen, and its version then.
@@ -335,6 +337,7 @@ impl Gateway {
             let count = self.release(key, clients);
             let (track, writer) = self.writers.with_writer(key);
             if count > 0 {
+                track.queue[..count].iter_mut().for_each(|it| it.note_wait(clients.wall_clock()));
                 runs.push((key, track.fill(&mut requests, count, writer, clock)));
             } else if !track.queue.is_empty() {
                 self.ready.entry(region).or_default().push(key);

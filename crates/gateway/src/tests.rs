@@ -1,6 +1,6 @@
 //! A writer that creates a parent and names it, without waiting for the answer.
 
-use meridian_region::{Answer, Batch, Command, Operation, Submission, WriterId};
+use meridian_region::{Answer, Batch, Command, Operation, Pace, Player, Submission, WriterId};
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, Version,
     timing,
@@ -26,6 +26,10 @@ impl Clients for Front {
     }
 
     fn warn(&mut self, _: ConnectionId, _: RegionId) {}
+
+    fn wall_clock(&self) -> Stamp {
+        Stamp(20_000_000)
+    }
 
     fn locate(&self, _: ObjectId) -> Option<Sighting> {
         None
@@ -95,6 +99,16 @@ fn a_child_does_not_even_look_for_its_parent_until_the_creation_is_answered() {
     stage.gateway.handle_answers(stage.now, creation.number, vec![made], &mut stage.front);
     let [change] = stage.flush();
     assert!(matches!(change.requests[0].operation, Operation::Change(_)));
+
+    // A search that leaves after that is believed.
+    let seek = vec![Answer::Seek(PARENT)];
+    stage.gateway.handle_answers(stage.now, change.number, seek, &mut stage.front);
+    let [search] = stage.flush();
+    assert_eq!(search.requests[0].operation, Operation::Read(PARENT));
+    let nothing = vec![Answer::Read(None)];
+    stage.gateway.handle_answers(stage.now, search.number, nothing, &mut stage.front);
+    let [change] = stage.flush();
+    assert!(matches!(change.requests[0].operation, Operation::Change(_)));
 }
 
 /// A region would remember that it found no parent, though the client may yet have one made by
@@ -120,4 +134,39 @@ fn a_later_child_is_refused_too_until_the_client_has_read_that_refusal() {
     stage.gateway.begin_submit(stage.connection, (1, None), std::iter::empty());
     stage.attach(3);
     let [_] = stage.flush();
+}
+
+#[test]
+fn a_refused_creation_is_forgotten_once_a_later_one_is_made() {
+    let mut stage = Stage::new(Some(LAND.home_of(PARENT)));
+    stage.outlast_the_stop();
+    stage.submit(2, PARENT, Edit::Create(Pose::default(), Data::default()));
+    stage.attach(3);
+    let [creation] = stage.flush();
+    let made = Answer::Changed(Ok(Version(1)), RegionId(0));
+    stage.gateway.handle_answers(stage.now, creation.number, vec![made], &mut stage.front);
+    let sent = stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front);
+    assert_eq!(stage.front.replies, [(1, false), (2, true)]);
+    assert_eq!(sent.len(), 1);
+}
+
+/// Otherwise its region would take the old time for a clock that has gone back.
+#[test]
+fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
+    let mut stage = Stage::new(None);
+    let [creation] = stage.flush();
+    let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
+    let pace =
+        Pace { at: Stamp(0), waited_us: 0, speed_mm_per_s, teleport_gap_s: 5, teleport_burst };
+    let player = Some(Box::new(Player { pace: Some(pace), ..Player::default() }));
+    let (id, edit) = (ObjectId(2), Edit::Update(Patch::attach(PARENT)));
+    let change = Submission { player, ..Submission::new(Change { id, edit, expected: None }, 2) };
+    let pending = Pending::new(Operation::Change(change), 2, false);
+    stage.gateway.submit(stage.now, (stage.connection, Subject::Object(id)), pending, |_| None);
+    let [] = stage.flush();
+    let made = Answer::Changed(Ok(Version(1)), RegionId(0));
+    stage.gateway.handle_answers(stage.now, creation.number, vec![made], &mut stage.front);
+    let [batch] = stage.flush();
+    let Operation::Change(sent) = &batch.requests[0].operation else { unreachable!() };
+    assert_eq!(sent.player.as_ref().unwrap().pace, Some(Pace { waited_us: 20_000_000, ..pace }));
 }

@@ -48,6 +48,15 @@ impl Pending {
         Self { operation, number, born, is_in_doubt, replaced: None, was_sent: false, visits: 0 }
     }
 
+    /// Notes in a capped player's change how long it has been here.
+    pub(crate) fn note_wait(&mut self, wall_clock: Stamp) {
+        if let Operation::Change(it) = &mut self.operation
+            && let Some(pace) = it.player.as_mut().and_then(|it| it.pace.as_mut())
+        {
+            pace.waited_us = wall_clock.0.saturating_sub(pace.at.0);
+        }
+    }
+
     /// The lowest number that it stands for.
     fn first_number(&self) -> u64 {
         self.replaced.as_ref().map_or(self.number, |replaced| replaced.first())
@@ -237,10 +246,13 @@ impl Track {
     ) {
         let sequence =
             matches!(pending.operation, Operation::Change(_)).then(|| pending.first_number());
-        let is_refused_creation =
-            pending.is_creation() && answer.as_ref().and_then(Answer::outcome).is_none();
+        let is_creation = pending.is_creation();
+        let is_final = answer.as_ref().and_then(Answer::outcome).is_some();
         let ordinal = clients.reply(writer.connection, pending, answer);
-        if is_refused_creation {
+        if is_creation && is_final {
+            // Its receipt keeps any earlier creation from being made.
+            writer.refused_creations.remove(&self.subject);
+        } else if is_creation {
             writer.refused_creations.insert(self.subject, ordinal);
         }
         if let Some(sequence) = sequence {
@@ -290,6 +302,10 @@ mod tests {
         }
 
         fn warn(&mut self, _: ConnectionId, _: RegionId) {}
+
+        fn wall_clock(&self) -> Stamp {
+            Stamp(0)
+        }
 
         fn locate(&self, _: ObjectId) -> Option<Sighting> {
             None

@@ -135,8 +135,8 @@ impl<E: Effects> Commit<'_, E> {
             {
                 let gait = self.forest.get_mut(payer).and_then(|it| it.gait.as_mut());
                 // An avatar pays for changes to several objects, and any of them may have been held up.
-                let gait = gait.filter(|it| it.is_far_ahead_of(pace.at));
-                gait.into_iter().for_each(|it| it.rewind_to(pace.at));
+                let gait = gait.filter(|it| it.is_far_ahead_of(pace.sent()));
+                gait.into_iter().for_each(|it| it.rewind_to(pace.sent()));
             }
         }
         Permit::grant(attempt, self.forest, &self.land)

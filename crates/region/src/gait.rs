@@ -23,12 +23,22 @@ pub struct Pace {
     /// The gateway's wall clock. A region's stamp won't do: it stands still after a clock has
     /// jumped ahead and come back.
     pub at: Stamp,
+    /// How long after that the change left the gateway. This tells a change that was held up from
+    /// a clock that has gone back.
+    pub waited_us: u64,
     /// Any faster move is a teleport.
     pub speed_mm_per_s: NonZeroU32,
     /// The time in which an avatar earns one teleport.
     pub teleport_gap_s: u32,
     /// How many teleports it may save up.
     pub teleport_burst: NonZeroU32,
+}
+
+impl Pace {
+    /// The newest reading of the gateway's clock.
+    pub(crate) fn sent(self) -> Stamp {
+        Stamp(self.at.0.saturating_add(self.waited_us))
+    }
 }
 
 /// What an object has used of its caps. It outlives a logout, or that would be a free teleport.
@@ -51,7 +61,7 @@ impl Gait {
         self.teleported_at = self.teleported_at.min(now);
     }
 
-    /// Whether it was last charged by a clock that ran ahead, or `now` is from before an outage.
+    /// Whether it was last charged by a clock that ran ahead.
     pub fn is_far_ahead_of(&self, now: Stamp) -> bool {
         self.walked_until.max(self.teleported_at).0 > now.0.saturating_add(SAVED_UP_US)
     }
@@ -64,7 +74,7 @@ impl Gait {
     /// The same for a ride.
     pub fn ride(self, distance_mm: u64, pace: Pace) -> Option<Self> {
         // No change of the rider's own need come to rewind this, so a stamp that is far ahead is ignored.
-        let is_sound = self.ridden_until.0 <= pace.at.0.saturating_add(SAVED_UP_US);
+        let is_sound = self.ridden_until.0 <= pace.sent().0.saturating_add(SAVED_UP_US);
         let since = if is_sound { self.ridden_until } else { Stamp(0) };
         Some(Self { ridden_until: arrival(since, distance_mm, pace)?, ..self })
     }
@@ -119,7 +129,8 @@ mod tests {
         let (mut gait, mut from_m) = (Gait::default(), 0);
         for &(second, x_m, is_allowed) in moves {
             let at = Stamp((1000 + second) * 1_000_000);
-            let pace = Pace { at, speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
+            let pace =
+                Pace { at, waited_us: 0, speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
             gait.rewind_to(at);
             let next =
                 gait.walk(u64::from(x_m.abs_diff(from_m)) * 1000, pace).or(gait.teleport(pace));

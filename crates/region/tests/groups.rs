@@ -134,7 +134,13 @@ fn a_player_carries_only_so_much_and_deletes_only_its_own() {
 fn a_players_own_object_carries_only_so_much_and_swings_it_only_so_fast() {
     let mut stage = Stage::new();
     let [speed_mm_per_s, teleport_burst] = [10_000, 1].map(|n| n.try_into().unwrap());
-    let pace = Pace { at: Stamp(5_000_000), speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
+    let pace = Pace {
+        at: Stamp(5_000_000),
+        waited_us: 0,
+        speed_mm_per_s,
+        teleport_gap_s: 60,
+        teleport_burst,
+    };
     let objects = Some((ObjectId(CART), ObjectId(CART + 9)));
     stage.player =
         Some(Player { objects, most_carried: Some(2), pace: Some(pace), ..Player::default() });
@@ -156,7 +162,13 @@ fn a_cap_on_speed_counts_only_a_riders_own_movement() {
     let mut stage = Stage::new();
     stage.board(1, CART).unwrap();
     let [speed_mm_per_s, teleport_burst] = [100, 1].map(|n| n.try_into().unwrap());
-    let pace = Pace { at: Stamp(5_000_000), speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
+    let pace = Pace {
+        at: Stamp(5_000_000),
+        waited_us: 0,
+        speed_mm_per_s,
+        teleport_gap_s: 60,
+        teleport_burst,
+    };
     let step = |stage: &mut Stage, x_mm| {
         let patch = Patch::move_to_offset(Offset::new(x_mm, 500, 0));
         stage.sequence += 1;

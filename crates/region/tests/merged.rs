@@ -66,8 +66,13 @@ fn a_capped_avatars_teleport_is_not_hidden_in_a_merge() {
     let paced = |mut operation| {
         if let Operation::Change(it) = &mut operation {
             let [speed_mm_per_s, teleport_burst] = [1000, 1].map(|it| it.try_into().unwrap());
-            let pace =
-                Some(Pace { at: Stamp(0), speed_mm_per_s, teleport_gap_s: 5, teleport_burst });
+            let pace = Some(Pace {
+                at: Stamp(0),
+                waited_us: 0,
+                speed_mm_per_s,
+                teleport_gap_s: 5,
+                teleport_burst,
+            });
             it.player = Some(Player { pace, ..Player::default() }.into());
         }
         operation

@@ -323,8 +323,13 @@ fn a_vehicle_does_not_follow_a_riders_parent_into_a_region_that_may_have_stopped
 /// Ada may walk 1 mm a second, and has two teleports.
 fn capped(stage: &mut Stage) {
     let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
-    let pace =
-        Some(Pace { at: Stamp(1 << 40), speed_mm_per_s, teleport_gap_s: 60, teleport_burst });
+    let pace = Some(Pace {
+        at: Stamp(1 << 40),
+        waited_us: 0,
+        speed_mm_per_s,
+        teleport_gap_s: 60,
+        teleport_burst,
+    });
     stage.player = player(ADA).map(|it| Player { pace, ..it });
 }
 
@@ -555,4 +560,20 @@ fn a_seat_below_the_ground_gives_no_free_ride_when_its_player_goes() {
         stage.find(ADA).unwrap().1.pose.place.z
     });
     assert_eq!(heights, [0, 0]);
+}
+
+#[test]
+fn changes_that_were_held_up_for_minutes_give_no_teleports_back() {
+    let stage = &mut town();
+    capped_with_no_teleports(stage);
+    stage.edit(ADA + 1, create_in(B)).unwrap();
+    let teleports = (1..=20).filter(|n| {
+        // One of a backlog of attachments, which has waited for two gaps. The clock stands still.
+        let pace = stage.player.as_mut().unwrap().pace.as_mut().unwrap();
+        (pace.at.0, pace.waited_us) = (pace.at.0 - 120_000_000, 120_000_000);
+        stage.update(ADA + 1, attach(ADA)).unwrap();
+        capped(stage);
+        stage.update(ADA, step_to(1000 + 100 * n)).is_ok()
+    });
+    assert_eq!(teleports.count(), 0);
 }

@@ -97,7 +97,17 @@ impl<O: Outlet> Parts<O> {
         act: impl FnOnce(&mut Gateway, &mut Recipients<O>) -> T,
     ) -> T {
         let (sessions, views, world) = (&mut self.sessions, &mut self.views, &self.map.world);
-        act(&mut self.gateway, &mut Recipients { now, clock: self.clock, world, sessions, views })
+        act(
+            &mut self.gateway,
+            &mut Recipients {
+                now,
+                clock: self.clock,
+                wall_clock: self.wall_clock,
+                world,
+                sessions,
+                views,
+            },
+        )
     }
 
     fn with_views(
@@ -210,6 +220,7 @@ impl<O: Outlet> FrameSink for LocalSink<'_, O> {
 pub(super) struct Recipients<'a, O> {
     now: Moment,
     clock: Stamp,
+    wall_clock: Stamp,
     world: &'a World,
     sessions: &'a mut Sessions<O>,
     views: &'a mut ViewServer,
@@ -236,5 +247,9 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
 
     fn owner(&self, region: RegionId) -> Option<ServerId> {
         self.views.mirror().owner(region)
+    }
+
+    fn wall_clock(&self) -> Stamp {
+        self.wall_clock
     }
 }
