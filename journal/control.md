@@ -35,5 +35,9 @@ not close that: answers are counted in order, so the answers behind would give i
 
 ## Wrong guesses
 
+- We let a mirror say what an avatar sees even when the asking session's view was no longer there. But only the view knows which objects its client holds that the mirror has yet to be fed.
+  At commit 9170048, `simulate 642602 --hostile` asked a server that had the avatar, but neither the view nor the object, and a claim of an object in plain sight was refused as `NotInControl`. The checker was right.
+  Such a server now gives only a yes. A no must come from the session's next view, or after a move from the view of the new connection, so it takes longer.
+  `a_mirror_whose_view_has_gone_confirms_a_sight_but_denies_none` tests that.
 - The first version sent one check for each held object. A player that had claimed thousands would have cost thousands of messages at each sweep.
 - The checker first took the end of control for an unanswered change, which is owed within 250 ms once it is known to be stored. Six of the first 600 seeds were reported `stale` for that.

@@ -58,8 +58,8 @@ pub enum ToView {
         /// How the client wants to be served now.
         terms: Terms,
     },
-    /// Whether an avatar sees an object. Answered by [`FromView::Seen`], even once the view has
-    /// been adopted.
+    /// Whether an avatar sees an object. Answered by [`FromView::Seen`]. Once the view has ended or
+    /// been adopted, only a yes is given.
     Sees {
         /// The session's avatar.
         avatar: ObjectId,

@@ -109,7 +109,8 @@ impl ViewServer {
             (ToView::Close, _) => return self.close(name_of(session)),
             (ToView::Sees { avatar, id }, view) => {
                 // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
-                let is_behind = || view.is_some_and(|it| it.viewer().awaits_news_of(id));
+                // Without the view it can't tell whether it is behind.
+                let is_behind = || view.is_none_or(|it| it.viewer().awaits_news_of(id));
                 let sight = self.state.view.sight_of(avatar, id);
                 let sight = sight.filter(|(_, is_seen)| *is_seen || !is_behind());
                 sight.map(|(from, is_seen)| FromView::Seen(id, is_seen.then(|| Box::new(from))))
@@ -367,5 +368,36 @@ impl ViewServer {
         found: Option<Option<&Found>>,
     ) {
         self.state.handle_lookup(clocks, id, found);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_feed::Scene;
+    use meridian_view::Source;
+    use meridian_world::{Object, Place, Pose, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_mirror_whose_view_has_gone_confirms_a_sight_but_denies_none() {
+        let world = "name = 'town'\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02";
+        let (world, config) = (World::from_toml(world).unwrap(), Config::default());
+        let (me, now, avatar, cup) = (ServerId(0), Moment(0), ObjectId(1), ObjectId(2));
+        let mut server = ViewServer::new(me, &world, config, (DigestKey([1, 2]), 0), now);
+        let conditions = Conditions { now, config: &config, is_overloaded: false };
+        let session = (ServerId(1), ViewId { connection: ConnectionId::SERVER, number: 1 });
+        let mut feed_and_ask = |id, x_mm, region| {
+            let pose = Pose { place: Place::new(x_mm, 0, 0), size_mm: 1_800, ..Pose::default() };
+            let object = Object { id, version: Version(1), pose, data: Default::default() };
+            let source = Source { region: Some(RegionId(region)), stamp: Stamp(1) };
+            server.state.view.insert(object, source);
+            server.handle(&conditions, session, ToView::Sees { avatar, id: cup });
+            server.poll_message().map(|(_, reply)| reply)
+        };
+        // The cup is just over the border, and its region's feed comes after the avatar's.
+        let early = feed_and_ask(avatar, 255_000, 0);
+        assert!(early.is_none(), "{early:?}");
+        assert!(matches!(feed_and_ask(cup, 257_000, 1), Some(FromView::Seen(_, Some(_)))));
     }
 }
