@@ -127,6 +127,13 @@ All three let a player beat the cap on speed, and each has a test that failed be
 | Changes that had waited over 5 s for a stopped region looked like a clock that had gone back, and each refunded the player's allowance. | A change says how long it waited in the gateway, so the region can tell the two apart. Giving it a newer time would have had honest backlogs refused. |
 | A child was refused as `UNAVAILABLE` because an earlier creation of its parent had been, though a later one was made. | A creation that a region answers clears that memory. |
 
+## What an eighth reader found
+
+| fault | fix |
+| --- | --- |
+| A player could ride another, and so be sent a hidden avatar, by hanging its own seat on an object of its own that a service had given the other to wear. The checker had the same gap. | Nothing that has a rider may be hung under another player's avatar. |
+| The seventh reader's second fix let the answer to an *earlier* creation clear the memory of a refused one. | Only a later creation clears it. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

@@ -478,3 +478,10 @@ It now keeps the earliest story for each writer that may have attached the objec
 In the view's tests, `whispers_heard` now gives the changes that follow the whisper the whisper's stamp. They had an earlier one, which no feed would send.
 
 **Read by a second person:** the checker's change is weaker but justified, and the view's test is as strict.
+
+
+## A seat that is hung on what another avatar carries
+
+The servers now refuse that, so the checker has a new rule for it. The rule makes the checker stricter about accepted changes, and gives it one more cause for believing `Forbidden`. An independent reviewer wrote both sides.
+
+**Read by a second person:** the checker's rule says what the guide now says, and no more. It has no scripted test of its own.

@@ -170,3 +170,23 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
     let Operation::Change(sent) = &batch.requests[0].operation else { unreachable!() };
     assert_eq!(sent.player.as_ref().unwrap().pace, Some(Pace { waited_us: 20_000_000, ..pace }));
 }
+
+/// The client may yet send the later creation and the attachment to another gateway.
+#[test]
+fn a_refused_creation_is_not_forgotten_when_an_earlier_one_is_answered() {
+    let mut stage = Stage::new(None);
+    stage.submit(2, PARENT, Edit::Delete);
+    let [_lost] = stage.flush();
+    stage.submit(3, PARENT, Edit::Create(Pose::default(), Data::default()));
+    stage.attach(4);
+    stage.front.stopped = Some(LAND.home_of(PARENT));
+    stage.now = stage.now + timing::LAST_BATCH_PATIENCE;
+    stage.outlast_the_stop();
+    assert_eq!(stage.front.replies, [(3, false)]);
+
+    let [retry] = stage.flush();
+    let made = [1, 2].map(|it| Answer::Changed(Ok(Version(it)), LAND.home_of(PARENT)));
+    stage.gateway.handle_answers(stage.now, retry.number, made.into(), &mut stage.front);
+    stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front);
+    assert_eq!(stage.front.replies, [(3, false), (1, true), (2, true), (4, false)]);
+}

@@ -246,14 +246,16 @@ impl Track {
     ) {
         let sequence =
             matches!(pending.operation, Operation::Change(_)).then(|| pending.first_number());
-        let is_creation = pending.is_creation();
+        let (is_creation, number) = (pending.is_creation(), pending.number);
         let is_final = answer.as_ref().and_then(Answer::outcome).is_some();
         let ordinal = clients.reply(writer.connection, pending, answer);
         if is_creation && is_final {
-            // Its receipt keeps any earlier creation from being made.
-            writer.refused_creations.remove(&self.subject);
+            // Its receipt keeps any earlier creation from being made, but not a later one.
+            if writer.refused_creations.get(&self.subject).is_some_and(|it| it.1 < number) {
+                writer.refused_creations.remove(&self.subject);
+            }
         } else if is_creation {
-            writer.refused_creations.insert(self.subject, ordinal);
+            writer.refused_creations.insert(self.subject, (ordinal, number));
         }
         if let Some(sequence) = sequence {
             self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));

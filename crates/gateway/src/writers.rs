@@ -62,8 +62,9 @@ pub(crate) struct Writer {
     /// Where a track's last answer said that its record was being handed off to, and when.
     /// Few tracks have one, so it isn't kept in them.
     handoffs: HashMap<Subject, (RegionId, Moment)>,
-    /// The ordinal of the gateway's own last refusal to create an object. Few tracks have that either.
-    pub refused_creations: HashMap<Subject, u64>,
+    /// The gateway's own last refusal to create an object: the answer's ordinal, and the change's
+    /// sequence. Few tracks have that either.
+    pub refused_creations: HashMap<Subject, (u64, u64)>,
 }
 
 impl Writer {
@@ -164,7 +165,10 @@ impl Writers {
         let Some(theirs) = writer.find(parent) else { return Creation::Settled };
         if self[theirs].queue.iter().any(|it| it.number < number && it.is_creation()) {
             Creation::Unanswered
-        } else if writer.refused_creations.get(&parent).is_some_and(|&it| it >= writer.answers_read)
+        } else if writer
+            .refused_creations
+            .get(&parent)
+            .is_some_and(|it| it.0 >= writer.answers_read)
         {
             Creation::RefusedHere
         } else {
@@ -204,7 +208,7 @@ impl Writers {
             writer.tracks.shrink_to(2 * writer.tracks.len());
             writer.handoffs.retain(|_, (_, since)| now - *since < timing::RECOVERY);
             writer.handoffs.shrink_to(2 * writer.handoffs.len());
-            writer.refused_creations.retain(|_, ordinal| *ordinal >= writer.answers_read);
+            writer.refused_creations.retain(|_, (ordinal, _)| *ordinal >= writer.answers_read);
             writer.refused_creations.shrink_to(2 * writer.refused_creations.len());
             !is_done(writer)
         });

@@ -139,12 +139,16 @@ impl Rights<'_> {
     fn check_carrier(&self, parent: ObjectId) -> Result<(), Refusal> {
         let (id, forest) = (self.attempt.id(), self.forest);
         let is_rider = forest[id].is_avatar() || matches!(self.attempt.edit(), Edit::Login(..));
-        // The other player would have no way to be rid of it.
-        let rides_an_avatar = is_rider && forest.upward(parent).any(|it| it.record.is_avatar());
+        let riders = || forest.downward(id).skip(1).filter(|it| it.record.is_avatar());
+        let is_another = |id| Some(id) != self.player.avatar;
+        // The other player would have no way to be rid of it. A player may pick riders up itself.
+        let rides_an_avatar = (is_rider || riders().next().is_some())
+            && forest
+                .upward(parent)
+                .any(|it| it.record.is_avatar() && (is_rider || is_another(it.id)));
         // A rider is sent what it rides on, and these have not been allowed to see that.
-        let mut riders = forest.downward(id).skip(1).filter(|it| it.record.is_avatar());
-        let shows_riders_a_secret = forest.seen_layer(parent) != Layer::PUBLIC
-            && riders.any(|it| Some(it.id) != self.player.avatar);
+        let shows_riders_a_secret =
+            forest.seen_layer(parent) != Layer::PUBLIC && riders().any(|it| is_another(it.id));
         if rides_an_avatar || shows_riders_a_secret {
             return Err(Refusal::Forbidden);
         } else if is_rider {

@@ -577,3 +577,15 @@ fn changes_that_were_held_up_for_minutes_give_no_teleports_back() {
     });
     assert_eq!(teleports.count(), 0);
 }
+
+#[test]
+fn a_player_does_not_ride_another_by_hanging_its_own_seat_on_what_that_one_carries() {
+    let stage = &mut town();
+    // Bob wears something that Ada made.
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.edit(ADA + 2, create_in(B))))
+        .unwrap();
+    stage.update(ADA + 1, attach(BOB)).unwrap();
+    assert_eq!(by(stage, ADA, |it| it.update(ADA, attach(ADA + 1))), FORBIDDEN);
+    by(stage, ADA, |it| it.update(ADA, attach(ADA + 2))).unwrap();
+    assert_eq!(by(stage, ADA, |it| it.update(ADA + 2, attach(ADA + 1))), FORBIDDEN);
+}

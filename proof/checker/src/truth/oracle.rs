@@ -67,6 +67,12 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
         let parent = it.named().filter(|&to| it.is_avatar() && at.parent(it.id) != Some(to));
         parent.is_some_and(|to| at.upward(to).into_iter().any(|it| at.is_avatar(it)))
     }),
+    (Refusal::Forbidden, "it hung a rider on what another avatar carries", |it, at| {
+        let parent = it.named().filter(|&to| at.parent(it.id) != Some(to));
+        parent
+            .is_some_and(|to| at.upward(to).into_iter().any(|up| at.is_avatar(up) && !it.owns(up)))
+            && it.descendant(at).is_some_and(|below| at.is_avatar(below))
+    }),
     (Refusal::Forbidden, "it named a layer that it may not see", |it, at| {
         it.change.asked().layer().is_some_and(|layer| layer != CAMERA && it.lacks_layer(at, layer))
     }),
