@@ -58,6 +58,17 @@ The price is that the deleted parent is shown for as long as that news is late, 
 The reverse happens too, in one seed of 30,000: a mirror gets a child's new version while it still withholds the new parent. A view that holds the child then starts again, with the child among what it has brought, and so waits for the parent.
 The same is done for a late child whose former parent has gone from one private layer to another, since the index can give an object only one layer (two seeds of 100,000).
 
+## A parent in another region doesn't carry a late child
+
+In hostile seed 3082607, at af0f957, a region's feed stalled. The region then resized a child and deleted its parent, which detached the child. The parent's id was created again in another region, whose feed was on time.
+The mirror hung the old child from the new object, 725 m from a viewer, and the child left that viewer's set for 320 ms. It had been in sight all along. A parent that is handed off after a detachment can do the same.
+
+The checker lets only a child's last version under a parent meet later versions of that parent, and this was the version before. We could have widened that, but the promise says that a late feed is no cause for a leave. So the server was wrong.
+
+A group is handed off whole. So if a parent's newest news is from another region than its child's, and is later, the child has left it. The view now counts such a child as unplaced, as it does one whose parent has changed layers.
+A viewer that holds it starts again, and keeps both as they are until the child's news comes. The price is again that the parent stands still for that viewer while the child's feed is late.
+A child that is in mid-handoff, or that has gone to another region while its parent stayed, can still be carried by its former parent. The checker allows that for its last version.
+
 ## A child waits for a parent that its writer is creating
 
 A session may create a parent and name it without waiting. The gateway used to wait only if it found no such parent. So after a deletion and a new creation, the child could be hung on the old object,

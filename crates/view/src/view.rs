@@ -57,6 +57,8 @@ pub struct View {
     pub(crate) readings: Readings,
     /// Objects that are gone, with the news of it. They stay for as long as anything hangs from them.
     leaving: BTreeMap<Key, (Observation, Stamp)>,
+    /// Parents that another region has told of since the last step. Their children should have come too.
+    arrived_parents: Vec<ObjectId>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
@@ -85,6 +87,7 @@ impl View {
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
             readings: Readings::default(),
             leaving: BTreeMap::new(),
+            arrived_parents: Vec::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
@@ -325,6 +328,7 @@ impl View {
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.remove_unneeded_parents();
+        self.unplace_children_left_behind();
         self.now += 1;
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
@@ -439,6 +443,35 @@ impl View {
         }
     }
 
+    fn note_arrival(&mut self, id: ObjectId) {
+        if self.groups.children_of(id).next().is_some() {
+            self.arrived_parents.push(id);
+        }
+    }
+
+    /// A group is handed off whole. So if another region has told of an object's parent since, the
+    /// object had left that parent by then, and its own region's feed is late.
+    fn is_left_behind(&self, key: Key) -> bool {
+        let child = self.objects.entry(key);
+        let parent = child.object.data.parent().and_then(|id| self.objects.find(id, None));
+        parent.map(|key| self.objects.entry(key).source).is_some_and(|parent| {
+            parent.region.zip(child.source.region).is_some_and(|(new, old)| new != old)
+                && parent.stamp > child.source.stamp
+        })
+    }
+
+    /// Such a child would be carried to where it never was. On the layer that nobody sees it counts as
+    /// unplaced, so whoever holds it keeps it as it is, with its parent, until its own news comes.
+    fn unplace_children_left_behind(&mut self) {
+        for parent in std::mem::take(&mut self.arrived_parents) {
+            let children = self.groups.children_of(parent);
+            let keys = children.filter_map(|id| self.objects.find(id, None));
+            for key in Vec::from_iter(keys.filter(|&key| self.is_left_behind(key))) {
+                self.set_group_layer(key, Layer::CAMERA);
+            }
+        }
+    }
+
     fn take_out(&mut self, key: Key, (last, stamp): (Observation, Stamp)) {
         self.objects.entry_mut(key).source = Source { region: None, stamp };
         self.objects.remove(key, last, self.now + 1);
@@ -474,6 +507,7 @@ impl Scene for View {
             self.update(key, object.version, object.pose, Some(object.data), source);
             key
         } else {
+            self.note_arrival(object.id);
             let key = self.objects.add(object, source, self.now + 1);
             self.records.add(key);
             self.property_changes.forget(key);
@@ -493,6 +527,9 @@ impl Scene for View {
     }
 
     fn update(&mut self, key: Key, to: Version, pose: Pose, data: Option<Data>, source: Source) {
+        if self.objects.entry(key).source.region != source.region {
+            self.note_arrival(self.objects.entry(key).object.id);
+        }
         let entry = self.objects.entry_mut(key);
         let old_parent = entry.object.data.parent();
         let parent = data.as_ref().map_or(old_parent, Data::parent);
@@ -531,7 +568,12 @@ impl Scene for View {
     }
 
     fn set_group_layer(&mut self, key: Key, layer: Layer) {
-        if self.groups.set_layer(key, layer) {
+        let is_left_behind = self.is_left_behind(key);
+        if self.groups.set_layer(key, if is_left_behind { Layer::CAMERA } else { layer }) {
+            if is_left_behind {
+                let parent = self.objects.entry(key).object.data.parent();
+                self.groups.note_new_parent(key, parent, self.now + 1);
+            }
             self.groups.note_new_layer(self.objects.entry(key).object.id, self.now + 1);
             // It may have the version that its viewers hold, so this is no edit.
             self.groups.place(key, &self.objects, &mut self.index);

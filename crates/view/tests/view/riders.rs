@@ -355,3 +355,58 @@ fn a_former_rider_does_not_see_from_a_new_object_that_has_its_deleted_vehicles_i
     stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = ROOM));
     assert_eq!(step(&mut stage, &mut viewer, &mut set).0, []);
 }
+
+#[test]
+fn a_late_child_is_not_carried_out_of_sight_by_a_former_parent_that_is_in_another_region() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.edit(VAN, |van| van.pose.size_mm = 20_000);
+    stage.put(4, east(1));
+    let mut client = stage.connect(4, 0, Set::default());
+    let mut size_after_a_step = |stage: &mut Stage| {
+        step(stage, &mut client.viewer, &mut client.set);
+        if stage.view.is_overdue(&client.viewer) {
+            let held = stage.export(&client);
+            stage.open(&mut client, &held);
+            step(stage, &mut client.viewer, &mut client.set);
+        }
+        client.viewer.set_size()
+    };
+    assert_eq!(size_after_a_step(&mut stage), 4);
+    // The riders have stepped off, but their region's feed is late. The van has gone on without them.
+    let late = stage.source;
+    stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
+    stage.view.set_passed(RegionId(1), Stamp(9));
+    stage.put(VAN, east(300));
+    assert_eq!(size_after_a_step(&mut stage), 4);
+    // The late feed first tells of a change from before they stepped off.
+    stage.source = late;
+    stage.tick_clock();
+    stage.edit(FRIEND, |it| it.pose.size_mm += 1);
+    stage.view.set_group_layer(stage.live[&FRIEND].0, Layer::PUBLIC);
+    assert_eq!(size_after_a_step(&mut stage), 4);
+    (0..9).for_each(|_| stage.tick_clock());
+    for rider in [AVATAR, FRIEND] {
+        stage.edit(rider, |it| {
+            (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
+        });
+    }
+    assert_eq!(size_after_a_step(&mut stage), 4);
+    assert_eq!(stage.view.observe(ObjectId(FRIEND)).unwrap().layer, Layer::PUBLIC);
+    assert!(stage.view.is_held(&client.viewer, ObjectId(FRIEND)));
+}
+
+#[test]
+fn a_group_that_arrives_whole_from_another_region_needs_no_new_view() {
+    let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    step(&mut stage, &mut viewer, &mut set);
+    stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
+    stage.view.set_passed(RegionId(1), Stamp(9));
+    stage.put(VAN, east(300));
+    for rider in [AVATAR, FRIEND] {
+        let (key, Object { version, pose, .. }) = stage.live[&rider];
+        stage.view.update(key, version, pose, None, stage.source);
+        stage.view.set_group_layer(key, Layer::PUBLIC);
+    }
+    assert_eq!(step(&mut stage, &mut viewer, &mut set).0.len(), 1);
+    assert!(!stage.view.is_overdue(&viewer));
+}
