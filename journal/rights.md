@@ -134,6 +134,15 @@ All three let a player beat the cap on speed, and each has a test that failed be
 | A player could ride another, and so be sent a hidden avatar, by hanging its own seat on an object of its own that a service had given the other to wear. The checker had the same gap. | Nothing that has a rider may be hung under another player's avatar. |
 | The seventh reader's second fix let the answer to an *earlier* creation clear the memory of a refused one. | Only a later creation clears it. |
 
+## What a ninth reader found
+
+Both were gaps in [the fix for a child whose region's feed is late](attachments.md), and both made that child blink.
+
+| fault | fix |
+| --- | --- |
+| A parent that was in mid-handoff had no region, so it still carried the child away. | Only the child need have a region. |
+| Such a child was marked with the cameras' layer, which meant nothing once its former wearer had become a camera. | The child has a flag of its own. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

@@ -37,6 +37,8 @@ struct Life {
     removed: Option<Step>,
     /// Whether a viewer has ever stood at it.
     is_avatar: bool,
+    /// If it has a parent: that has since been told of by another region.
+    is_left_behind: bool,
     /// If it has a parent: it has hung there as it does now since this stamp, if not before.
     hung_since: Stamp,
 }
@@ -166,8 +168,13 @@ impl Objects {
     pub fn placed(&self, key: Key, index: &Index) -> Option<Pose> {
         let Object { pose, ref data, .. } = self.entry(key).object;
         let Some(_) = data.parent() else { return Some(pose) };
-        let is_torn = index.layer(key) == Layer::CAMERA
-            && index.upward(key).last().is_some_and(|root| index.layer(root) != Layer::CAMERA);
+        // Only what really hangs from a camera is on the cameras' layer.
+        let is_no_part_of_a_camera = |key: Key| match self.entry(key).object.data.parent() {
+            Some(_) => self.lives[key as usize].is_left_behind,
+            None => index.layer(key) != Layer::CAMERA,
+        };
+        let is_torn =
+            index.layer(key) == Layer::CAMERA && index.upward(key).any(is_no_part_of_a_camera);
         index.place_of(key).filter(|_| !is_torn).map(|place| Pose { place, ..pose })
     }
 
@@ -208,7 +215,13 @@ impl Objects {
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
         let entry = Entry { object, source, history, data_version };
-        let life = Life { born: now, removed: None, is_avatar: false, hung_since: source.stamp };
+        let life = Life {
+            born: now,
+            removed: None,
+            is_avatar: false,
+            is_left_behind: false,
+            hung_since: source.stamp,
+        };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
         } else {
@@ -226,6 +239,10 @@ impl Objects {
     /// Notes that an attached object may have moved, at `stamp` or before.
     pub fn note_hung(&mut self, key: Key, stamp: Stamp) {
         self.lives[key as usize].hung_since = stamp;
+    }
+
+    pub fn set_left_behind(&mut self, key: Key, is_left_behind: bool) {
+        self.lives[key as usize].is_left_behind = is_left_behind;
     }
 
     pub fn mark_avatar(&mut self, key: Key) {

@@ -455,7 +455,8 @@ impl View {
         let child = self.objects.entry(key);
         let parent = child.object.data.parent().and_then(|id| self.objects.find(id, None));
         parent.map(|key| self.objects.entry(key).source).is_some_and(|parent| {
-            parent.region.zip(child.source.region).is_some_and(|(new, old)| new != old)
+            // A parent in mid-handoff has no region. A child that went with it would have none either.
+            child.source.region.is_some_and(|old| parent.region != Some(old))
                 && parent.stamp > child.source.stamp
         })
     }
@@ -569,6 +570,7 @@ impl Scene for View {
 
     fn set_group_layer(&mut self, key: Key, layer: Layer) {
         let is_left_behind = self.is_left_behind(key);
+        self.objects.set_left_behind(key, is_left_behind);
         if self.groups.set_layer(key, if is_left_behind { Layer::CAMERA } else { layer }) {
             if is_left_behind {
                 let parent = self.objects.entry(key).object.data.parent();

@@ -410,3 +410,38 @@ fn a_group_that_arrives_whole_from_another_region_needs_no_new_view() {
     assert_eq!(step(&mut stage, &mut viewer, &mut set).0.len(), 1);
     assert!(!stage.view.is_overdue(&viewer));
 }
+
+/// A bystander holds the van and its riders. Their region's feed is late, and `source` tells that the
+/// van's id has been deleted and created again by `edit`. Returns the size of the bystander's set.
+fn set_size_once_the_van_is_made_again(source: Source, edit: impl FnOnce(&mut Object)) -> usize {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.edit(VAN, |van| van.pose.size_mm = 20_000);
+    stage.put(4, east(1));
+    let mut client = stage.connect(4, 0, Set::default());
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+    stage.source = source;
+    stage.view.set_passed(RegionId(1), source.stamp);
+    stage.edit(VAN, edit);
+    step(&mut stage, &mut client.viewer, &mut client.set);
+    if stage.view.is_overdue(&client.viewer) {
+        let held = stage.export(&client);
+        stage.open(&mut client, &held);
+        step(&mut stage, &mut client.viewer, &mut client.set);
+    }
+    client.viewer.set_size()
+}
+
+/// A new object is first told of by its id's home, as it departs from there.
+#[test]
+fn a_late_child_is_not_carried_out_of_sight_by_a_former_parent_that_is_in_mid_handoff() {
+    let departing = Source { region: None, stamp: Stamp(9) };
+    assert_eq!(set_size_once_the_van_is_made_again(departing, |it| it.pose.place = east(300)), 4);
+}
+
+#[test]
+fn a_late_child_stays_when_its_former_parent_has_become_a_camera_in_another_region() {
+    let source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
+    let hide = |it: &mut Object| it.data.edit_extras(|extras| extras.layer = Layer::CAMERA);
+    assert_eq!(set_size_once_the_van_is_made_again(source, hide), 4);
+}

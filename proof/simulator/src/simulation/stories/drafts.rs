@@ -59,3 +59,67 @@ fn check(removal: Edit) {
 fn a_part_that_was_taken_off_a_draft_is_not_shown_when_the_draft_is_published() {
     [Edit::Delete, Edit::Update(Patch::detach())].into_iter().for_each(check);
 }
+
+const PART: ObjectId = ObjectId(500);
+const YARD: RegionId = RegionId(3);
+
+/// A viewer sees a part in the next region, whose feed is late. The part grows, and `story` then takes
+/// it off its parent, from the given millisecond on. It stays where it is, in plain sight.
+fn check_late_part(story: impl Fn(u64, ObjectId, &mut Role) -> Role) {
+    let mut blinks = Vec::new();
+    for at_ms in (2000..2060).step_by(2) {
+        let mut scenario = Scenario { most_fsync_us: 30_000, ..Scenario::strip(5, 5, at_ms) };
+        let placement = scenario.placement();
+        let [yard, gallery, lookout] = [YARD, GALLERY, LOOKOUT].map(|it| placement[it.index()][0]);
+        let (start, at) = (after_opening(0), after_opening(at_ms));
+        let parent = scenario.ids_of(GALLERY).next().unwrap();
+        let mut builder = Role { entrance: Some(gallery), ..Role::default() };
+        let part = Data::default().with_parent(Some(parent));
+        let creation = Edit::Create(pose(Offset::default().into(), 6000), part);
+        builder.submit(after_opening(1000), PART, creation);
+        builder.submit(at, PART, Edit::Update(Patch { size_mm: Some(20_000), ..Patch::default() }));
+        let owner = Role { entrance: Some(gallery), ..story(at_ms + 40, parent, &mut builder) };
+        scenario.roles = vec![builder, Role::viewer(start, ObjectId(100), spot(LOOKOUT, 0)), owner];
+        (scenario.healed, scenario.quiet) = (at + Duration::from_millis(700), after_opening(3000));
+        let (from, to) = (vec![yard], vec![lookout]);
+        let delay = Fault::Cut { from, to, is_both_ways: false, is_held: true };
+        scenario.faults.push((at..scenario.healed, delay));
+
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        let is_missing = |&ms: &u64| {
+            simulation.play_until(after_opening(ms));
+            !simulation.clients.holds(1, PART)
+        };
+        let missing_ms = (1900..3000).filter(is_missing).count();
+        let report = super::judge(&simulation.finish().history.unwrap());
+        if missing_ms > 0 || report.broken().next().is_some() {
+            blinks.push(format!("from {at_ms} ms it was missing for {missing_ms} ms\n{report}"));
+        }
+    }
+    assert!(blinks.is_empty(), "{}", blinks.join("\n"));
+}
+
+#[test]
+fn a_late_part_stays_in_sight_when_its_parents_id_is_created_again_far_away() {
+    check_late_part(|ms, parent, _| {
+        let mut owner = Role::default();
+        owner.create(after_opening(0), parent, spot(YARD, 0), 20_000);
+        owner.submit(after_opening(ms), parent, Edit::Delete);
+        owner.create(after_opening(ms + 40), parent, spot(RegionId(1), 0), 20_000);
+        owner
+    });
+}
+
+#[test]
+fn a_late_part_stays_in_sight_when_its_former_wearer_comes_back_as_a_camera() {
+    check_late_part(|ms, parent, builder| {
+        let mut owner = Role::viewer(after_opening(0), parent, spot(YARD, 0));
+        builder.submit(after_opening(ms), PART, Edit::Update(Patch::detach()));
+        owner.move_to(after_opening(ms + 40), parent, spot(GALLERY, 0));
+        let camera = Data::default().with_extras(Extras { layer: Layer::CAMERA, ..Extras::NONE });
+        let login = Edit::Login(pose(spot(LOOKOUT, 0), 1), camera);
+        owner.submit(after_opening(ms + 100), parent, login);
+        owner
+    });
+}
