@@ -143,6 +143,15 @@ Both were gaps in [the fix for a child whose region's feed is late](attachments.
 | A parent that was in mid-handoff had no region, so it still carried the child away. | Only the child need have a region. |
 | Such a child was marked with the cameras' layer, which meant nothing once its former wearer had become a camera. | The child has a flag of its own. |
 
+## What a tenth reader found
+
+Both came from the same fix for late children, and both were wrong answers to the question whether a player sees an object.
+
+| fault | fix |
+| --- | --- |
+| A claim of a part that stayed in the player's set was refused while the mirror couldn't place the part. | The view denies no sight of a held object that it can't place. |
+| Between a feed's delivery and the next step, a former rider saw from where its vehicle had gone. | The question works out for itself whether either object was left behind. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

@@ -110,7 +110,8 @@ impl ViewServer {
             (ToView::Sees { avatar, id }, view) => {
                 // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
                 // Without the view it can't tell whether it is behind.
-                let is_behind = || view.is_none_or(|it| it.viewer().awaits_news_of(id));
+                let is_behind =
+                    || view.is_none_or(|it| self.state.view.awaits_news_of(it.viewer(), id));
                 let sight = self.state.view.sight_of(avatar, id);
                 let sight = sight.filter(|(_, is_seen)| *is_seen || !is_behind());
                 sight.map(|(from, is_seen)| FromView::Seen(id, is_seen.then(|| Box::new(from))))

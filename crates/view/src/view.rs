@@ -143,7 +143,7 @@ impl View {
 
     /// An avatar's place and settings, and whether `id` is in its sight, if the mirror has the avatar.
     pub fn sight_of(&self, avatar: ObjectId, id: ObjectId) -> Option<(Viewpoint, bool)> {
-        let key = self.find_avatar(avatar, None)?;
+        let key = self.find_avatar(avatar, None).filter(|&key| self.has_true_place(key))?;
         let place = self.objects.placed(key, &self.index)?.place;
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
         let is_seen = id == avatar || self.is_in_sight(id, &from, MAX_GROUP_DEPTH);
@@ -153,9 +153,22 @@ impl View {
     /// Whether the object is visible, or anything that hangs from it so many levels down.
     fn is_in_sight(&self, id: ObjectId, from: &Viewpoint, levels: usize) -> bool {
         let Some(key) = self.objects.find(id, None) else { return false };
-        self.objects.observe_key(key, &self.index).is_visible(from)
+        self.objects.observe_key(key, &self.index).is_visible(from) && self.has_true_place(key)
             || levels > 0
                 && self.groups.children_of(id).any(|it| self.is_in_sight(it, from, levels - 1))
+    }
+
+    /// Whether the mirror knows where the object is. A child that was left behind is not marked until
+    /// the next step, and questions may come before that.
+    fn has_true_place(&self, key: Key) -> bool {
+        self.objects.placed(key, &self.index).is_some()
+            && !self.index.upward(key).any(|it| self.is_left_behind(it))
+    }
+
+    /// Whether the viewer's client holds this object, and the mirror can't yet say where it is.
+    pub fn awaits_news_of(&self, viewer: &Viewer, id: ObjectId) -> bool {
+        let is_lost = |key| !self.has_true_place(key) && self.is_held(viewer, id);
+        viewer.awaits_news_of(id) || self.objects.find(id, None).is_some_and(is_lost)
     }
 
     /// Whether a viewer may be told where its avatar is, and be sent all that the avatar rides.

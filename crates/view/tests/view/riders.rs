@@ -445,3 +445,19 @@ fn a_late_child_stays_when_its_former_parent_has_become_a_camera_in_another_regi
     let hide = |it: &mut Object| it.data.edit_extras(|extras| extras.layer = Layer::CAMERA);
     assert_eq!(set_size_once_the_van_is_made_again(source, hide), 4);
 }
+
+/// A session's review asks again after the feeds have been taken in, and before the view's step.
+#[test]
+fn a_former_rider_sees_nothing_from_where_its_vehicle_has_gone_even_before_the_next_step() {
+    let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    stage.put(4, east(301));
+    step(&mut stage, &mut viewer, &mut set);
+    let sees = |stage: &Stage, avatar, id| {
+        stage.view.sight_of(ObjectId(avatar), ObjectId(id)).is_some_and(|(_, is_seen)| is_seen)
+    };
+    assert!(!sees(&stage, AVATAR, 4) && !sees(&stage, 4, FRIEND));
+    stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
+    stage.put(VAN, east(300));
+    stage.view.set_passed(RegionId(1), Stamp(9));
+    assert_eq!([sees(&stage, AVATAR, 4), sees(&stage, 4, FRIEND)], [false; 2]);
+}

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use meridian_access::Grant;
 use meridian_world::{
-    Data, Edit, Extras, ExtrasPatch, Layer, MAX_SIZE_MM, ObjectId, Offset, Patch, RegionId,
+    Control, ControlChange, Data, Edit, Extras, ExtrasPatch, Layer, MAX_SIZE_MM, ObjectId, Offset,
+    Patch, RegionId, Tenure, Version,
 };
 
 use super::{Simulation, after_opening, assert_kept, pose, spot};
@@ -122,4 +124,49 @@ fn a_late_part_stays_in_sight_when_its_former_wearer_comes_back_as_a_camera() {
         owner.submit(after_opening(ms + 100), parent, login);
         owner
     });
+}
+
+#[test]
+fn a_late_part_that_stays_in_sight_can_be_claimed_at_any_moment() {
+    let mut refusals = Vec::new();
+    for claim_ms in (2060..2260).step_by(10) {
+        let mut scenario = Scenario::strip(5, 5, 1);
+        let placement = scenario.placement();
+        let [yard, gallery, lookout] = [YARD, GALLERY, LOOKOUT].map(|it| placement[it.index()][0]);
+        let (start, at, avatar) = (after_opening(0), after_opening(2000), ObjectId(100));
+        let parent = scenario.ids_of(GALLERY).next().unwrap();
+        let mut builder = Role { entrance: Some(gallery), ..Role::default() };
+        builder.create(start, parent, spot(YARD, 0), 20_000);
+        let control = Control::new(None, true, Version(0));
+        let part =
+            Data::default().with_extras(Extras { parent: Some(parent), control, ..Extras::NONE });
+        let creation = Edit::Create(pose(Offset::default().into(), 20_000), part);
+        builder.submit(after_opening(1000), PART, creation);
+        builder.submit(after_opening(2040), PART, Edit::Update(Patch::detach()));
+        builder.move_to(after_opening(2080), parent, spot(GALLERY, 0));
+        let mut player = Role::viewer(start, avatar, spot(LOOKOUT, 0));
+        let grant = Grant::new("ada", meridian_access::Role::Player);
+        player.grant = Some(Grant { avatar: Some(avatar), ..grant });
+        let claim = Some(ControlChange::Claim(Tenure { avatar, term: Version(0) }));
+        let claim = ExtrasPatch { control: claim, ..ExtrasPatch::default() };
+        player.submit(after_opening(claim_ms), PART, Edit::Update(claim.into()));
+        scenario.roles = vec![builder, player];
+        (scenario.healed, scenario.quiet) = (at + Duration::from_millis(240), after_opening(3000));
+        let (from, to) = (vec![yard], vec![lookout]);
+        let delay = Fault::Cut { from, to, is_both_ways: false, is_held: true };
+        scenario.faults.push((at..scenario.healed, delay));
+
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        for now in (1900..3000).map(after_opening) {
+            simulation.play_until(now);
+            assert!(simulation.clients.holds(1, PART));
+        }
+        let part = simulation.clients.set_of(1).find(|it| it.id == PART).unwrap();
+        if part.data.extras().control.holder != Some(avatar) {
+            let report = super::judge(&simulation.finish().history.unwrap());
+            refusals.push(format!("the claim at {claim_ms} ms was refused\n{report}"));
+        }
+    }
+    assert!(refusals.is_empty(), "{}", refusals.join("\n"));
 }
