@@ -152,6 +152,15 @@ Both came from the same fix for late children, and both were wrong answers to th
 | A claim of a part that stayed in the player's set was refused while the mirror couldn't place the part. | The view denies no sight of a held object that it can't place. |
 | Between a feed's delivery and the next step, a former rider saw from where its vehicle had gone. | The question works out for itself whether either object was left behind. |
 
+## What an eleventh reader found
+
+Both revealed a hidden object, and the checker had the same gaps.
+
+| fault | fix |
+| --- | --- |
+| A player published a service's part of her draft, by wearing the draft and then going public. | An avatar takes a service's object to another layer only if a service also put it on that avatar. |
+| The parts of a draft that hung from a camera became public when the draft was deleted, and in an export. | They take the layer of whatever hangs directly from the camera. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

@@ -485,3 +485,9 @@ In the view's tests, `whispers_heard` now gives the changes that follow the whis
 The servers now refuse that, so the checker has a new rule for it. The rule makes the checker stricter about accepted changes, and gives it one more cause for believing `Forbidden`. An independent reviewer wrote both sides.
 
 **Read by a second person:** the checker's rule says what the guide now says, and no more. It has no scripted test of its own.
+
+## What follows an avatar to another layer, and what hangs from a camera
+
+The guide has two narrower rules for these, and the checker follows them. So it forbids one kind of change that it allowed, believes `Forbidden` for that kind, and expects another layer of a part that is detached under a camera.
+
+**Not yet read by a second person.**

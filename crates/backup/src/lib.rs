@@ -102,10 +102,10 @@ impl Item {
         objects.iter().filter_map(move |object| {
             let world = world_pose(object, land, |id| parents.get(&id).copied())?;
             let parent_of = |it: &&Object| parents.get(&it.data.parent()?).copied();
-            let root = std::iter::successors(Some(object), parent_of).last()?;
-            let (&Extras { is_avatar, layer, .. }, shared) =
-                (object.data.extras(), root.data.extras().layer);
-            let layer = if is_avatar || shared == Layer::CAMERA { layer } else { shared };
+            let upward = std::iter::successors(Some(object), parent_of);
+            let shared = upward.map(|it| it.data.extras().layer).filter(|&it| it != Layer::CAMERA);
+            let &Extras { is_avatar, layer, .. } = object.data.extras();
+            let layer = shared.last().filter(|_| !is_avatar).unwrap_or(layer);
             let mut object = object.clone();
             object.data.edit_extras(|extras| {
                 extras.control = Control::new(None, extras.control.is_claimable, Version(0));
@@ -190,6 +190,16 @@ mod tests {
         for scans in [[&draft[..], &published], [&published, &draft]] {
             let child = &export(&scans).items[&ObjectId(3)];
             assert_eq!((child.object.data.parent(), child.layer), (Some(ObjectId(2)), public));
+        }
+    }
+
+    #[test]
+    fn a_group_that_hangs_from_a_camera_stays_whole_and_on_its_own_layer() {
+        let public = Layer::PUBLIC;
+        for (top, part) in [(ROOM, public), (public, ROOM)] {
+            let backup = export(&[&[(1, 1, 0, Layer::CAMERA), (2, 1, 1, top), (3, 1, 2, part)]]);
+            let child = &backup.items[&ObjectId(3)];
+            assert_eq!((child.object.data.parent(), child.layer), (Some(ObjectId(2)), top));
         }
     }
 

@@ -154,13 +154,17 @@ impl Forest {
     ///
     /// An object with a holder may be hidden or revealed only by a service. Any other may be the
     /// player's own. Or a player hung it there, and so consented for what is that player's own. Or
-    /// an avatar takes it to the very layer that a service gave it.
+    /// an avatar takes it to the very layer that a service gave it, if the service also put it on that avatar.
     pub fn may_follow(&self, top: ObjectId, layer: Layer, player: Option<&Player>) -> bool {
+        let is_worn = |id| {
+            let mut chain = self.upward(id).take_while(|it| !it.record.is_avatar());
+            self[top].is_avatar() && chain.all(|it| !it.record.is_hung_by_player())
+        };
         self.downward(top).skip(1).all(|Member { id, record, .. }| {
             record.tenure().is_none()
                 && (player.is_some_and(|it| it.owns(id))
                     || record.is_hung_by_player()
-                    || (self[top].is_avatar() && record.layer() == layer))
+                    || (record.layer() == layer && is_worn(id)))
         })
     }
 
@@ -170,14 +174,17 @@ impl Forest {
     /// reveals anything, except that a rider goes back to its own layer if it could do so directly.
     /// Which objects are the rider's own is known only if its `player` makes the change.
     pub fn layer_once_detached(&self, id: ObjectId, player: Option<&Player>) -> Layer {
-        let (own, seen) = (self[id].layer(), self.seen_layer(id));
+        // Nothing can stay on a camera's layer, so what hangs from one counts as a group of its own.
+        let layers = self.upward(id).map(|it| it.record.layer());
+        let own = self[id].layer();
+        let shared = layers.filter(|&it| it != Layer::CAMERA).last().unwrap_or(own);
         let goes_back = match &self[id].body {
             Some(Body { login: Some(login), data, .. }) if login.is_player => {
                 data.extras().settings.layers.allow(own) && self.may_follow(id, own, player)
             }
             _ => self[id].is_avatar(),
         };
-        if goes_back || seen == Layer::CAMERA { own } else { seen }
+        if goes_back { own } else { shared }
     }
 
     /// Whether the object must come off its parent as control of it passes to `holder`, or to nobody.

@@ -589,3 +589,48 @@ fn a_player_does_not_ride_another_by_hanging_its_own_seat_on_what_that_one_carri
     by(stage, ADA, |it| it.update(ADA, attach(ADA + 2))).unwrap();
     assert_eq!(by(stage, ADA, |it| it.update(ADA + 2, attach(ADA + 1))), FORBIDDEN);
 }
+
+/// Ada has a draft on the room's layer, and a service has made a part of it. As is usual for a child,
+/// that creation named no layer.
+fn draft_with_a_secret_part(stage: &mut Stage) -> u64 {
+    let part = 6;
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.update(ADA + 1, put_on(ROOM))))
+        .unwrap();
+    stage.hang(part, ADA + 1, 0).unwrap();
+    assert_eq!(by(stage, ADA, |it| it.update(ADA + 1, put_on(Layer::PUBLIC))), FORBIDDEN);
+    part
+}
+
+#[test]
+fn a_player_does_not_publish_a_services_part_by_carrying_its_draft_out_of_the_room() {
+    let layers = ["an update", "a login", "stepping off"].map(|way| {
+        let stage = &mut town();
+        let part = draft_with_a_secret_part(stage);
+        stage.update(CART, put_on(ROOM)).unwrap();
+        by(stage, ADA, |it| {
+            it.update(ADA, if way == "stepping off" { attach(CART) } else { put_on(ROOM) })?;
+            it.update(ADA + 1, attach(ADA))?;
+            _ = match way {
+                "an update" => it.update(ADA, put_on(Layer::PUBLIC)),
+                "a login" => it.edit(ADA, Edit::Login(pose_in(B), Data::default())),
+                _ => it.update(ADA, Patch::detach()),
+            };
+            it.edit(ADA + 1, Edit::Delete)
+        })
+        .unwrap();
+        state(stage, part)
+    });
+    assert_eq!(layers, [(0, ROOM); 3]);
+}
+
+#[test]
+fn the_parts_of_a_draft_that_hangs_from_a_camera_stay_private_when_it_is_deleted() {
+    let stage = &mut town();
+    let part = draft_with_a_secret_part(stage);
+    let camera = Data::default()
+        .with_extras(meridian_world::Extras { layer: Layer::CAMERA, ..Default::default() });
+    by(stage, BOB, |it| it.edit(BOB, Edit::Login(pose_in(B), camera))).unwrap();
+    stage.update(ADA + 1, attach(BOB)).unwrap();
+    by(stage, ADA, |it| it.edit(ADA + 1, Edit::Delete)).unwrap();
+    assert_eq!(state(stage, part), (0, ROOM));
+}

@@ -268,6 +268,18 @@ pub(super) fn may_change_seen_layer(
             ties.tenure.holder.is_none()
                 && (player.owns(below)
                     || ties.hung_by.is_some()
-                    || at.is_avatar(id) && at.own_layer(below) == Some(layer))
+                    || at.is_avatar(id) && at.own_layer(below) == Some(layer) && is_worn(at, below))
         })
+}
+
+/// Whether services made every attachment from `id` up to the first avatar.
+pub(super) fn is_worn(at: &mut Instant, id: ObjectId) -> bool {
+    for it in at.upward(id) {
+        if at.is_avatar(it) {
+            break;
+        } else if at.ties(it).hung_by.is_some() {
+            return false;
+        }
+    }
+    true
 }

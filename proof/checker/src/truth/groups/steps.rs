@@ -13,7 +13,7 @@ use crate::{
     findings::Findings,
     truth::{
         Instant, Parts, Presence, State, Track, Truth,
-        oracle::may_change_seen_layer,
+        oracle::{is_worn, may_change_seen_layer},
         players::Player,
         rights::{CAMERA, PUBLIC},
     },
@@ -200,7 +200,13 @@ impl Version<'_> {
     fn layer_alone(&self, before: &mut Instant, layer: u32) -> u32 {
         let id = self.track.id;
         let own = before.own_layer(id).unwrap_or(PUBLIC);
-        if layer == CAMERA || layer == own {
+        let layer = if layer == CAMERA {
+            let below_the_camera = before.upward(id).into_iter().nth_back(1);
+            below_the_camera.and_then(|it| before.own_layer(it)).unwrap_or(own)
+        } else {
+            layer
+        };
+        if layer == own {
             return own;
         } else if !before.is_avatar(id) {
             return layer;
@@ -212,7 +218,9 @@ impl Version<'_> {
             || before.below(id).into_iter().any(|it| {
                 let ties = before.ties(it);
                 ties.tenure.holder.is_some()
-                    || ties.hung_by.is_none() && !is_own(it) && before.own_layer(it) != Some(own)
+                    || ties.hung_by.is_none()
+                        && !is_own(it)
+                        && !(before.own_layer(it) == Some(own) && is_worn(before, it))
             });
         if is_barred && before.ties(id).is_players_avatar { layer } else { own }
     }
