@@ -161,6 +161,17 @@ Both revealed a hidden object, and the checker had the same gaps.
 | A player published a service's part of her draft, by wearing the draft and then going public. | An avatar takes a service's object to another layer only if a service also put it on that avatar. |
 | The parts of a draft that hung from a camera became public when the draft was deleted, and in an export. | They take the layer of whatever hangs directly from the camera. |
 
+## What a twelfth reader found
+
+The first three came from the eleventh reader's second fix. Detaching went by the layer of whatever hangs directly from a camera, while rights still went by the camera's own layer. Both now ask `Forest::group_layer`.
+
+| fault | fix |
+| --- | --- |
+| A player published a service's part of her draft, if the draft hung from a camera, by changing the draft's layer and then detaching it. | Rights go by the group's layer. |
+| A rider whose vehicle hung from a camera could become a camera while she carried something. | The same. |
+| That rider's ordinary login was refused. | The same. |
+| A player took another avatar public, if a service had seated it on the draft that she wore. | An avatar is no longer taken to be worn by itself. |
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

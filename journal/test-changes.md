@@ -490,4 +490,11 @@ The servers now refuse that, so the checker has a new rule for it. The rule make
 
 The guide has two narrower rules for these, and the checker follows them. So it forbids one kind of change that it allowed, believes `Forbidden` for that kind, and expects another layer of a part that is detached under a camera.
 
+**Read by a second person:** too weak. It had the servers' own mistake about seated avatars, and left a change of layer under a camera unjudged. The next entry mends both.
+
+## Rights under a camera go by the group's layer
+
+The checker now judges a change of layer under a camera by the layer of whatever hangs directly from that camera. So it forbids a change that would publish a service's part, and allows one that keeps the group's layer.
+It also no longer takes an avatar to be worn by itself. Neither rule has a scripted test in the checker.
+
 **Not yet read by a second person.**

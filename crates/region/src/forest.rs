@@ -150,6 +150,13 @@ impl Forest {
         self.root_of(id).record.layer()
     }
 
+    /// The layer by which rights are judged, and which the object's group would have if it stood alone.
+    /// Nothing can stay on a camera's layer, so what hangs from one counts as a group of its own.
+    pub fn group_layer(&self, id: ObjectId) -> Layer {
+        let layers = self.upward(id).map(|it| it.record.layer());
+        layers.filter(|&it| it != Layer::CAMERA).last().unwrap_or(Layer::CAMERA)
+    }
+
     /// Whether a player that puts `top` on another `layer` may take all its descendants there.
     ///
     /// An object with a holder may be hidden or revealed only by a service. Any other may be the
@@ -157,7 +164,7 @@ impl Forest {
     /// an avatar takes it to the very layer that a service gave it, if the service also put it on that avatar.
     pub fn may_follow(&self, top: ObjectId, layer: Layer, player: Option<&Player>) -> bool {
         let is_worn = |id| {
-            let mut chain = self.upward(id).take_while(|it| !it.record.is_avatar());
+            let mut chain = self.upward(id).take_while(|it| it.id == id || !it.record.is_avatar());
             self[top].is_avatar() && chain.all(|it| !it.record.is_hung_by_player())
         };
         self.downward(top).skip(1).all(|Member { id, record, .. }| {
@@ -174,17 +181,14 @@ impl Forest {
     /// reveals anything, except that a rider goes back to its own layer if it could do so directly.
     /// Which objects are the rider's own is known only if its `player` makes the change.
     pub fn layer_once_detached(&self, id: ObjectId, player: Option<&Player>) -> Layer {
-        // Nothing can stay on a camera's layer, so what hangs from one counts as a group of its own.
-        let layers = self.upward(id).map(|it| it.record.layer());
         let own = self[id].layer();
-        let shared = layers.filter(|&it| it != Layer::CAMERA).last().unwrap_or(own);
         let goes_back = match &self[id].body {
             Some(Body { login: Some(login), data, .. }) if login.is_player => {
                 data.extras().settings.layers.allow(own) && self.may_follow(id, own, player)
             }
             _ => self[id].is_avatar(),
         };
-        if goes_back { own } else { shared }
+        if goes_back { own } else { self.group_layer(id) }
     }
 
     /// Whether the object must come off its parent as control of it passes to `holder`, or to nobody.

@@ -111,7 +111,7 @@ impl State {
     /// A login that names no layer is public. But a player must be able to log in again whatever
     /// its avatar carries, and may not reveal all of that. Then the avatar stays on its layer.
     fn keep_hidden_what_is_carried(&mut self, attempt: Attempt, forest: &Forest) {
-        let (id, seen) = (attempt.id(), forest.seen_layer(attempt.id()));
+        let (id, seen) = (attempt.id(), forest.group_layer(attempt.id()));
         if let Some((data, player)) = self.data.as_mut().zip(attempt.player())
             && (self.parent, data.extras().layer) == (None, Layer::PUBLIC)
             && seen.is_private()

@@ -93,8 +93,9 @@ impl Rights<'_> {
         let chooses_layer =
             state.parent.is_some() || edit.layer().is_some() || matches!(edit, Edit::Login(..));
         if let Some(data) = state.data.as_ref().filter(|_| chooses_layer && record.body.is_some()) {
+            let above = state.parent.map(|it| self.forest.group_layer(it));
             self.check_layer(
-                state.parent.map_or(data.extras().layer, |it| self.forest.seen_layer(it)),
+                above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer),
             )?;
         }
         self.charge(record, state)
@@ -123,7 +124,7 @@ impl Rights<'_> {
     /// Checks that a live object, and all that hangs from it, may be seen on `layer` from now on.
     fn check_layer(&self, layer: Layer) -> Result<(), Refusal> {
         let (id, forest) = (self.attempt.id(), self.forest);
-        let is_allowed = layer == forest.seen_layer(id)
+        let is_allowed = layer == forest.group_layer(id)
             || match layer {
                 Layer::CAMERA => forest[id].children().is_empty(),
                 // A holder may move an object, but neither hide it nor reveal it.

@@ -634,3 +634,72 @@ fn the_parts_of_a_draft_that_hangs_from_a_camera_stay_private_when_it_is_deleted
     by(stage, ADA, |it| it.edit(ADA + 1, Edit::Delete)).unwrap();
     assert_eq!(state(stage, part), (0, ROOM));
 }
+
+fn camera() -> Data {
+    let extras = meridian_world::Extras { layer: Layer::CAMERA, ..Default::default() };
+    Data::default().with_extras(extras)
+}
+
+/// Bob becomes a camera, and a service hangs the object on it.
+fn hang_on_a_camera(stage: &mut Stage, id: u64) {
+    by(stage, BOB, |it| it.edit(BOB, Edit::Login(pose_in(B), camera()))).unwrap();
+    stage.update(id, attach(BOB)).unwrap();
+}
+
+#[test]
+fn a_player_does_not_publish_a_services_part_by_relabelling_a_draft_that_hangs_from_a_camera() {
+    let layers = [Edit::Update(Patch::detach()), Edit::Delete].map(|last| {
+        let stage = &mut town();
+        let part = draft_with_a_secret_part(stage);
+        hang_on_a_camera(stage, ADA + 1);
+        _ = by(stage, ADA, |it| it.update(ADA + 1, put_on(Layer::PUBLIC)));
+        by(stage, ADA, |it| it.edit(ADA + 1, last)).unwrap();
+        let (parent, own) = state(stage, part);
+        if parent == 0 { own } else { state(stage, parent).1 }
+    });
+    assert_eq!(layers, [ROOM; 2]);
+}
+
+#[test]
+fn a_player_that_hangs_from_a_camera_does_not_hide_what_it_holds() {
+    let stage = &mut town();
+    pick_up(stage, ADA, GEM).unwrap();
+    hang_on_a_camera(stage, ADA);
+    _ = by(stage, ADA, |it| it.update(ADA, put_on(ROOM)));
+    by(stage, ADA, |it| it.update(ADA, Patch::detach())).unwrap();
+    as_holder(stage, GEM, ControlChange::Release, Patch::default()).unwrap();
+    assert_eq!(state(stage, GEM), (0, Layer::PUBLIC));
+}
+
+fn ada_holds_a_gem_on_a_cart_under_a_camera(layer: Layer) -> Stage {
+    let mut stage = town();
+    [ADA, GEM, CART].into_iter().for_each(|id| stage.update(id, put_on(layer)).unwrap());
+    pick_up(&mut stage, ADA, GEM).unwrap();
+    by(&mut stage, ADA, |it| it.update(ADA, attach(CART))).unwrap();
+    hang_on_a_camera(&mut stage, CART);
+    stage
+}
+
+#[test]
+fn a_rider_under_a_camera_does_not_become_one_while_it_carries_something() {
+    let stage = &mut ada_holds_a_gem_on_a_cart_under_a_camera(Layer::PUBLIC);
+    assert_eq!(by(stage, ADA, |it| it.edit(ADA, Edit::Login(pose_in(B), camera()))), FORBIDDEN);
+}
+
+#[test]
+fn a_rider_under_a_camera_can_log_in_again_whatever_it_carries() {
+    for layer in [Layer::PUBLIC, ROOM] {
+        let stage = &mut ada_holds_a_gem_on_a_cart_under_a_camera(layer);
+        let login = by(stage, ADA, |it| it.edit(ADA, Edit::Login(pose_in(B), Data::default())));
+        assert_eq!((login, state(stage, ADA)), (Ok(()), (0, layer)));
+    }
+}
+
+#[test]
+fn a_player_does_not_publish_an_avatar_that_a_service_has_seated_on_the_draft_that_it_wears() {
+    let (stage, guard) = (&mut town(), 6);
+    by(stage, ADA, |it| it.update(ADA, put_on(ROOM)).and(it.hang(ADA + 1, ADA, 0))).unwrap();
+    stage.edit(guard, Edit::Login(pose_in(B), Data::default())).unwrap();
+    stage.update(guard, attach(ADA + 1)).unwrap();
+    assert_eq!(by(stage, ADA, |it| it.update(ADA, put_on(Layer::PUBLIC))), FORBIDDEN);
+}

@@ -159,6 +159,17 @@ impl<'a> Instant<'a> {
         self.own_layer(root)
     }
 
+    /// The same, except that what hangs from a camera counts as a group of its own.
+    pub fn group_layer(&mut self, id: ObjectId) -> Option<u32> {
+        match self.seen_layer(id)? {
+            super::rights::CAMERA => {
+                let below_the_camera = self.upward(id).into_iter().nth_back(1);
+                self.own_layer(below_the_camera.unwrap_or(id))
+            }
+            layer => Some(layer),
+        }
+    }
+
     /// The length of the offset of `id`, which has a parent.
     pub fn offset_mm(&mut self, id: ObjectId) -> u64 {
         let (place, is_unknown) =

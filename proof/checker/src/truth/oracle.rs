@@ -87,7 +87,7 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
     (Refusal::Forbidden, "it became a camera while it carried something", |it, at| {
         it.change.verb == Verb::Login
             && it.change.asked().is_camera()
-            && at.seen_layer(it.id) != Some(CAMERA)
+            && at.own_layer(it.id) != Some(CAMERA)
             && it.descendant(at).is_some()
     }),
     (Refusal::OverLimit, "it passed the cap on what is carried", |it, at| it.carries_too_much(at)),
@@ -213,14 +213,15 @@ impl Case<'_> {
         };
         // A login that names no layer may leave a hidden avatar on its own, but not a camera.
         let leaves_cameras =
-            self.change.verb == Verb::Login && at.seen_layer(self.id) == Some(CAMERA);
+            self.change.verb == Verb::Login && at.own_layer(self.id) == Some(CAMERA);
         let named = named.or(leaves_cameras.then_some(PUBLIC));
         if named.is_none() && self.named().is_none() {
             return false;
         }
-        let Some(before) = at.seen_layer(self.id) else { return false };
+        let Some(before) = at.group_layer(self.id) else { return false };
         let parent = self.parent_after(at);
-        let Some(after) = parent.map_or(named, |it| at.seen_layer(it)) else { return false };
+        let parent = parent.filter(|&it| at.own_layer(it) != Some(CAMERA));
+        let Some(after) = parent.map_or(named, |it| at.group_layer(it)) else { return false };
         after != before && {
             let below = self.descendant(at);
             self.change.asked().is_claim()
@@ -275,7 +276,7 @@ pub(super) fn may_change_seen_layer(
 /// Whether services made every attachment from `id` up to the first avatar.
 pub(super) fn is_worn(at: &mut Instant, id: ObjectId) -> bool {
     for it in at.upward(id) {
-        if at.is_avatar(it) {
+        if it != id && at.is_avatar(it) {
             break;
         } else if at.ties(it).hung_by.is_some() {
             return false;

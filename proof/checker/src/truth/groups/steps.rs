@@ -147,7 +147,7 @@ impl Version<'_> {
             (Step::LoggedInAgain(player), Some(after)) => {
                 let below = before.below(id);
                 let is_free = may_change_seen_layer(before, player, id, &below, PUBLIC);
-                Some(after.layer) == if is_free { Some(PUBLIC) } else { before.seen_layer(id) }
+                Some(after.layer) == if is_free { Some(PUBLIC) } else { before.group_layer(id) }
             }
             (&Step::Rehung { ref cause, kept, was }, Some(after)) => {
                 let has_cause = match cause {
