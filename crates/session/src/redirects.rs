@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{Health, Work};
+use meridian_mesh::Health;
 use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
@@ -64,11 +64,11 @@ impl Redirects {
         Self { following: None, patience: FIRST_PATIENCE, transfer: None, stays_until }
     }
 
-    /// The Redirect that is due, if any. A viewer has a `link`, and `work` is that of its changes.
+    /// The Redirect that is due, if any. A viewer has a `link`, and a writer brings so many `changes`.
     pub fn review(
         &mut self,
         link: Option<&ViewLink>,
-        work: Work,
+        changes: u64,
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Option<Redirect> {
@@ -83,7 +83,7 @@ impl Redirects {
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
             None if cx.now < self.stays_until => None,
             None => {
-                let lighter = cx.balancer.shed_writer(cx.now, work, lot);
+                let lighter = cx.balancer.shed_writer(cx.now, changes, lot);
                 self.leave(
                     lighter
                         .filter(|&it| cx.url_of(it) != cx.url_of(shared.me))

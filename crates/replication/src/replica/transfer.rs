@@ -108,17 +108,25 @@ impl Replica {
         let LeaderState { peers, wanted_at, .. } =
             self.leader_state.as_ref().filter(|_| !self.is_changing_voters())?;
         let can_stay = cx.now - *wanted_at < WAIT_FOR_FIRST_CHOICE && !cx.is_unfit_to_lead();
-        let choices = match self.placement.first() {
+        let chosen = cx.first_choices.iter().find(|(region, _)| *region == self.region);
+        let first = chosen.map(|(_, server)| server).or(self.placement.first());
+        let choices = match first {
             Some(first) if can_stay => usize::from(!cx.unready.contains(first)),
-            _ => self.placement.len(),
+            _ => 1 + self.placement.len(),
         };
         let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
         // Two slow servers must not pass a region to and fro.
         let is_better =
             |server: &&ServerId| !(cx.slow.contains(&cx.config.me) && cx.slow.contains(server));
-        self.placement.iter().take(choices).filter(is_better).find_map(|server| {
-            peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
-        })
+        first.into_iter().chain(&self.placement).take(choices).filter(is_better).find_map(
+            |server| {
+                peers
+                    .iter()
+                    .filter(is_trusted)
+                    .map(|peer| peer.id)
+                    .find(|id| id.server() == *server)
+            },
+        )
     }
 
     /// Whether this is a vote that must wait for the candidate's own disk. No leader may write in

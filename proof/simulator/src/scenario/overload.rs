@@ -3,9 +3,8 @@
 use std::{ops::Range, time::Duration};
 
 use meridian_checker::{Excuse, Scope};
-use meridian_node::Settings;
 use meridian_workloads::{Kind, Links, Recipe, Script, Workload};
-use meridian_world::{Moment, ServerId};
+use meridian_world::Moment;
 
 use super::{
     OPENING, Scenario, Weather,
@@ -64,7 +63,6 @@ impl Scenario {
         let seconds = Some((quiet - OPENING).as_secs() as u32);
         let recipe =
             Recipe { side: Some(side), scale, seed, seconds, ..Recipe::new(Workload::City) };
-        let comfortable_load_bytes = Settings::new(ServerId(0), 0, [0; 32]).comfortable_load_bytes;
         let script = recipe.generate().expect("the recipe is legal");
         let is_spread = seed < FIRST_SEED_WITH_FREE_SERVICES || seed.is_multiple_of(2);
         Self {
@@ -76,7 +74,7 @@ impl Scenario {
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 16,
             feed: meridian_feed::Config::default(),
-            comfortable_load_bytes: Some(comfortable_load_bytes / u64::from(overload.weight)),
+            time_of_a_view: None,
             most_latency_us: dice.scale(100..=1000),
             most_fsync_us: dice.scale(200..=4000),
             faults,
