@@ -123,7 +123,7 @@ impl FrontThread {
         while let Some((to, packet)) = self.front.poll_packet() {
             self.peers.send(now, to, &packet);
         }
-        self.peers.flush(now);
+        self.peers.flush(now, pool);
         self.clients.flush(now, &mut self.front, pool);
         Ok(())
     }

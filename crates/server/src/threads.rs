@@ -18,7 +18,7 @@ use meridian_node::{Host, ToFront, ToHost};
 use meridian_placement::Map;
 use meridian_replication::{Disk, DiskError, Saved, Write};
 use meridian_trace::{Task, Thread};
-use meridian_world::{Moment, Timings, timing};
+use meridian_world::{Inline, Moment, Timings, timing};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::{
@@ -223,7 +223,7 @@ impl HostThread {
         while let Some((to, packet)) = self.host.poll_packet() {
             self.peers.send(now, to, &packet);
         }
-        self.peers.flush(now);
+        self.peers.flush(now, &Inline);
         // Neither is woken: they could do nothing with these before their next steps.
         let (feeds, others): (Vec<_>, _) =
             iter::from_fn(|| self.host.poll_front()).partition(ToFront::is_feed);
