@@ -33,7 +33,10 @@ pub(crate) struct Overload {
     /// Until then, work is free.
     pub charged_from: Moment,
     /// When the servers' use of CPU is measured. Until it ends, they have all that they can use.
+    /// If it is empty, they always do.
     pub measured: Range<Moment>,
+    /// The servers on which all work takes twice as long.
+    pub half_speed: Vec<usize>,
     pub excuses: Vec<Excuse>,
 }
 
@@ -53,6 +56,7 @@ impl Scenario {
             load_percent: 60,
             charged_from,
             measured: charged_from..charged_from + MEASURING,
+            half_speed: Vec::new(),
             excuses: Vec::new(),
         };
         let faults = overload.draw_faults(&mut dice, servers);
@@ -90,6 +94,11 @@ impl Scenario {
 }
 
 impl Overload {
+    /// How many times as long as its price says a piece of work takes on `server`.
+    pub fn slowness(&self, server: usize) -> u32 {
+        if self.half_speed.contains(&server) { 2 } else { 1 }
+    }
+
     fn draw_faults(&mut self, dice: &mut Dice, count: usize) -> Vec<(Range<Moment>, Fault)> {
         let start = self.measured.end + dice.millis(500..1500);
         let span = start..start + Duration::from_millis(dice.scale(1000..=30_000).into());
@@ -134,7 +143,7 @@ impl Overload {
 }
 
 /// One client for each avatar, and as many services as there are servers to drive the objects.
-fn cast(
+pub(crate) fn cast(
     dice: &mut Dice,
     script: &Script,
     (services, is_spread): (usize, bool),

@@ -430,8 +430,10 @@ impl Simulation<'_> {
     }
 
     fn charge(&mut self, server: usize, thread: Thread, cost: Duration) {
-        if self.scenario.overload.as_ref().is_some_and(|it| self.agenda.now >= it.charged_from) {
-            self.servers[server].cpu.give(thread, cost);
+        if let Some(overload) = &self.scenario.overload
+            && self.agenda.now >= overload.charged_from
+        {
+            self.servers[server].cpu.give(thread, cost * overload.slowness(server));
         }
     }
 }

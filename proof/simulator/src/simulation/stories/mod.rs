@@ -2,6 +2,7 @@
 
 mod avatars;
 mod bystanders;
+mod crowds;
 mod distance;
 mod drafts;
 mod forwarders;
