@@ -26,6 +26,7 @@ mod views_thread;
 
 pub use clients::Client;
 pub use meridian_socket::ServerTls;
+pub use pool::Pool;
 pub use probe::Probe;
 pub use server::{Config, Server};
 pub use threads::{Rounds, exit_on_failed_fsync};

@@ -17,6 +17,7 @@ const SLICE: Duration = Duration::from_millis(3);
 /// Less work than this says little of the rest, and isn't worth waking a thread for.
 const SAMPLE: Duration = Duration::from_micros(750);
 
+/// A server's worker threads.
 pub struct Pool(ThreadPool);
 
 impl Pool {
