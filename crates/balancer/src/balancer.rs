@@ -27,6 +27,8 @@ pub struct Balancer {
     me: ServerId,
     map: Arc<Map>,
     heard: Heard,
+    /// Each region's owner, if that is known.
+    owners: Vec<Option<ServerId>>,
     busy: Busy,
     availability: Availability,
     assignment: Assignment,
@@ -43,6 +45,7 @@ impl Balancer {
         Self {
             me,
             heard: Heard::from([(me, Presence::default())]),
+            owners: Vec::new(),
             busy: Busy::default(),
             availability,
             assignment: Assignment::new(me),
@@ -69,7 +72,13 @@ impl Balancer {
 
     fn refresh(&mut self) {
         self.availability.count_domains(&self.map, |server| self.heard.contains_key(&server));
-        self.routes = Arc::new(Routes::new(self.me, &self.map, &self.heard, &mut self.teams));
+        self.routes =
+            Arc::new(Routes::new(self.me, &self.map, &self.heard, &self.owners, &mut self.teams));
+    }
+
+    /// These own the regions, in order, as far as this server can tell.
+    pub fn set_owners(&mut self, owners: &[Option<ServerId>]) {
+        owners.clone_into(&mut self.owners);
     }
 
     /// Whether this server has been found to be far slower than its peers.

@@ -7,7 +7,15 @@ use meridian_placement::Map;
 use meridian_world::{Land, Place, RegionId, ServerId};
 use smallvec::SmallVec;
 
-use crate::{Margins, busy::NOISE, teams::Teams};
+use crate::{
+    Margins,
+    busy::{HELPERS_ROOM, NOISE},
+    teams::Teams,
+};
+
+/// Every viewer of a region waits for its owner's commits. So once so many servers share its viewers,
+/// the owner's machine is left to its host.
+const SERVERS_OF_A_CROWD: usize = 4;
 
 /// What each server that can be reached last said, this one included.
 pub(crate) type Heard = BTreeMap<ServerId, Presence>;
@@ -22,7 +30,7 @@ pub struct Routes {
     usual: Vec<Option<ServerId>>,
     /// Every server that lists the region, helpers included.
     offers: Vec<SmallVec<[ServerId; 2]>>,
-    /// For each crowded region, its usual server and those of its helpers that are ready.
+    /// For each crowded region, its usual server and those of its helpers that are ready, less its owner.
     crowds: BTreeMap<RegionId, Vec<Member>>,
     reachable: Vec<ServerId>,
 }
@@ -48,13 +56,19 @@ pub enum Verdict {
 impl Routes {
     /// Those of a server that has heard from nobody yet.
     pub fn none(me: ServerId, map: &Map) -> Self {
-        Self::new(me, map, &Heard::new(), &mut Teams::default())
+        Self::new(me, map, &Heard::new(), &[], &mut Teams::default())
     }
 
     /// Works out the routes from what was `heard`, and brings `teams` up to date with that too.
     ///
     /// A region's usual server is the healthiest, then one that is ready, and then the earliest in the map.
-    pub(crate) fn new(me: ServerId, map: &Map, heard: &Heard, teams: &mut Teams) -> Self {
+    pub(crate) fn new(
+        me: ServerId,
+        map: &Map,
+        heard: &Heard,
+        owners: &[Option<ServerId>],
+        teams: &mut Teams,
+    ) -> Self {
         let land = map.world.land;
         let count = land.region_count();
         let (mut best, mut offers) = (vec![None; count], vec![SmallVec::new(); count]);
@@ -80,7 +94,11 @@ impl Routes {
                 let is_ready = Some(server) == usual || said.help_with(region).is_some();
                 is_ready.then_some(Member { server, room, is_behind })
             };
-            Vec::from_iter(servers.filter_map(member))
+            let mut members = Vec::from_iter(servers.filter_map(member));
+            if members.len() >= SERVERS_OF_A_CROWD {
+                members.retain(|it| owners.get(region.index()) != Some(&Some(it.server)));
+            }
+            members
         };
         let crowds = teams.iter().map(|(region, helpers)| (region, members(region, helpers)));
         let crowds = crowds.filter(|(_, members)| !members.is_empty()).collect();
@@ -104,8 +122,9 @@ impl Routes {
 
     /// Whether one of this server's views, at `place`, should stay.
     pub fn judge(&self, place: Place, lot: u64) -> Verdict {
-        let is_mine = |&region: &RegionId| {
-            self.usual[region.index()] == Some(self.me) || self.own_part(region).is_some()
+        let is_mine = |&region: &RegionId| match self.crowds.contains_key(&region) {
+            true => self.own_part(region).is_some(),
+            false => self.usual[region.index()] == Some(self.me),
         };
         match self.margins.keeping(place).find(is_mine) {
             Some(region) => Verdict::Belongs(region),
@@ -118,9 +137,11 @@ impl Routes {
     /// When few have, few lots find one. So those few are not sent everybody's views at once.
     pub fn roomier(&self, region: RegionId, lot: u64) -> Option<ServerId> {
         let (own, other) = (self.own_part(region)?, draw(self.crowds.get(&region)?, lot));
-        let is_roomier = other.room.0 >= own.room.0.saturating_add(3 * NOISE) && !other.is_behind;
-        // Moving a view is work too. Among servers that have no room, it pays only if this one is behind.
-        (is_roomier && (other.room > Room(0) || own.is_behind)).then_some(other.server)
+        // Moving a view is work for both. If servers that have no room passed views among themselves,
+        // that work would keep them full. So only one that is behind settles for a little less.
+        let least = if own.is_behind { -HELPERS_ROOM / 2 } else { NOISE };
+        let least = least.max(own.room.0.saturating_add(3 * NOISE));
+        (other.room.0 > least && !other.is_behind).then_some(other.server)
     }
 
     fn own_part(&self, region: RegionId) -> Option<Member> {

@@ -28,7 +28,7 @@ impl Writers {
     }
 
     /// The server for a writer that brings so many `changes` to a `front` that is so busy, if it
-    /// should go. It goes only to a server that has room for it, and `lot` chooses among those.
+    /// should go. It goes only to a server that would then be no busier than this one, and `lot` chooses among those.
     pub fn shed(
         &mut self,
         now: Moment,
@@ -41,11 +41,14 @@ impl Writers {
             self.sent_away = (now, 0);
         }
         let share = (u64::from(front.0) * changes).checked_div(self.changes.max(changes))? as i16;
-        if front.0 as i16 - self.sent_away.1 <= TARGET + NOISE || share < NOISE {
+        let busy = front.0 as i16 - self.sent_away.1;
+        if busy <= TARGET + NOISE || share < NOISE {
             return None;
         }
         let has_room = |said: &Presence| {
-            said.health == Health::Healthy && said.front_busy.0 as i16 + share <= TARGET
+            said.health == Health::Healthy
+                && said.front_busy.0 as i16 + share <= TARGET.max(busy - share)
+                && said.host_busy.0 as i16 <= TARGET
         };
         let fit = Vec::from_iter(
             heard.iter().filter(|(_, said)| has_room(said)).map(|(server, _)| *server),

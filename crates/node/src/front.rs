@@ -250,6 +250,7 @@ impl<O: Outlet> Front<O> {
         let is_review_due =
             self.steps % STEPS_PER_REVIEW == 1 || balancer.health() < balancer.presence().health;
         if is_review_due {
+            balancer.set_owners(&mirror.report.owners);
             balancer.review(now, &mirror.report.mirrored, &mirror.report.counts);
             to_views.push_back(Request::Assign(balancer.mirrored_regions().collect()));
         }

@@ -38,7 +38,7 @@ const DOORWAY_TIME: Duration = Duration::from_secs(5);
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 /// Bounds the handshakes by which a step can be late.
-const PROMPT_BATCH: usize = 128;
+const PROMPT_BATCH: usize = 32;
 const MIN_SPARE_FILES: usize = 256;
 const READS_A_TURN: usize = 8;
 const LOOKAHEAD: usize = 16;

@@ -15,7 +15,7 @@ use anyhow::Result;
 use meridian_node::{FromViews, Front, ToFront, ToHost, ToViews};
 use meridian_placement::Map;
 use meridian_trace::{Task, Thread};
-use meridian_world::Moment;
+use meridian_world::{Moment, limits};
 
 use crate::{
     clients::{Client, Clients},
@@ -46,7 +46,9 @@ impl FrontThread {
         let (pool, mut worked) = (Pool::around(self.threads)?, Duration::ZERO);
         let mut stopwatch = Stopwatch::new(&shared.tracer, Thread::Front);
         while !shared.is_stopping.load(Relaxed) {
-            let events = self.clients.wait(self.front.next_step() - shared.clock.now())?;
+            let idle = self.front.next_step() - shared.clock.now();
+            let events =
+                self.clients.wait(if self.peers.has_unread() { Duration::ZERO } else { idle })?;
             events.iter().for_each(|event| self.peers.handle_event(event));
             let woke = shared.clock.now();
             self.serve_between_steps(shared, &pool)?;
@@ -70,18 +72,14 @@ impl FrontThread {
         Ok(())
     }
 
-    /// Frames are passed on as they come, since they have waited for one step already.
+    /// Frames are passed on as they come, since they have waited for one step already. This does only
+    /// a little of each thing, so that a step is never kept waiting for long.
     fn serve_between_steps(&mut self, shared: &Shared, pool: &Pool) -> Result<()> {
         self.front.handle_wall_clock(wall_clock());
         let now = shared.clock.now();
-        self.from_views.try_iter().for_each(|news| self.front.handle_views(now, news));
-        // This ends, since a view writes only a few frames ahead of those that its session has had.
-        loop {
-            self.peers.receive(now, |from, packet| self.front.handle_packet(now, from, packet));
-            if !self.peers.has_unread() {
-                break;
-            }
-        }
+        let news = self.from_views.try_iter().take(limits::QUEUED_BATCHES_OF_FRAMES);
+        news.for_each(|news| self.front.handle_views(now, news));
+        self.peers.receive(now, |from, packet| self.front.handle_packet(now, from, packet));
         self.clients.serve_arrivals(shared.clock.now(), &mut self.front, pool);
         self.give_output(shared, pool)
     }

@@ -126,7 +126,7 @@ impl Server {
         host.host.set_workers(Pool::beside(config.threads)?);
         let clients = Clients::new(client_listener, config.client_tls)?;
         let peers = host.peers.open_front_lane(&map, clients.registry())?;
-        let (to_front, from_views) = sync_channel(limits::QUEUED_BATCHES);
+        let (to_front, from_views) = sync_channel(limits::QUEUED_BATCHES_OF_FRAMES);
         let (to_views, from_front) = channel();
         let (views_calls, calls) = sync_channel(QUEUED_CALLS);
         let views = ViewsThread {

@@ -29,6 +29,9 @@ pub const APPLIED_BYTES_PER_TURN: usize = 512 << 10;
 
 /// Batches that may wait between two of a server's threads.
 pub const QUEUED_BATCHES: usize = 4096;
+/// The views wait for a front that is this far behind, which is about two steps. Frames that are
+/// written later are fresher than frames that have waited.
+pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 /// Packets for a peer that is this far behind are dropped.
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 
