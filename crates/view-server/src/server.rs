@@ -246,6 +246,7 @@ impl ViewServer {
         let mut concerned: Vec<_> = self.views.iter_mut().filter(is_concerned).collect();
         self.unserved = concerned.iter().filter(|(_, view)| view.frames() == 0).count();
         let (mut due, mut new, mut ending) = (Vec::new(), Vec::new(), Vec::new());
+        let mut logins = Vec::new();
         let delivered = state.mirror.delivered_revision();
         for views in concerned.chunks_mut(LOOKAHEAD) {
             views.iter().for_each(|(_, view)| state.view.expect_place_of(view.viewer()));
@@ -256,16 +257,17 @@ impl ViewServer {
                     || state.view.is_overdue(view.viewer());
                 ending.extend(ends.then(|| (name_of(view.session()), footing)));
                 let is_ready = is_due && footing == Footing::Firm && view.has_credit();
+                let was_passed_over = view.is_kept_waiting();
                 view.set_in_line(is_ready && view.frames() == 0 && !ends);
                 if view.is_kept_waiting() {
+                    logins.extend((was_passed_over && view.is_login()).then(|| view.opened_at()));
                     new.push((*slot, &mut **view));
                 } else if is_ready && view.frames() > 0 {
                     due.push(Due { is_fed: state.is_fed(view, delivered), view });
                 }
             }
         }
-        let logins = new.iter().filter(|(_, view)| view.is_login());
-        self.oldest_login = logins.map(|(_, view)| view.opened_at()).min();
+        self.oldest_login = logins.into_iter().min();
         new.retain(|(_, view)| takes_logins || !view.is_login());
         new.sort_unstable_by_key(|(slot, view)| (view.place_in_line(), *slot));
         new.truncate(LONGEST_LINE);
@@ -435,8 +437,8 @@ impl ViewServer {
 mod tests {
     use meridian_feed::Scene;
     use meridian_gateway::ConnectionId;
-    use meridian_view::Source;
-    use meridian_world::{Object, Place, Pose, Version};
+    use meridian_view::{HeldSet, Source};
+    use meridian_world::{Inline, Object, Place, Pose, Version};
 
     use super::*;
 
@@ -460,5 +462,31 @@ mod tests {
         let early = feed_and_ask(avatar, 255_000, 0);
         assert!(early.is_none(), "{early:?}");
         assert!(matches!(feed_and_ask(cup, 257_000, 1), Some(FromView::Seen(_, Some(_)))));
+    }
+
+    #[test]
+    fn a_login_that_waits_for_a_feed_and_not_for_time_keeps_no_other_out() {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 0.02";
+        let (world, config) = (World::from_toml(world).unwrap(), Config::default());
+        let (me, now, avatar, place) = (ServerId(0), Moment(0), ObjectId(1), Place::new(9, 9, 0));
+        let mut server = ViewServer::new(me, &world, config, (DigestKey([1, 2]), 0), now);
+        server.assign(now, &[RegionId(0)]);
+        let (writer, version) = (WriterId::new(1, false), Version(1));
+        let held = HeldSet::claimed(Stamp(0), Default::default()).into();
+        let terms = Default::default();
+        let opening = Opening { writer, avatar, place, version, held, credit: 12, terms };
+        let conditions = Conditions { now, config: &config, is_overloaded: false };
+        let session = (me, ViewId { connection: ConnectionId::SERVER, number: 1 });
+        server.handle(&conditions, session, ToView::Open(Box::new(opening)));
+
+        let pose = Pose { place, size_mm: 1_800, ..Pose::default() };
+        let object = Object { id: avatar, version, pose, data: Default::default() };
+        server.state.view.insert(object, Source { region: Some(RegionId(0)), stamp: Stamp(1) });
+        let is_full_after_a_step_without_time = |_| {
+            server.write_frames(&Inline, true);
+            server.admit(&Inline, || false);
+            server.is_line_full(now + 2 * LONGEST_LOGIN_WAIT)
+        };
+        assert_eq!([1, 2].map(is_full_after_a_step_without_time), [false, true]);
     }
 }
