@@ -1,6 +1,6 @@
 //! The part of a server that keeps the mirror and writes frames. It has no client of its own.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use meridian_balancer::{Busy, Routes};
 use meridian_feed::ToPublisher;
@@ -32,6 +32,9 @@ pub struct Views {
     wall_clock: Stamp,
     /// The front's last word.
     cue: Cue,
+    /// Whether that has come since the last step, and whether that step had no cue of its own.
+    is_cued: bool,
+    is_ahead: bool,
     peers: Vec<ServerId>,
     members: usize,
     steps: usize,
@@ -39,6 +42,8 @@ pub struct Views {
     began: Moment,
     stride: Duration,
     beat: Moment,
+    /// How late the last step was, unless it waited for the front.
+    lateness: Duration,
     meters: Meters,
     feed_lag: Timings,
     report: Option<Report>,
@@ -99,12 +104,15 @@ impl Views {
                 excess_share: 0.0,
                 routes: Arc::new(Routes::none(me, map)),
             },
+            is_cued: false,
+            is_ahead: false,
             peers: Vec::new(),
             members: map.members.len(),
             steps: 0,
             began: now,
             stride: step,
             beat: now.next_beat(step, Duration::ZERO),
+            lateness: Duration::ZERO,
             meters: Meters {
                 load: LoadMeter::new(step),
                 feeds: idle,
@@ -145,7 +153,7 @@ impl Views {
             }
             Request::Cue(cue) => {
                 self.timeouts.set_stretch(cue.stretch);
-                (self.clock, self.cue) = (self.clock.max(cue.clock), cue);
+                (self.clock, self.cue, self.is_cued) = (self.clock.max(cue.clock), cue, true);
             }
             Request::Assign(regions) => self.server.assign(now, &regions),
             Request::Peers { servers, members } => {
@@ -175,9 +183,18 @@ impl Views {
     }
 
     /// When to take the next step. That is as soon as the front has passed on what its clients sent,
-    /// so that a teleport loses no step. But a front that is late is not waited for.
+    /// so that a teleport loses no step. A front that is a little late is not waited for.
+    ///
+    /// One that has missed a whole step is. It has to send every frame, so frames that were written
+    /// meanwhile would only grow old, and make its next step longer still.
     pub fn next_step(&self) -> Moment {
-        if self.cue.began >= self.beat { self.beat } else { self.beat + timing::SLOT_PHASE }
+        if self.is_ahead && !self.is_cued {
+            self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
+        } else if self.cue.began >= self.beat {
+            self.beat
+        } else {
+            self.beat + timing::SLOT_PHASE
+        }
     }
 
     /// When to begin on the feeds, so as to have taken most of them in by the next step.
@@ -226,15 +243,16 @@ impl Views {
         self.beat = self.beat + step * (1 + missed - put_off);
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
         (self.stride, self.began, self.steps) = (now - self.began, now, self.steps + 1);
+        let has_waited = mem::replace(&mut self.is_ahead, !mem::take(&mut self.is_cued));
+        self.lateness = if has_waited { Duration::ZERO } else { self.stride.saturating_sub(step) };
     }
 
     /// A step has ended, and its parts took so long.
     pub fn handle_step_times(&mut self, now: Moment, times: StepTimes) {
         let StepTimes { feeds, frames, arrivals } = times;
-        let (meters, stride) = (&mut self.meters, self.stride);
+        let meters = &mut self.meters;
         // A thread that is starved while it sleeps has short steps that begin late.
-        let lateness = stride.saturating_sub(self.config.step_length());
-        meters.load.record(stride, lateness.max(feeds + frames));
+        meters.load.record(self.stride, self.lateness.max(feeds + frames));
         meters.feeds.record(now, feeds);
         meters.frames.record(now, frames);
         meters.arrivals.record(now, arrivals);
@@ -308,5 +326,46 @@ impl Views {
             feed_gaps: mirror.gaps(),
             feed_lag: self.feed_lag,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use meridian_placement::{Member, Standing};
+    use meridian_world::{Inline, World};
+
+    use super::*;
+    use crate::town::WORLD;
+
+    /// How many steps the views take in two seconds, and their load then, if the front steps so seldom.
+    fn beside_a_front(stride_ms: u64) -> (usize, Load) {
+        let [peer_address, client_url, domain] = [(); 3].map(|()| "here".to_owned());
+        let member = Member { peer_address, client_url, domain, standing: Standing::Serving };
+        let world = World::from_toml(WORLD).unwrap();
+        let map = Map::found(7, world, [(ServerId(0), member)].into(), BTreeMap::new());
+        let mut views = Views::new(&Settings::new(ServerId(0), 0, [7; 32]), &map, Moment(0));
+        for ms in 1..=2000 {
+            let now = Moment(1000 * ms);
+            if ms % stride_ms == 0 {
+                let cue = Cue { began: now, ..views.cue.clone() };
+                views.handle_front(now, ToViews(Request::Cue(cue)));
+            }
+            if now >= views.next_step() {
+                views.step(now, &Inline);
+                views.handle_step_times(now, StepTimes::default());
+            }
+        }
+        (views.steps, views.meters.load.load())
+    }
+
+    #[test]
+    fn views_write_no_faster_than_a_slow_front_can_send_and_do_not_count_its_slowness_as_theirs() {
+        assert_eq!(beside_a_front(20), (100, Load(0)));
+        let (steps, load) = beside_a_front(200);
+        assert!(steps <= 20 && load < Load::FULL, "{steps} steps at {load:?}");
+        let (steps, load) = beside_a_front(10_000);
+        assert!((5..=20).contains(&steps) && load < Load::FULL, "{steps} steps at {load:?}");
     }
 }

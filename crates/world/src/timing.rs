@@ -40,6 +40,8 @@ pub const HEARTBEAT: Duration = ms(100);
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
 /// How long a leader may be silent before the first follower stands for election.
 pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
+/// Views wait this long for a front that has missed a whole step, and then take one step without it.
+pub const WAIT_FOR_FRONT: Duration = times(2, TICK);
 /// After a gap between steps of this length, publishers may have given the mirror up.
 pub const MIRROR_STALL: Duration = PEER_SILENCE.saturating_sub(HEARTBEAT);
 /// A server this quiet on every path is gone.
@@ -153,6 +155,8 @@ const _: () = {
         FEED_STOPPED_AFTER,
         RECOVERY,
     ]);
+    // Views that wait for their front keep their mirror.
+    rising(&[STEP, WAIT_FOR_FRONT, MIRROR_STALL]);
     // One lost sign of life doesn't move a client.
     rising(&[TICK, times(2, SIGN_OF_LIFE), CLIENT_SILENCE]);
     // A planned change of owner ends before anything is sent twice.
