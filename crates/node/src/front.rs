@@ -330,9 +330,15 @@ impl<O: Outlet> Front<O> {
     }
 
     /// Whether to read from this client. Not reading is how writers are pushed back.
+    ///
+    /// An overloaded server reads one share of its clients in each step. What has piled up for a client
+    /// meanwhile is merged, so it costs its regions and their mirrors less.
     pub fn wants_input(&self, id: ConnectionId) -> bool {
         let Parts { sessions, gateway, overload, timeouts, .. } = &self.parts;
-        sessions.wants_input(timeouts.now(), id, gateway, overload.level())
+        let has_its_turn = overload.load() < Load::OVERLOADED
+            || (id.index() + self.steps).is_multiple_of(STEPS_PER_REVIEW)
+            || sessions.is_stranger(id);
+        has_its_turn && sessions.wants_input(timeouts.now(), id, gateway, overload.level())
     }
 
     /// A hint that these clients have sent something. All that is kept for each is cold, and this
