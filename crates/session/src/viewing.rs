@@ -233,7 +233,11 @@ impl Viewing {
         }
         self.count_displacement(cx, shared);
         self.fit_tick(&shared.view);
-        let credit = self.link.frames() + if is_backed_up { 0 } else { CREDIT_FRAMES };
+        let credit = match self.link {
+            // It has yet to hear how many frames the view has written, and must not hold the view up.
+            ViewLink::Adopting { .. } => u64::MAX,
+            _ => self.link.frames() + if is_backed_up { 0 } else { CREDIT_FRAMES },
+        };
         shared.to_views.push_back((at, ToView::Poll { credit, terms: self.terms }));
         // The first may have been lost.
         shared
