@@ -508,3 +508,9 @@ It also no longer takes an avatar to be worn by itself. Neither rule has a scrip
 - Of its three lucks, luck 0 has a pair that grazes for 502 ms. It is kept as an ignored test, and is not mended.
 
 Not yet read by a second person.
+
+## What follows an avatar to another layer, and what hangs from a camera
+
+The guide has two narrower rules for these, and the checker follows them. So it forbids one kind of change that it allowed, believes `Forbidden` for that kind, and expects another layer of a part that is detached under a camera.
+
+**Not yet read by a second person.**
