@@ -97,7 +97,16 @@ impl Teams {
             let wanted = (i32::from(HELPERS_ROOM / 2) - room) / i32::from(HELPERS_ROOM);
             if let Ok(wanted @ 1..) = usize::try_from(wanted) {
                 let outsiders = heard.iter().filter(|(it, _)| **it != me && !helpers.contains(it));
-                let new = self.choose(region, outsiders, wanted);
+                // In a rush every front is busy with relaying, so it may be enough to be better off than the team.
+                let mean = room / (1 + helpers.len() as i32);
+                let least = (mean + 3 * i32::from(NOISE)).min(NOISE.into());
+                let is_fit =
+                    |said: &Presence| i32::from(said.room.0) > least && said.load < Load::FULL;
+                let new = self.choose(
+                    region,
+                    outsiders.filter(|(_, it)| is_healthy(it) && is_fit(it)),
+                    wanted,
+                );
                 self.counters.added += new.len() as u64;
                 helpers.extend(new);
             }
@@ -108,15 +117,14 @@ impl Teams {
         }
     }
 
-    /// So many of the `outsiders` that have room, or all of those if there are fewer.
+    /// The best so many of the `outsiders`, or all of them if there are fewer.
     fn choose<'a>(
         &self,
         region: RegionId,
         outsiders: impl Iterator<Item = (&'a ServerId, &'a Presence)>,
         count: usize,
     ) -> Vec<ServerId> {
-        let mut fit =
-            Vec::from_iter(outsiders.filter(|(_, it)| is_healthy(it) && it.room.0 > NOISE));
+        let mut fit = Vec::from_iter(outsiders);
         fit.sort_by_cached_key(|&(&server, said)| {
             // Deciders that choose at the same moment should choose different servers.
             let lot = (u64::from(region.0) << 32 | u64::from(server.0))

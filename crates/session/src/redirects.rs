@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::Health;
+use meridian_mesh::{Health, Load, Presence};
 use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
@@ -120,8 +120,9 @@ impl Redirects {
         let (view, clock) = ((me, id.number), cx.timestamp());
         let last = self.transfer.filter(|it| it.view == view && !it.has_expired(clock));
         let transfer = last.unwrap_or(Transfer { server, view, offered: clock });
-        let is_healthy =
-            cx.balancer.presence_of(server).is_some_and(|it| it.health == Health::Healthy);
+        // A server that is behind is about to pass the view on, and a handshake would only add to its work.
+        let is_well = |it: &Presence| it.health == Health::Healthy && it.load < Load::FULL;
+        let is_healthy = cx.balancer.presence_of(server).is_some_and(is_well);
         let url = cx.url_of(server).filter(|&url| is_healthy && Some(url) != cx.url_of(me));
         let asked_until =
             self.following.filter(|(asked, _)| *asked == server).map(|(_, until)| until);

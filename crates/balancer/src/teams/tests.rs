@@ -55,9 +55,9 @@ fn a_team_that_is_swamped_more_than_doubles() {
 }
 
 #[test]
-fn servers_without_room_are_not_asked_however_many_are_needed() {
+fn servers_that_are_no_better_off_are_not_asked_however_many_are_needed() {
     let mut stage = Stage::new(-50);
-    stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.room = Room(0));
+    stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.room = Room(-40));
     assert_eq!(stage.review(20), [ServerId(9)]);
 }
 
