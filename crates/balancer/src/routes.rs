@@ -144,6 +144,14 @@ impl Routes {
         (other.room.0 > least && !other.is_behind).then_some(other.server)
     }
 
+    /// Whether this server still offers the crowded region at `place`, but is to take none of its views.
+    pub fn is_spared(&self, place: Place) -> bool {
+        let region = self.land.region_at(place);
+        self.crowds.contains_key(&region)
+            && self.own_part(region).is_none()
+            && self.offers[region.index()].contains(&self.me)
+    }
+
     fn own_part(&self, region: RegionId) -> Option<Member> {
         self.crowds.get(&region)?.iter().copied().find(|it| it.server == self.me)
     }
