@@ -14,6 +14,8 @@ use super::{Truth, witness::Witness};
 
 /// How far a viewer may stray from the area before it logs in elsewhere.
 const MARGIN_MM: u32 = 16_000;
+/// How many changes have their memory fetched together.
+const LOOKAHEAD: usize = 16;
 /// A state with no region is shown only if its stamp is above the viewer's floor, which here is 0.
 const SOURCE: Source = Source { region: None, stamp: Stamp(1) };
 
@@ -145,9 +147,13 @@ impl Server {
         mut on_frame: Option<impl FnMut(ObjectId, &[u8])>,
     ) -> Result<()> {
         let changing = tally.changing.time(|| {
-            for (key, object, has_data) in &self.news {
-                let data = has_data.then(|| object.data.clone());
-                self.view.update(*key, object.version, object.pose, data, SOURCE);
+            for news in self.news.chunks(LOOKAHEAD) {
+                // A real mirror fetches their memory ahead too.
+                news.iter().for_each(|(key, ..)| self.view.expect(*key));
+                for (key, object, has_data) in news {
+                    let data = has_data.then(|| object.data.clone());
+                    self.view.update(*key, object.version, object.pose, data, SOURCE);
+                }
             }
         });
         tally.changes += self.news.drain(..).len();
