@@ -42,7 +42,7 @@ impl Writers {
         }
         let share = (u64::from(front.0) * changes).checked_div(self.changes.max(changes))? as i16;
         let busy = front.0 as i16 - self.sent_away.1;
-        if busy <= TARGET + NOISE || share < NOISE {
+        if busy <= TARGET + NOISE || share == 0 {
             return None;
         }
         let has_room = |said: &Presence| {
