@@ -227,11 +227,9 @@ impl<K: Copy> Merge<K> {
                 return self.take_gone(now, (id, last, bounds), page.stamp, scene);
             }
             Event::Emitted(id, event) => return scene.hear(id, event.into_owned(), false),
+            Event::Repeated(_, event) if event.has_expired(page.stamp) => return,
             Event::Repeated(id, event) => {
-                if !event.has_expired(page.stamp) {
-                    scene.hear(id, event.into_owned(), true);
-                }
-                return;
+                return scene.hear(id, event.into_owned(), true);
             }
             Event::Present { id, version, pose, data, departure, group_layer } => {
                 (id, version, pose, data.map(Cow::into_owned), departure, group_layer)
@@ -273,9 +271,8 @@ impl<K: Copy> Merge<K> {
                 self.regions[known.teller.index()].told.remove(&id);
                 self.regions[page.region.index()].told.insert(id);
             }
-            if known.teller != page.region || known.is_departing || told.is_departing {
-                self.moves.push(arrival);
-            }
+            let has_moved = known.teller != page.region || known.is_departing || told.is_departing;
+            self.moves.extend(has_moved.then_some(arrival));
             *known = Mirrored { key: known.key, ..told };
         } else {
             let Some(data) = data else { return };
@@ -294,9 +291,7 @@ impl<K: Copy> Merge<K> {
             self.moves.push(arrival);
             self.regions[page.region.index()].told.insert(id);
         }
-        if let Some(departure) = departure {
-            self.handoffs.insert(id, (departure, now));
-        }
+        self.handoffs.extend(departure.map(|it| (id, (it, now))));
     }
 
     fn take_gone(

@@ -103,18 +103,13 @@ impl Server {
         let (to_host, from_front) = sync_channel(limits::QUEUED_BATCHES);
 
         let disk = DiskThread { disk, writes, saved };
+        let Settings { me, secret, .. } = &settings;
+        let peers = Peers::new(*me, secret, peer_listener, routes, &map, poll.registry())?;
         let (host_calls, calls) = sync_channel(QUEUED_CALLS);
         let mut host = HostThread {
             calls,
             host: Host::new(&settings.for_host(), map.clone(), stored, now),
-            peers: Peers::new(
-                settings.me,
-                &settings.secret,
-                peer_listener,
-                routes,
-                &map,
-                poll.registry(),
-            )?,
+            peers,
             poll,
             to_disk,
             from_disk,

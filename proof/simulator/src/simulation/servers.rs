@@ -184,14 +184,7 @@ impl Simulation<'_> {
         if !self.servers[server].process.as_ref().is_some_and(is_meant) {
             return;
         }
-        let waits_until = match input {
-            Input::Step | Input::FromViews | Input::Packet(_, Lane::Fronts, _) => {
-                self.front_wakes_at(server)
-            }
-            Input::Views(_) => self.views_wake_at(server),
-            _ => self.host_wakes_at(server),
-        };
-        if let Some(until) = waits_until {
+        if let Some(until) = self.waits_until(server, &input) {
             return self.agenda.at(until, Event::Server { server, incarnation, input });
         }
         if let Input::Packet(_, _, packet) = &input {
@@ -252,6 +245,17 @@ impl Simulation<'_> {
             }
         }
         self.flush_host(server);
+    }
+
+    /// When the thread that takes `input` wakes, if it is stalled.
+    fn waits_until(&self, server: usize, input: &Input) -> Option<Moment> {
+        match input {
+            Input::Step | Input::FromViews | Input::Packet(_, Lane::Fronts, _) => {
+                self.front_wakes_at(server)
+            }
+            Input::Views(_) => self.views_wake_at(server),
+            _ => self.host_wakes_at(server),
+        }
     }
 
     fn step_front(&mut self, server: usize) {
