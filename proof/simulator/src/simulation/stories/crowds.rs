@@ -128,13 +128,7 @@ fn check(crowd: Crowd, luck: u64) {
 
 #[test]
 fn a_crowd_is_spread_over_servers_by_how_fast_each_one_is() {
-    [1, 2].into_par_iter().for_each(|luck| check(FANS_ALONE, luck));
-}
-
-#[test]
-#[ignore = "a known failure: one pair grazes for 502 ms, where 500 are allowed"]
-fn and_so_it_is_with_luck_0() {
-    check(FANS_ALONE, 0);
+    (0..3).into_par_iter().for_each(|luck| check(FANS_ALONE, luck));
 }
 
 #[test]
