@@ -508,9 +508,3 @@ It also no longer takes an avatar to be worn by itself. Neither rule has a scrip
 - Of its three lucks, luck 0 had a pair that grazed for 502 ms, and was ignored for a few commits. It passes since other changes to the servers, with no known cure, and runs again.
 
 Not yet read by a second person.
-
-## What follows an avatar to another layer, and what hangs from a camera
-
-The guide has two narrower rules for these, and the checker follows them. So it forbids one kind of change that it allowed, believes `Forbidden` for that kind, and expects another layer of a part that is detached under a camera.
-
-**Not yet read by a second person.**
