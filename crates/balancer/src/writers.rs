@@ -45,6 +45,11 @@ impl Writers {
         if busy <= TARGET + NOISE || share == 0 {
             return None;
         }
+        // A writer that moves sends its whole backlog again. While most servers are overloaded every writer
+        // has one, and all would go to the same few servers.
+        if Load::median(heard.values().filter_map(Presence::working_load)) >= Load::OVERLOADED {
+            return None;
+        }
         let has_room = |said: &Presence| {
             said.health == Health::Healthy
                 && said.front_busy.0 as i16 + share <= TARGET.max(busy - share)
@@ -56,5 +61,29 @@ impl Writers {
         let server = fit[lot.checked_rem(fit.len() as u64)? as usize];
         self.sent_away = (now, self.sent_away.1 + share);
         Some(server)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Where one of ten equal writers goes from a full front, if server 0 is idle and the others have these loads.
+    fn refuge(loads: [u16; 3]) -> Option<ServerId> {
+        let said = |load: u16| Presence {
+            health: Health::Healthy,
+            load: Load(load),
+            front_busy: Load(load.min(100)),
+            ..Presence::default()
+        };
+        let heard = (0..).map(ServerId).zip([5].into_iter().chain(loads).map(said)).collect();
+        let mut writers = Writers { changes: 1000, ..Writers::default() };
+        writers.shed(Moment(0), Load::FULL, 100, &heard, 0)
+    }
+
+    #[test]
+    fn a_writer_leaves_a_full_front_unless_most_servers_are_overloaded() {
+        assert_eq!(refuge([800, 95, 95]), Some(ServerId(0)));
+        assert_eq!(refuge([800, 800, 800]), None);
     }
 }
