@@ -6,7 +6,6 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod ceding;
 mod courier;
 mod expiry;
 mod follower;

@@ -116,8 +116,6 @@ pub(crate) struct Shared {
     pub spare_redirects: usize,
     /// How many more changes heavy writers may bring before the next step.
     pub spare_intake: usize,
-    /// Scratch space for encoding a notice.
-    pub buffer: Vec<u8>,
     last_number: u64,
 }
 
@@ -139,7 +137,6 @@ impl Shared {
             to_views: VecDeque::new(),
             spare_redirects: 0,
             spare_intake: usize::MAX,
-            buffer: Vec::new(),
             last_number: seed,
         }
     }

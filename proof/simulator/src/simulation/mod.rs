@@ -107,9 +107,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn finish(mut self) -> Verdict {
-        if let Some(Overload { measured, .. }) = &self.scenario.overload
-            && !measured.is_empty()
-        {
+        if let Some(Overload { measured, .. }) = &self.scenario.overload {
             self.play_until(measured.start);
             self.begin_measuring();
             self.play_until(measured.end);

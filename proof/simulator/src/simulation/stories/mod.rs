@@ -2,7 +2,6 @@
 
 mod avatars;
 mod bystanders;
-mod crowds;
 mod distance;
 mod drafts;
 mod forwarders;
@@ -59,7 +58,7 @@ impl Scenario {
             world,
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 14,
-            time_of_a_view: None,
+            comfortable_load_bytes: None,
             feed: meridian_feed::Config::default(),
             most_latency_us: 2000,
             most_fsync_us: 8000,
