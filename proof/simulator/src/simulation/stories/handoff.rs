@@ -11,7 +11,8 @@ use rayon::prelude::*;
 use super::{Blow, Simulation, after_opening, assert_kept, spot};
 use crate::{Bug, Scenario, Weather, scenario::workload::Role};
 
-const SERVERS: usize = 5;
+const FEW_SERVERS: usize = 5;
+const MANY_SERVERS: usize = 48;
 const SOURCE: RegionId = RegionId(1);
 const TARGET: RegionId = RegionId(3);
 const BEYOND: RegionId = RegionId(4);
@@ -44,8 +45,8 @@ enum Fate {
 
 /// Each server has a viewer who sees a 500 m giant. As the giant is handed off, one more viewer
 /// teleports from the source's server to the target's.
-fn script(fate: Fate, luck: u64) -> (Scenario, ObjectId) {
-    let mut scenario = Scenario::strip(SERVERS as u32, SERVERS, luck);
+fn script(servers: usize, fate: Fate, luck: u64) -> (Scenario, ObjectId) {
+    let mut scenario = Scenario::strip(servers as u32, servers, luck);
     let (start, at) = (after_opening(0), after_opening(HANDOFF_AT_MS));
     // Long enough for the deadlines to apply again, whatever the fault.
     scenario.quiet = at + Duration::from_secs(8);
@@ -102,12 +103,19 @@ fn progress(simulation: &Simulation, giant: ObjectId) -> Option<Progress> {
     })
 }
 
+/// How many servers have the giant in their mirrors.
+fn mirrors(simulation: &Simulation, giant: ObjectId) -> usize {
+    let processes = simulation.servers.iter().filter_map(|server| server.process.as_ref());
+    processes.filter(|it| it.views.server().view().get(giant).is_some()).count()
+}
+
 /// Three moments of each step: as its message sets out, as its owner begins to commit, and just
 /// before that is done.
 fn rehearse(scenario: &Scenario, giant: ObjectId) -> Vec<(Moment, Progress)> {
     let mut simulation = Simulation::new(scenario);
     simulation.open();
     simulation.play_until(after_opening(HANDOFF_AT_MS));
+    assert_eq!(mirrors(&simulation, giant), scenario.machines.len());
     let mut glances = Vec::new();
     while let Some(progress) = progress(&simulation, giant) {
         glances.push((simulation.agenda.now, progress));
@@ -121,14 +129,21 @@ fn rehearse(scenario: &Scenario, giant: ObjectId) -> Vec<(Moment, Progress)> {
     aims.flatten().copied().collect()
 }
 
-fn check(bug: Option<Bug>, fate: Fate, victims: &[RegionId], blow: Blow, luck: u64) {
-    let (rehearsal, giant) = script(fate, luck);
+fn check(
+    servers: usize,
+    bug: Option<Bug>,
+    fate: Fate,
+    victims: &[RegionId],
+    blow: Blow,
+    luck: u64,
+) {
+    let (rehearsal, giant) = script(servers, fate, luck);
     let (aims, placement) = (rehearse(&rehearsal, giant), rehearsal.placement());
     assert_eq!(aims.len(), 9, "{fate:?}, luck {luck}: a step is missing from {aims:?}");
     assert_ne!(placement[SOURCE.index()][0], placement[TARGET.index()][0]);
     let victims: Vec<usize> = victims.iter().map(|region| placement[region.index()][0]).collect();
-    for (at, aim) in aims {
-        let (mut scenario, _) = script(fate, luck);
+    aims.into_par_iter().for_each(|(at, aim)| {
+        let (mut scenario, _) = script(servers, fate, luck);
         scenario.strike(blow, &victims, at + Duration::from_micros(1), Duration::from_secs(2));
         scenario.bug = bug;
         if victims.len() > 1 {
@@ -142,7 +157,7 @@ fn check(bug: Option<Bug>, fate: Fate, victims: &[RegionId], blow: Blow, luck: u
         let verdict = simulation.finish();
         assert!(verdict.coverage["viewers: resumed on a new connection"] > 0, "{story}");
         assert_kept(&verdict.history.unwrap(), &verdict.complaints, &story);
-    }
+    });
 }
 
 #[test]
@@ -154,12 +169,20 @@ fn a_fault_at_any_step_of_a_giants_handoff_breaks_no_promise() {
             cases.extend(victims.map(|victims| (fate, victims, blow)));
         }
     }
-    (cases.into_par_iter().enumerate())
-        .for_each(|(luck, (fate, victims, blow))| check(None, fate, victims, blow, luck as u64));
+    (cases.into_par_iter().enumerate()).for_each(|(luck, (fate, victims, blow))| {
+        check(FEW_SERVERS, None, fate, victims, blow, luck as u64)
+    });
+}
+
+#[test]
+fn nor_does_killing_either_owner_of_a_giant_that_48_servers_mirror() {
+    [(SOURCE, 0), (TARGET, 1)].into_par_iter().for_each(|(victim, luck)| {
+        check(MANY_SERVERS, None, Fate::Moves, &[victim], Blow::Kill, luck)
+    });
 }
 
 #[test]
 #[should_panic(expected = "two_owners")]
 fn admitting_the_giant_twice_is_caught() {
-    check(Some(Bug::AdmitTwice), Fate::Moves, &[SOURCE], Blow::Kill, 0);
+    check(FEW_SERVERS, Some(Bug::AdmitTwice), Fate::Moves, &[SOURCE], Blow::Kill, 0);
 }
