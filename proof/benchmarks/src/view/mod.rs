@@ -89,6 +89,7 @@ pub fn run(args: &Args) -> Result<()> {
         }
     }
     report(&tally, &servers, f64::from(timed_ms) / 1000.0);
+    ensure!(tally.checks > 0, "no set was checked, so these figures prove nothing");
     let fullest = recordings.into_iter().max_by_key(|(_, recording)| recording.mean_set());
     fullest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))
 }

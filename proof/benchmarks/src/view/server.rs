@@ -12,7 +12,8 @@ use super::{Truth, witness::Witness};
 
 /// How far a viewer may stray from the area before it logs in elsewhere.
 const MARGIN_MM: u32 = 16_000;
-const SOURCE: Source = Source { region: None, stamp: Stamp(0) };
+/// A state with no region is shown only if its stamp is above the viewer's floor, which here is 0.
+const SOURCE: Source = Source { region: None, stamp: Stamp(1) };
 
 /// Sums over all servers.
 #[derive(Clone, Copy, Default)]
