@@ -31,6 +31,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
+| [Threads and teams](threads-and-teams.md) | A thread for the views, and helpers by measured room, are built but not in use. They help the concert, and harm the city. | both built and measured |
 | [Slow machines](slow-machines.md) | While steps overrun, a server borrows threads, and then gives up viewers. | measured |
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
 | [Backlogs](backlogs.md) | Logins are refused only when rationing fails, and a backlog leaves few receipts. | measured together; two rivals argued |

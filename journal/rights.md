@@ -172,7 +172,14 @@ The first three came from the eleventh reader's second fix. Detaching went by th
 | That rider's ordinary login was refused. | The same. |
 | A player took another avatar public, if a service had seated it on the draft that she wore. | An avatar is no longer taken to be worn by itself. |
 
+## A thirteenth reader found nothing
+
+That reader also ran 36,710 random stories of two players and a service on the region's logic, with 944,373 accepted changes, and none broke a rule. The same stories caught three kinds of fault when the twelfth reader's fix was taken out.
+The reader didn't cover the gateway, import, the SDKs or most of the view, and had two doubts, which are the last two points below.
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.
 - One object on its own can still take 2,048 receipts over a border with each move.
+- If one change both revokes a rider's own layer and detaches her, she returns to that layer, as if it had been revoked just afterwards. The guide's recipe for throwing someone out avoids that.
+- Other players' refused claims on what a player carries seem to count towards that player's 2,048 receipts. Her oldest retries could then be answered `FORGOTTEN`. This comes from reading, and has not been reproduced.

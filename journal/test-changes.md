@@ -497,4 +497,4 @@ The guide has two narrower rules for these, and the checker follows them. So it 
 The checker now judges a change of layer under a camera by the layer of whatever hangs directly from that camera. So it forbids a change that would publish a service's part, and allows one that keeps the group's layer.
 It also no longer takes an avatar to be worn by itself. Neither rule has a scripted test in the checker.
 
-**Not yet read by a second person.**
+**Read by a second person:** weaker but justified. It accepts more only where the guide now does.
