@@ -177,6 +177,11 @@ The first three came from the eleventh reader's second fix. Detaching went by th
 That reader also ran 36,710 random stories of two players and a service on the region's logic, with 944,373 accepted changes, and none broke a rule. The same stories caught three kinds of fault when the twelfth reader's fix was taken out.
 The reader didn't cover the gateway, import, the SDKs or most of the view, and had two doubts, which are the last two points below.
 
+## A login that is refused
+
+A login replaces an avatar's layers with its token's. So when the token had none, the session stopped asking the view about them, even if that login was then refused. A player who had been granted a layer
+was told `FORBIDDEN` when she hung something on her own object there (hostile seed 6089555, at 15e985f). The session now asks again after any refused login.
+
 ## What is left
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.

@@ -140,3 +140,32 @@ fn an_attachment_to_a_new_parent_is_not_refused_for_a_stopped_region_that_an_ear
     town.step_apart(600);
     assert_eq!(town.answers(SERVICE), [Ok(Version(1)), Err(Refusal::Unavailable), Ok(Version(2))]);
 }
+
+#[test]
+fn a_player_keeps_the_use_of_a_granted_layer_when_another_login_of_its_is_refused() {
+    use meridian_world::{Access, ExtrasPatch, Patch};
+
+    use super::script::SERVICE;
+    // The session refuses the first of these itself, and the avatar's region refuses the second.
+    for (size_mm, layer, refusal) in
+        [(1, Layer::PUBLIC, Refusal::OverLimit), (1800, Layer(8), Refusal::Forbidden)]
+    {
+        let mut town = Town::quiet();
+        let [avatar, desk, pen] = [200, 201, 202].map(ObjectId);
+        let guest = town.invite(grant_of(avatar));
+        town.submit(guest, avatar, Edit::Login(pose(190, 190, 1800), Data::default()));
+        town.run(50);
+        let extras = ExtrasPatch { access: Some(Access::Grant(Layer(7))), ..Default::default() };
+        let grant = Patch { extras: extras.boxed(), ..Patch::default() };
+        town.submit(SERVICE, avatar, Edit::Update(grant));
+        // Its region doesn't have the avatar, and so goes by what the session says of the player's layers.
+        town.submit(SERVICE, desk, Edit::Create(pose(10, 10, 1000), on_layer(Layer(7))));
+        town.run(200);
+        town.submit(guest, avatar, Edit::Login(pose(190, 190, size_mm), on_layer(layer)));
+        town.run(20);
+        assert_eq!(town.answers(guest), [Ok(Version(1)), Err(refusal)]);
+        town.submit(guest, pen, create_on(desk));
+        town.run(50);
+        assert_eq!(town.answers(guest), [Ok(Version(1))], "after {refusal:?}");
+    }
+}
