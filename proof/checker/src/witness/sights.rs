@@ -379,6 +379,8 @@ impl Frame<'_> {
                 false
             }
         });
+        // A late child keeps the layer that it had, even if its former parent has another by now.
+        let has_cause = has_cause || state.parent != 0 && self.is_secret(track, held, state);
         self.findings.unjudged_leaves += u64::from(is_unknown && !has_cause);
         if !has_cause && !is_unknown {
             let what = format!(
@@ -437,13 +439,12 @@ impl Frame<'_> {
         }
     }
 
-    /// A version may be sent only if it was on one of the viewer's layers while it was current. A
-    /// viewer is always sent its own avatar, and what that rides.
-    fn check_secrecy(&mut self, track: &Track, version: u64, state: &State) {
-        let Some(viewer) = self.viewer.filter(|_| !self.eyes.is_empty()) else { return };
+    /// Whether a version may have been on one of the viewer's layers while it was current.
+    fn was_open(&self, track: &Track, version: u64, state: &State) -> bool {
+        let Some(viewer) = self.viewer.filter(|_| !self.eyes.is_empty()) else { return true };
         let allows = |layer| self.eyes.iter().any(|eye| viewer.may_see_layer(eye, layer));
         let era = track.era(version, self.truth.clock_error);
-        let was_open = match state.parent {
+        match state.parent {
             0 => allows(state.layer),
             _ => self.truth.at_some_instant(
                 &(era.start..era.end.min(self.at + 1 + self.truth.clock_error)),
@@ -452,8 +453,19 @@ impl Frame<'_> {
                     at.seen_layer(track.id).is_some_and(allows)
                 },
             ),
-        };
-        if !was_open && track.id != self.avatar && !self.groups.hangs_from(self.avatar, track.id) {
+        }
+    }
+
+    /// Whether this frame may not show a version. A viewer is always sent its own avatar, and what
+    /// that rides.
+    fn is_secret(&self, track: &Track, version: u64, state: &State) -> bool {
+        !self.was_open(track, version, state)
+            && track.id != self.avatar
+            && !self.groups.hangs_from(self.avatar, track.id)
+    }
+
+    fn check_secrecy(&mut self, track: &Track, version: u64, state: &State) {
+        if self.is_secret(track, version, state) {
             let what = format!("came at version {version} ({state}), which was hidden from it");
             self.broke(Promise::Revealed, track.id, what);
         }

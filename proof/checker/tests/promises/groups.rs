@@ -2,7 +2,7 @@
 
 use meridian_checker::Promise::*;
 use meridian_world::{
-    Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation,
+    Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation,
 };
 
 use crate::story::*;
@@ -50,6 +50,35 @@ fn neither_a_change_of_parent_nor_a_parents_deletion_is_a_cause_for_a_leave() {
         events.push(Event::Leave(lamp.id));
         story.frame(3200).events.push(Event::Enter(lamp));
         story.check(&[Flicker, Late]);
+    }
+}
+
+#[test]
+fn a_late_child_leaves_with_a_revocation_only_if_its_version_was_never_on_another_layer() {
+    let access =
+        |it| Edit::Update(ExtrasPatch { access: Some(it), ..ExtrasPatch::default() }.into());
+    for (published_ms, revoked, broken) in
+        [(3040, 7, &[Late][..]), (2900, 7, &[Flicker, Late]), (3040, 8, &[Flicker, Late])]
+    {
+        let mut story = Story::new();
+        story.write(500, CART, create(110_000));
+        story.write(500, POST, create(120_000));
+        story.write(1500, AVATAR, access(Access::Grant(Layer(7))));
+        story.write(1600, AVATAR, access(Access::Grant(Layer(8))));
+        story.write(2000, CART, put_on(7));
+        story.write(2400, LAMP, child_of(CART, 1000));
+        story.write(3000, LAMP, attach(POST));
+        story.write(published_ms, CART, put_on(0));
+        story.write(3140, AVATAR, access(Access::Revoke(Layer(revoked))));
+        let mut story = story.serve();
+        story.check(&[]);
+        // The news of the lamp misses its deadline, and the witness holds the public cart by then.
+        let lamp = story.version(LAMP, 2);
+        let events = &mut story.frame(3100).events;
+        events.retain(|it| !matches!(it, Event::Update(it) if it.id == lamp.id));
+        story.frame(3200).events.push(Event::Leave(lamp.id));
+        story.frame(3300).events.push(Event::Enter(lamp));
+        story.check(broken);
     }
 }
 
