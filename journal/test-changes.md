@@ -510,3 +510,17 @@ can't tell, the leave is judged as before. `a_late_child_leaves_with_a_revocatio
 another layer was revoked. The guide's list of causes now names this one.
 
 **Not yet read by a second person.**
+
+## A hidden ancestor that enters as its former descendant leaves
+
+In hostile seed 6065837, at f7bfc32, object 21 hung for 11 ms from object 32, which was on a private layer. So 21 and its children 6001 and 6003 really were hidden from viewer 800000, who held them from before that.
+Then 21 moved on, and 32 was published. One frame dropped the three, since the mirror's newest version of 21 was the hidden one, and brought 32 at its public version.
+The checker took that version of 32 for one that the viewer had held, so it ignored the earlier ones and reported `flicker`. It accepts the same leaves if 32 enters one frame later.
+
+The servers were right: the leave had a cause, and [a hidden version must stay hidden](hidden-objects.md#an-old-child-under-a-new-root) when its root is published.
+Now the earlier versions of an ancestor that enters in the same frame count as a cause, but only if they put the object on a layer that the viewer may not see. Distance is judged as before, and so is any ancestor that the set already had.
+`a_moment_under_a_hidden_parent_is_a_cause_though_that_enters_in_the_same_frame` failed before the change. It also requires `flicker` if the parent was published before the attachment.
+
+The checker would still report `flicker` if the published ancestor came a frame *before* such a leave. We know of no seed that does so.
+
+**Not yet read by a second person.**

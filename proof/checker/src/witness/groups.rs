@@ -21,8 +21,8 @@ pub(crate) struct Held {
 #[derive(Default)]
 pub(crate) struct HeldGroups {
     held: HashMap<ObjectId, Held>,
-    /// What the frame that is being judged has replaced or removed.
-    before: HashMap<ObjectId, Held>,
+    /// What the set had of each object that the frame that is being judged has named.
+    before: HashMap<ObjectId, Option<Held>>,
     /// For each parent, how many of its children are in the set, and from when until when any were.
     children: HashMap<ObjectId, (u32, Vec<[Time; 2]>)>,
 }
@@ -37,7 +37,7 @@ impl HeldGroups {
                 Some(new) => self.held.insert(id, new),
                 None => self.held.remove(&id),
             };
-            old.into_iter().for_each(|old| _ = self.before.entry(id).or_insert(old));
+            self.before.entry(id).or_insert(old);
             let [old, new] = [old, new].map(|it| it.map_or(0, |it| it.parent));
             if old != new {
                 [(new, 1), (old, -1)].into_iter().for_each(|(it, step)| self.count(it, step, at));
@@ -101,6 +101,12 @@ impl HeldGroups {
 
     /// The version of `id` that the set had before the last frame, or else has now, or else 0.
     pub fn version_held(&self, id: ObjectId) -> u64 {
-        self.before.get(&id).or(self.held.get(&id)).map_or(0, |it| it.version)
+        let before = self.before.get(&id).and_then(Option::as_ref);
+        before.or(self.held.get(&id)).map_or(0, |it| it.version)
+    }
+
+    /// Whether the last frame has named `id`, which the set didn't have before.
+    pub fn is_new(&self, id: ObjectId) -> bool {
+        self.before.get(&id).is_some_and(Option::is_none)
     }
 }

@@ -308,6 +308,12 @@ impl Frame<'_> {
         self.viewer.is_some_and(|viewer| viewer.sees(eye, (track.id, state), &self.terms.rule))
     }
 
+    /// Whether a state is out of this frame's sight, and on a layer that the viewer may not see.
+    fn hides(&self, track: &Track, state: &State) -> bool {
+        let is_barred = |eye| self.viewer.is_some_and(|it| !it.may_see_layer(eye, state.layer));
+        self.eyes.iter().any(|eye| is_barred(eye) && !self.sees(eye, track, state))
+    }
+
     fn take(&mut self, seen: &mut Seen, event: Event) {
         let id = seen.track.id;
         match (event, seen.held()) {
@@ -381,6 +387,12 @@ impl Frame<'_> {
         });
         // A late child keeps the layer that it had, even if its former parent has another by now.
         let has_cause = has_cause || state.parent != 0 && self.is_secret(track, held, state);
+        // A version keeps the layer that it was on, so it stays hidden when its root is published.
+        // That root may then enter in the very frame in which the object leaves.
+        let floor = |id| if id != track.id && self.groups.is_new(id) { 0 } else { floor(id) };
+        let has_cause = has_cause
+            || Placements { floor: &floor, ..since_held }
+                .any(track, |it| matches!(it, Placement::At(state) if self.hides(track, &state)));
         self.findings.unjudged_leaves += u64::from(is_unknown && !has_cause);
         if !has_cause && !is_unknown {
             let what = format!(

@@ -136,3 +136,21 @@ fn a_child_that_was_deleted_while_hidden_may_not_come_with_its_published_parent(
     story.frame(3200).events.push(Event::Leave(ObjectId(LAMP)));
     story.check(&[Revealed]);
 }
+
+#[test]
+fn a_moment_under_a_hidden_parent_is_a_cause_though_that_enters_in_the_same_frame() {
+    for (attached_ms, published_ms, broken) in [(2955, 3000, &[][..]), (3000, 2955, &[Flicker])] {
+        let mut story = street();
+        story.write(700, POST, put_on(7));
+        story.write(attached_ms, CART, attach(POST));
+        story.write(published_ms, POST, put_on(0));
+        let mut story = story.serve();
+        story.check(&[]);
+        let group = [story.version(CART, 2), story.version(LAMP, 1)];
+        let events = &mut story.frame(3100).events;
+        events.retain(|it| matches!(it, Event::Enter(post) if post.id.0 == POST));
+        events.extend(group.iter().map(|it| Event::Leave(it.id)));
+        story.frame(3200).events.extend(group.map(Event::Enter));
+        story.check(broken);
+    }
+}
