@@ -180,7 +180,8 @@ The reader didn't cover the gateway, import, the SDKs or most of the view, and h
 ## A login that is refused
 
 A login replaces an avatar's layers with its token's. So when the token had none, the session stopped asking the view about them, even if that login was then refused. A player who had been granted a layer
-was told `FORBIDDEN` when she hung something on her own object there (hostile seed 6089555, at 15e985f). The session now asks again after any refused login.
+was told `FORBIDDEN` when she hung something on her own object there (hostile seed 6089555, at 15e985f). The first fix asked again once the refusal had come, and a reader saw that this missed a change that was sent before then.
+Now only a login that is the session's first change is taken to mean that there are no layers.
 
 ## What is left
 

@@ -502,14 +502,14 @@ It also no longer takes an avatar to be worn by itself. Neither rule has a scrip
 ## A late child of a parent that has left a revoked layer
 
 Hostile seed 6089662 was reported as `flicker`. An object hung from an avatar on layer 11, and then left it for a region whose feed was late. The avatar boarded a public vehicle, and then lost its right to layer 11.
-The server took the object out of the set in the frame that told of the revocation. It had to: the only version that it had was on layer 11 for as long as it was current, and sending that version would have counted as `revealed`.
+The server took the object out of the set in the frame that told of the revocation. The only version that it had was on layer 11 for as long as it was current, and sending that version would have counted as `revealed`.
 The checker placed that version only under the avatar's held version, which was public, and so found no cause.
 
 A leave now also has a cause if the held version has a parent, and the rule for `revealed` forbids that version in that frame. If the version may have been on one of the viewer's layers at any instant, or the history
 can't tell, the leave is judged as before. `a_late_child_leaves_with_a_revocation_only_if_its_version_was_never_on_another_layer` also tests that the checker still objects if the parent became public before the child left, or if
 another layer was revoked. The guide's list of causes now names this one.
 
-**Not yet read by a second person.**
+**Read by a second person:** weaker but justified. The reader found no real flicker that it excuses.
 
 ## A hidden ancestor that enters as its former descendant leaves
 
@@ -523,4 +523,5 @@ Now the earlier versions of an ancestor that enters in the same frame count as a
 
 The checker would still report `flicker` if the published ancestor came a frame *before* such a leave. We know of no seed that does so.
 
-**Not yet read by a second person.**
+**Read by a second person:** weaker but justified, since all that it newly accepts already passed if the ancestor entered one frame later. The reader noted two side effects, and found both harmless.
+A former parent that is hidden after the child left, and then published again, also excuses the leave. And an ancestor that enters and leaves within one frame now sets no floor for distance either.

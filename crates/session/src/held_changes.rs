@@ -70,11 +70,6 @@ impl HeldChanges {
         }
     }
 
-    /// The avatar keeps whichever layers it had, so its token no longer tells whether it has any.
-    pub fn note_refused_login(&mut self) {
-        self.has_no_layers = false;
-    }
-
     /// Notes which view is live, and returns whether it has yet to be asked what is waiting.
     pub fn is_news_to(&mut self, view: Option<Address>) -> bool {
         !self.queue.is_empty() && std::mem::replace(&mut self.asked, view) != view

@@ -157,7 +157,9 @@ impl Session {
         for (sequence, change) in changes {
             let grant = self.who.grant();
             if matches!(change.edit, Edit::Login(..)) && !submit.is_resent {
-                self.held.note_layers(!self.held.layers().is_empty() || !grant.layers.is_empty());
+                // A later login may be refused, and leave the avatar with layers that were granted since the first.
+                let may_keep_layers = sequence > 1 && self.held.may_have_layers();
+                self.held.note_layers(may_keep_layers || !grant.layers.is_empty());
             }
             let needed =
                 grant.needed_sight(&change, self.held.may_have_layers()).zip(self.viewing.as_ref());
@@ -180,13 +182,9 @@ impl Session {
         shared: &mut Shared,
     ) {
         let sequence = change.0.sequence;
-        let is_login = matches!(change.0.change.edit, Edit::Login(..));
         let avatar = self.viewing.as_mut().map(|viewing| &mut viewing.avatar);
         let from = Sender { who: &self.who, avatar, layers: self.held.layers() };
         if let Err(refusal) = self.requests.forward(from, change, cx, shared) {
-            if is_login {
-                self.held.note_refused_login();
-            }
             self.requests.answer(sequence, Err(refusal), notice, &mut shared.counters);
         }
     }
@@ -279,9 +277,6 @@ impl Session {
                 let (outcome, region) = (outcome.unwrap_or(stopped), region.zip(Some(&world.land)));
                 let earlier =
                     if let Some(Answer::Merged(it)) = &answer { &it.earlier[..] } else { &[] };
-                if outcome.is_err() && matches!(change.edit, Edit::Login(..)) {
-                    self.held.note_refused_login();
-                }
                 let mut avatar = avatar.filter(|_| as_avatar);
                 for (at, sequence) in
                     pending.replaced.iter().flat_map(|it| it.sequences()).enumerate()

@@ -147,8 +147,8 @@ fn a_player_keeps_the_use_of_a_granted_layer_when_another_login_of_its_is_refuse
 
     use super::script::SERVICE;
     // The session refuses the first of these itself, and the avatar's region refuses the second.
-    for (size_mm, layer, refusal) in
-        [(1, Layer::PUBLIC, Refusal::OverLimit), (1800, Layer(8), Refusal::Forbidden)]
+    let logins = [(1, Layer::PUBLIC, Refusal::OverLimit), (1800, Layer(8), Refusal::Forbidden)];
+    for ((size_mm, layer, refusal), pause) in logins.into_iter().flat_map(|it| [(it, 0), (it, 20)])
     {
         let mut town = Town::quiet();
         let [avatar, desk, pen] = [200, 201, 202].map(ObjectId);
@@ -162,10 +162,9 @@ fn a_player_keeps_the_use_of_a_granted_layer_when_another_login_of_its_is_refuse
         town.submit(SERVICE, desk, Edit::Create(pose(10, 10, 1000), on_layer(Layer(7))));
         town.run(200);
         town.submit(guest, avatar, Edit::Login(pose(190, 190, size_mm), on_layer(layer)));
-        town.run(20);
-        assert_eq!(town.answers(guest), [Ok(Version(1)), Err(refusal)]);
+        town.run(pause);
         town.submit(guest, pen, create_on(desk));
         town.run(50);
-        assert_eq!(town.answers(guest), [Ok(Version(1))], "after {refusal:?}");
+        assert_eq!(town.answers(guest), [Ok(Version(1)), Err(refusal), Ok(Version(1))]);
     }
 }
