@@ -54,6 +54,22 @@ On the servers that had been mended for all of that, it found the following with
 
 `simulate 0 --count 400 --hostile` took 310 s of CPU in a development build, which is 0.8 s a seed with its test of secrecy.
 
+### Large sweeps
+
+Each row is `simulate FIRST --count 100000 --hostile`, on seeds that had never been run, and takes about 23 core-hours. Three earlier sweeps reported 32 wrong answers in 24,000 seeds, 4 in 30,000 and 26 in 100,000.
+
+| first seed | commit | seeds reported as wrong | seeds that only miss a deadline |
+| --- | --- | --- | --- |
+| 2000000 | dfcc72e | 4 | 802 |
+| 3000000 | af0f957 | 1 | 617 |
+| 4000000 | c20d459 | 0 | 679 |
+| 6000000 | 15e985f | 3. One was [a false refusal](rights.md#a-login-that-is-refused), and two were the checker's mistakes | 624 |
+| 7000000 | 645b8b7 | 1, which was [the checker's mistake](test-changes.md#an-unanswered-revocation-that-is-an-ids-first-version) | 659, which are [listed](../proof/simulator/tests/late-hostile-seeds.txt) |
+
+The last sweep was not repeated after the checker was mended. Its one seed then passed.
+
+**One clean sweep proves less than it seems to.** All three seeds of the fourth row fail at c20d459 too, whose own sweep was clean. Faults that show once in 100,000 seeds probably remain, in the servers and in the checker.
+
 ## Wrong guesses
 
 - The test of secrecy first delayed packets at random, and out of order. 18 seeds of 300 then differed between their two runs. In those that we read, one run was only late. Its links now keep order, and runs that differ get 3 s more to agree.

@@ -24,6 +24,9 @@ The checker has become stricter since, and the servers have changed, so the two 
 
 Two lines were changed by hand, since none of the next 2,000 seeds failed in the same way. `473 --overload` no longer has its `near_pause`. `113013094 --links internet` passes with no known cure, and the same seed with `--links 120` stays listed.
 
+At 645b8b7, 35 lines no longer failed as they said. Searching onward from each would have taken hours, so each was replaced by a seed with the same flags and symptoms from a large sweep. `473 --overload` has its `near_pause` again.
+None of the 9,600 seeds from `1000000003283` failed at all, so a seed with groups that is `late` stands in for that one.
+
 **New planted bugs are patches**, in `proof/simulator/planted-bugs`, so that the servers' code has no more hooks for them. `scripts/plant` applies each, and makes sure that the tests which it names fail.
 That takes too long for every check, so `scripts/check` only makes sure that the patches still apply.
 

@@ -145,10 +145,18 @@ pub(super) fn without_placeholders(
     for (&version, report) in commits {
         let (before, was_present) = last;
         let is_made = |it: &Submission| it.version().is_some_and(|it| before < it && it <= version);
+        let due =
+            || changes.iter().filter(|it| report.committed.is_some_and(|at| it.scheduled <= at));
+        // A grant or a revocation makes such a version too, and its answer may have been lost.
+        let is_access = || {
+            due().any(|it| it.is_open() && it.is_lone_access())
+                && due().all(|it| it.more().hanging.named().is_none())
+        };
         let is_placeholder = !was_present
             && report.body.is_none()
             && report.committed.is_some_and(|at| may_skip(changes, before, at, run))
-            && !changes.iter().any(is_made);
+            && !changes.iter().any(is_made)
+            && !is_access();
         if !is_placeholder {
             last = (version, report.body.is_some());
             kept.insert(version, report.clone());

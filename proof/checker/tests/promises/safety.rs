@@ -392,6 +392,26 @@ fn an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_una
 }
 
 #[test]
+fn an_id_is_no_longer_at_version_0_if_an_unanswered_revocation_may_have_made_its_first_version() {
+    use meridian_world::{Access, ExtrasPatch, Layer};
+
+    for (is_revoked, broken) in [(true, &[][..]), (false, &[Refused])] {
+        let mut story = town();
+        if is_revoked {
+            let access = Some(Access::Revoke(Layer(7)));
+            let revocation = Edit::Update(ExtrasPatch { access, ..ExtrasPatch::default() }.into());
+            story.submit(5000, GUEST, revocation, None);
+            story.quits.push((GUEST, 5005));
+        }
+        let late = story.submit(7000, GUEST, create(1), Some(Err(Refusal::WrongVersion)));
+        (late.session, late.change.expected) = (9, Some(Version(0)));
+        story.report_commits();
+        story.commits.push((5010, ObjectId(GUEST), Version(1), None));
+        story.serve().check(broken);
+    }
+}
+
+#[test]
 fn an_unanswered_creation_may_skip_versions_only_in_a_run_that_is_longer_than_the_retry_limit() {
     for (end_ms, broken, untraced) in [(END_MS, &[Replayed][..], 0), (610_000, &[], 1)] {
         let mut story = town();
