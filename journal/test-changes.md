@@ -529,9 +529,9 @@ A former parent that is hidden after the child left, and then published again, a
 ## An unanswered revocation that is an id's first version
 
 A grant or a revocation of an id with no object makes a version with no object, just as the empty record of a forgotten id does when it travels. The checker ignored such a version unless an answer named it.
-In hostile seed 7024858, at 645b8b7, a revocation was committed just before a long split, and its answer was lost. The checker then expected the player to see the revoked layer, and reported `wrong_state`, `flicker`, `late` and `refused`.
+In hostile seed 7024858, at 645b8b7, a revocation was committed just before a long split, and was answered `FORGOTTEN`, which leaves its outcome open. The checker then expected the player to see the revoked layer, and reported `wrong_state`, `flicker`, `late` and `refused`.
 
 It now keeps that version if an unanswered grant or revocation had been scheduled by then, and no change to that id had named a parent. Only such a change sends an empty record on its way.
 `an_id_is_no_longer_at_version_0_if_an_unanswered_revocation_may_have_made_its_first_version` tests it with and without the revocation.
 
-**Not yet read by a second person.**
+**Read by a second person:** as strict, since the version that is kept must still be explained by a legal change. An id that had named a parent can still raise the old false alarm.
