@@ -91,3 +91,16 @@ We take that for the old servers following the old rules, but haven't traced it.
 
 `scripts/cluster-bench` ran `city --side 3 --seconds 15 --links 120` on six machines of 2 cores: a checker, three servers, and two for bots. It brought back all three servers' metrics, traced misses from one machine to another, and left
 no process or data behind. That shows only that the commands work. The run was invalid, with five workers on four cores.
+
+## The row with hiccups, at f88160d
+
+The second page marks this row as worse, with 92,596 `stale`. All but 35 of those fell in one second, and in the worst of them three servers' disks stalled together for 100 to 170 ms. All the servers share one disk here.
+As a control, we ran the row's command with the first page's commit and with this one, in turn. The first pair has the page's own seed.
+
+| seed | c20d459 | f88160d |
+| --- | --- | --- |
+| 3091742392 | 3 stale, 11.0 cores | 14 stale, 11.6 cores |
+| 255922008 | 1 late and 265 stale, 12.3 cores | 22 stale, 10.8 cores |
+| 102535372 | clean, 10.9 cores | clean, 11.5 cores |
+
+So the two versions are alike, and the first page was lucky: each is clean in one run of three. For a player who is 120 ms away, the design has no slack for a hiccup. The page keeps the run that it had.
