@@ -52,7 +52,15 @@ In the third concert, the new design also ended with 140,982 states still wrong.
 In the city, the new design moved 1,707, 166 and 2,252 views for balance, and the present one moved 4, 2 and 7. On the scoreboard's machine, at 09c89d0, its busiest thread was 36% busy. There it moved 8 views, and had 10 `stale` (seed 930093899).
 So our guess is that on a slower machine a hiccup pushes a thread past its half, and the moves that follow cost more than they save. That has not been traced.
 
-LATER_PAIRS
+Three more pairs, with seeds 27200 to 27202, compared 15e985f with the new design's last commit, 09c89d0. All six runs were valid, and the new design was again worse in every pair.
+
+| run | present design | new design | present: cores | new: cores |
+| --- | --- | --- | --- | --- |
+| the city with hiccups, stale | 508; 71; 83 | 711; 2,992; 3,665 | 13.3; 13.2; 13.0 | 13.5; 13.6; 14.3 |
+| the concert on 8 servers, late | 144,086; 98,581; 147,600 | 887,619; 582,543; 810,501 | 17.4; 17.8; 17.6 | 19.2; 18.8; 18.8 |
+
+This time the city moved only 11 to 58 views, so moves can't be its whole trouble. Its sight lag at p99.9 was 3 to 9 ms longer, which may be the cost of passing through one more thread.
+The concert's state age at p99.9 was 15 to 84 s, against 18 to 26 s, and its third run ended with 321,177 states still wrong. So when no server has room, the new design degrades worse than the present one.
 
 **Overload seed 281** pauses a near object for 5.5 s, where 5 s are allowed and the present design takes 3.9 s. A server returns in the middle of a general squeeze, and is given four regions, five views and three writers within four seconds.
 Two of the writers send their backlogs again, which keeps its front silent for 1.8 s, so they leave again. The present balancer moves no writer during a general overload, and the new one had lost that rule.
@@ -83,6 +91,7 @@ Each ran once, on the 24 uneven servers, and each misses its goal.
 ## What to do next
 
 1. Bring the threads back without the new balancer, and compare the city with hiccups on a slow machine. That tells which half made it worse.
-2. Let a server ask for help only when it is busier than its peers, as well as short of room. In a cluster that is evenly half full, no move can help.
-3. Give a server that returns during an overload its work by degrees.
-4. Have the helpers' feeds carry on across a change of owner, as they do in [a planned one](carrying-on.md), and send no new snapshots.
+2. Find why a cluster with no room falls so far behind. It should refuse logins, and keep its promises to those who are in.
+3. Let a server ask for help only when it is busier than its peers, as well as short of room. In a cluster that is evenly half full, no move can help.
+4. Give a server that returns during an overload its work by degrees.
+5. Have the helpers' feeds carry on across a change of owner, as they do in [a planned one](carrying-on.md), and send no new snapshots.
