@@ -58,8 +58,8 @@ tests:
       - { series: 'meridian_feed_lag_seconds_bucket{job="meridian",instance="a",le="0.1"}', values: 0+500x80 }
       - { series: 'meridian_feed_lag_seconds_bucket{job="meridian",instance="a",le="0.25"}', values: 0+1000x80 }
       - { series: 'meridian_feed_lag_seconds_bucket{job="meridian",instance="a",le="+Inf"}', values: 0+1000x80 }
-      - { series: 'meridian_step_seconds_sum{job="meridian",instance="a"}', values: 0+14x80 }
-      - { series: 'meridian_step_seconds_sum{job="meridian",instance="b"}', values: 0+9x80 }
+      - { series: 'meridian_views_step_seconds_sum{job="meridian",instance="a"}', values: 0+14x80 }
+      - { series: 'meridian_views_step_seconds_sum{job="meridian",instance="b"}', values: 0+9x80 }
       - { series: 'meridian_overload_level{job="meridian",instance="a"}', values: 2x80 }
       - { series: 'meridian_overload_level{job="meridian",instance="b"}', values: 0x80 }
       - { series: 'meridian_viewers{job="meridian",instance="a"}', values: 900x80 }

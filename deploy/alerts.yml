@@ -91,11 +91,11 @@ groups:
           summary: No server can reach the directory
 
       - alert: FrontBusy
-        expr: rate(meridian_step_seconds_sum[5m]) > 0.7
+        expr: avg_over_time(meridian_front_busy_percent[5m]) > 70 or rate(meridian_views_step_seconds_sum[5m]) > 0.7
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "The front of {{ $labels.instance }} works for over 70% of each tick"
+          summary: "The front or the views of {{ $labels.instance }} work for over 70% of their time"
 
       - alert: HandoffsPilingUp
         expr: meridian_handoffs_in_flight > 100 + rate(meridian_handoffs_total[1m])

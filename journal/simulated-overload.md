@@ -65,6 +65,18 @@ Each row is seeds 0 to 599. The first is the server of 90e1464, with today's pri
 - **A late server made itself more work.** It measures a client's round trip with a ping, whose answer waits for its own slow steps. So it took every client
   to be far away, wrote each a frame every 60 ms in place of 100, and stayed late after the squeeze had ended (seed 322). Now a late server believes no measurement.
 
+## Crowds
+
+    cargo test -p meridian-simulator --lib stories::crowds
+    cargo test -p meridian-simulator --lib stories::crowds -- --ignored    # the whole concert, which fails
+
+In this story 15,000 fans log in to one region, at 1,000 a second, and each simulated fan stands for 100. There are nine servers, and on every third one all work takes twice as long.
+No server may ever hold more views than it could write frames for. At the end, the fullest slow server may hold at most two thirds as many as the fullest fast one. No promise may be broken, and nothing is excused.
+
+Of lucks 0 to 29, at first only luck 0 failed: one pair grazed for 502 ms. It has since come to pass, with no cure that we know of. The whole concert, with its stage, 10,000 fans and twelve servers, misses deadlines, and is kept as an ignored test.
+
+Two limits that count things matter here. A snapshot's slice is scaled down with the crowd. The 128 neighbours who are served in one step are not, so a crowd on one spot is served all in one step, and is late as a real one would not be.
+
 ## What it can't see
 
 - Limits that count things, such as the length of a queue, are never reached in so thin a world. Only a step's intake and the load of a crowd are scaled down.

@@ -60,16 +60,17 @@ impl Page<'_> {
     }
 
     /// In the order in which a change meets them.
-    fn times(&mut self, Vitals { front, host, rounds, .. }: &Vitals) -> fmt::Result {
+    fn times(&mut self, Vitals { views, host, rounds, .. }: &Vitals) -> fmt::Result {
         self.histogram("commit_seconds", "From proposing an entry to its commit", &host.commit_time)?;
         self.histogram("save_seconds", "One write to the log, with its fsync", &rounds.save)?;
         self.histogram("host_turn_seconds", "The host thread's work between two waits", &rounds.host_turn)?;
-        self.histogram("feed_lag_seconds", "From a feed's publisher to this mirror", &front.feed_lag)?;
-        self.histogram("step_seconds", "The front's work for one step of a tick", &rounds.step)
+        self.histogram("feed_lag_seconds", "From a feed's publisher to this mirror", &views.feed_lag)?;
+        self.histogram("views_step_seconds", "Taking in the feeds and writing the frames of one step", &rounds.views_step)?;
+        self.histogram("step_seconds", "The front's reading and forwarding in one step", &rounds.step)
     }
 
-    fn clients(&mut self, Vitals { front, .. }: &Vitals) -> fmt::Result {
-        let FrontCounters { sessions, views, gateway, .. } = front;
+    fn clients(&mut self, Vitals { front, views: mirror, .. }: &Vitals) -> fmt::Result {
+        let (FrontCounters { sessions, gateway, busy, .. }, views) = (front, mirror.views);
         self.gauge("connections", "Clients, viewers or not", sessions.connections)?;
         self.gauge("connections_relayed", "Clients whose frames come from another server", sessions.relayed)?;
         self.gauge("connections_unplaced", "Clients that want frames, and have no view that writes any", sessions.unplaced)?;
@@ -78,10 +79,15 @@ impl Page<'_> {
         self.gauge("distant_refresh_ms", "How often the median one of those is sent a distant object", views.lap.as_millis() as usize)?;
         self.gauge("overload_level", "1 rations, 2 refuses logins, 3 pushes back", front.overload as usize)?;
         self.gauge("load_percent", "What a step takes of its time, in the slowest of front, host and disk", front.load.0.into())?;
+        self.gauge("host_busy_percent", "The share of its time in which the thread of the regions works", busy.host.0.into())?;
+        self.gauge("front_busy_percent", "The same for the thread of the sockets and sessions", busy.front.0.into())?;
+        self.gauge("feeds_busy_percent", "The share of its time in which the thread of the views takes in the feeds", busy.feeds.0.into())?;
+        self.gauge("frames_busy_percent", "The share in which it serves the views that are running", busy.frames.0.into())?;
+        self.gauge("arrivals_busy_percent", "The share in which it fills the sets of new views", busy.arrivals.0.into())?;
         self.gauge("timeout_stretch_percent", "How long timeouts take, which is over 100 while most servers are overloaded", (100.0 * front.stretch) as usize)?;
         self.gauge("slow", "1 while it has given its work away for being far slower than its peers", (front.health == Health::Slow).into())?;
         self.gauge("requests_waiting", "Changes and reads that await a region", gateway.waiting)?;
-        self.gauge("objects_mirrored", "Objects in its mirror", front.mirrored_objects)?;
+        self.gauge("objects_mirrored", "Objects in its mirror", mirror.mirrored_objects)?;
         self.counter("changes", "Legal changes taken from clients", sessions.changes)?;
         self.counter("frame_bytes", "Bytes of frames written", views.frame_bytes)?;
         self.counter("relayed_frame_bytes", "Those of them that went through another server", views.relayed_frame_bytes)?;
@@ -89,13 +95,16 @@ impl Page<'_> {
         self.counter("views_adopted", "Views that a client's new connection took over", views.adopted)?;
         self.counter("views_lost", "Views given up, for a failed server or a lost frame", sessions.lost_views)?;
         self.counter("views_displaced", "Views that changed server though their avatars kept to one region", sessions.displaced_views)?;
+        self.counter("views_shed", "Views sent to a server of the same region that had more room", views.shed)?;
+        self.counter("helpers_added", "Helpers that it named for its crowded regions", front.teams.added)?;
+        self.counter("helpers_retired", "Helpers that it let go", front.teams.retired)?;
         self.counter("redirects", "Clients asked to move their connection", sessions.redirects)?;
         self.counter("resumes", "Viewers that reconnected with their sets", sessions.resumes)?;
         self.counter("holdbacks", "Times a region was held back from a viewer, for order", views.holdbacks)?;
         self.counter("lookups", "Objects read by id, since no feed accounted for them", views.lookups)?;
         self.counter("batches_retried", "Batches sent again, for want of an answer", gateway.retried_batches)?;
         self.counter("requests_missed", "Requests sent to a region that lacked the object", gateway.misses)?;
-        self.counter("feed_gaps", "Feeds that lost something, and started again", front.feed_gaps)?;
+        self.counter("feed_gaps", "Feeds that lost something, and started again", mirror.feed_gaps)?;
         self.counters("refusals", "Changes, reads and scans refused", "code", sessions.refusals())?;
         self.counters("closes", "Sessions ended or turned away", "reason", sessions.closes())
     }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use meridian_directory::{Affected, Health, Owned};
-use meridian_node::{FrontCounters, HostCounters};
+use meridian_node::{FrontCounters, HostCounters, ViewsCounters};
 use meridian_placement::{Map, Standing};
 use meridian_replication::{Counters, Role, Status};
 use meridian_server::{Rounds, Server, Tracer};
@@ -32,6 +32,7 @@ pub struct Vitals {
     /// a load balancer must not drop them all.
     pub(crate) takes_clients: bool,
     pub(crate) front: FrontCounters,
+    pub(crate) views: ViewsCounters,
     pub(crate) host: HostCounters,
     pub(crate) replication: Counters,
     pub(crate) rounds: Rounds,
@@ -71,17 +72,12 @@ impl Monitor {
                 (Vec::from_iter(host.replicas().status()), work, counts, recovered)
             })?;
         let (host, replication, handoffs_in_flight) = counts;
-        let (front, regions_heard, stopped, is_open, is_settled) =
-            server.probe().with_front(|front| {
-                let stopped = Vec::from_iter(front.views().mirror().stopped_regions());
-                (
-                    front.counters(),
-                    front.owners().count(),
-                    stopped,
-                    front.is_open(),
-                    front.is_ready(),
-                )
-            })?;
+        let (front, regions_heard, is_open, is_settled) = server.probe().with_front(|front| {
+            (front.counters(), front.owners().count(), front.is_open(), front.is_ready())
+        })?;
+        let (views, stopped) = server.probe().with_views(|views| {
+            (views.counters(), Vec::from_iter(views.server().mirror().stopped_regions()))
+        })?;
 
         let owned = self.owned(&replicas, work, &conditions);
         let is_placed_here = |region| map.servers_of(region).contains(&self.me);
@@ -104,7 +100,7 @@ impl Monitor {
             revision: map.revision,
             is_ready,
             clients: front.sessions.connections,
-            viewers: front.views.views,
+            viewers: views.views.views,
             copies: replicas.iter().filter(|replica| replica.last > 0).count(),
             owned,
             stopped: replicas.iter().filter_map(recovery::stopped).collect(),
@@ -117,6 +113,7 @@ impl Monitor {
             affected,
             takes_clients: self.takes_clients,
             front,
+            views,
             host,
             replication,
             rounds: server.rounds(),

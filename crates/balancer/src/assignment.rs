@@ -5,11 +5,13 @@
 //! one is ready for it. So a mirror never holds more than the map names that server for, and what
 //! the last map named it for until the successor is ready.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use meridian_mesh::{Health, Presence};
 use meridian_placement::Map;
 use meridian_world::{RegionId, ServerId};
+
+use crate::routes::Heard;
 
 /// Regions that another server is still serving are taken on over so many reviews. All in one step
 /// would hold up the viewers that are here already.
@@ -33,16 +35,17 @@ impl Assignment {
     pub fn review(
         &mut self,
         (map, health): (&Map, Health),
-        peers: &BTreeMap<ServerId, Presence>,
+        heard: &Heard,
         is_served: impl Fn(RegionId) -> bool,
     ) {
         let me = self.me;
         let earlier = |region| map.servers_of(region).iter().take_while(move |&&it| it != me);
-        let said = |region| earlier(region).filter_map(|server| peers.get(server));
+        let said = |region| earlier(region).filter_map(|server| heard.get(server));
         self.regions.retain(|&region| {
             let has_it = |it: &Presence| it.health == Health::Healthy && it.ready.contains(&region);
             // A slow server couldn't keep up with its feeds, so it gives way to later servers too.
-            !(said(region).any(has_it) || health == Health::Slow && peers.values().any(has_it))
+            let mut peers = heard.iter().filter(|(it, _)| **it != me).map(|(_, said)| said);
+            !(said(region).any(has_it) || health == Health::Slow && peers.any(has_it))
         });
 
         // A server on probation may not have heard from everyone yet, so it stands in for nobody.

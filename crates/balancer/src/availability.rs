@@ -9,6 +9,7 @@ pub(crate) struct Availability {
     is_cut_off: bool,
     is_draining: bool,
     is_slow: bool,
+    is_stalled: bool,
     /// The last step at which it wasn't cut off.
     present_at: Option<Moment>,
     rests_until: Moment,
@@ -23,6 +24,7 @@ impl Availability {
             is_cut_off: true,
             is_draining: false,
             is_slow: false,
+            is_stalled: false,
             present_at: None,
             rests_until: Moment(0),
             available_since: None,
@@ -39,6 +41,14 @@ impl Availability {
         self.is_slow = is_slow;
     }
 
+    pub fn set_stalled(&mut self, is_stalled: bool) {
+        self.is_stalled = is_stalled;
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
     /// Call it at every step. Reviews are too far apart: under overload they would pass for absences.
     pub fn note_step(&mut self, now: Moment) {
         if !self.is_cut_off
@@ -48,9 +58,11 @@ impl Availability {
             self.rests_until = now + timing::LONGEST_REST_AFTER_ABSENCE.min(absence / 2);
         }
         let is_available =
-            !(self.is_cut_off || self.is_draining || self.is_slow) && now >= self.rests_until;
+            !(self.is_cut_off || self.is_draining || self.is_slow || self.is_stalled)
+                && now >= self.rests_until;
         self.available_since = is_available.then(|| self.available_since.unwrap_or(now));
         self.health = match self.available_since {
+            None if self.is_stalled => Health::Stalled,
             None if self.is_slow => Health::Slow,
             None => Health::Unavailable,
             Some(then) if now - then < timing::PROBATION => Health::OnProbation,

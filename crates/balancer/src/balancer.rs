@@ -5,16 +5,18 @@ mod tests;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_mesh::{Health, Load, Presence, Work};
+use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Map;
-use meridian_world::{Moment, Place, RegionId, ServerId, timing};
+use meridian_world::{Moment, Place, RegionId, ServerId};
 
 use crate::{
-    CrowdCounters, Margins,
+    Busy, Routes, TeamCounters,
     assignment::Assignment,
     availability::{Availability, serves},
-    crowds::Crowds,
-    routes::Routes,
+    busy::NOISE,
+    routes::Heard,
+    teams::Teams,
+    writers::Writers,
 };
 
 /// The most other servers that a client is told of.
@@ -24,45 +26,32 @@ const MAX_FALLBACKS: usize = 8;
 pub struct Balancer {
     me: ServerId,
     map: Arc<Map>,
-    margins: Margins,
-    /// Each reachable peer, with what it last said.
-    peers: BTreeMap<ServerId, Presence>,
-    /// What this server last said.
-    own: Presence,
+    heard: Heard,
+    /// Each region's owner, if that is known.
+    owners: Vec<Option<ServerId>>,
+    busy: Busy,
     availability: Availability,
     assignment: Assignment,
-    routes: Routes,
-    crowds: Crowds,
-    /// Until then, the work that servers report says more about a backlog than about crowds.
-    settles_at: Moment,
-}
-
-/// Whether a view should stay on this server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// It is here on account of this region.
-    Belongs(RegionId),
-    /// It should move to that server.
-    Elsewhere(ServerId),
-    /// No server offers its region, so it may as well stay while it can.
-    Nowhere,
+    teams: Teams,
+    writers: Writers,
+    routes: Arc<Routes>,
 }
 
 impl Balancer {
-    /// A server asks for help with a crowd only above the load `comfort`.
-    pub fn new(me: ServerId, map: Arc<Map>, comfort: Work) -> Self {
+    /// That of a server that has heard from nobody yet.
+    pub fn new(me: ServerId, map: Arc<Map>) -> Self {
         let mut availability = Availability::new(me);
         availability.count_domains(&map, |_| false);
         Self {
             me,
-            margins: Margins::new(map.world.land),
-            peers: BTreeMap::new(),
-            own: Presence::default(),
+            heard: Heard::from([(me, Presence::default())]),
+            owners: Vec::new(),
+            busy: Busy::default(),
             availability,
             assignment: Assignment::new(me),
-            routes: Routes::new(&map, std::iter::empty()),
-            settles_at: Moment(0),
-            crowds: Crowds::new(me, comfort),
+            teams: Teams::default(),
+            writers: Writers::default(),
+            routes: Arc::new(Routes::none(me, &map)),
             map,
         }
     }
@@ -75,15 +64,21 @@ impl Balancer {
 
     /// These are all the other servers that can be reached.
     pub fn set_peers(&mut self, peers: Vec<(ServerId, Presence)>) {
-        let land = self.map.world.land;
-        self.peers = peers.into_iter().filter(|(_, said)| said.is_sound(&land)).collect();
+        self.heard.retain(|server, _| *server == self.me);
+        let is_sound = |(_, said): &(ServerId, Presence)| said.is_sound(&self.map.world.land);
+        self.heard.extend(peers.into_iter().filter(is_sound));
         self.refresh();
     }
 
     fn refresh(&mut self) {
-        self.availability.count_domains(&self.map, |server| self.peers.contains_key(&server));
-        let peers = self.peers.iter().map(|(server, said)| (*server, said));
-        self.routes = Routes::new(&self.map, peers.chain([(self.me, &self.own)]));
+        self.availability.count_domains(&self.map, |server| self.heard.contains_key(&server));
+        self.routes =
+            Arc::new(Routes::new(self.me, &self.map, &self.heard, &self.owners, &mut self.teams));
+    }
+
+    /// These own the regions, in order, as far as this server can tell.
+    pub fn set_owners(&mut self, owners: &[Option<ServerId>]) {
+        owners.clone_into(&mut self.owners);
     }
 
     /// Whether this server has been found to be far slower than its peers.
@@ -91,98 +86,89 @@ impl Balancer {
         self.availability.set_slow(is_slow);
     }
 
-    /// A step of the front begins, with this machine at `load`.
-    pub fn note_step(&mut self, now: Moment, load: Load, refuses_logins: bool) {
-        (self.own.load, self.own.refuses_logins) = (load, refuses_logins);
+    /// Whether the thread that runs this server's views has fallen silent.
+    pub fn set_stalled(&mut self, is_stalled: bool) {
+        self.availability.set_stalled(is_stalled);
+    }
+
+    /// A step of the front begins, with this machine at `load` and its threads so `busy`.
+    pub fn note_step(&mut self, now: Moment, load: Load, busy: Busy, refuses_logins: bool) {
+        let own = self.heard.entry(self.me).or_default();
+        (own.load, own.room, own.refuses_logins) = (load, busy.room(load), refuses_logins);
+        (own.front_busy, self.busy) = (busy.front, busy);
         self.availability.note_step(now);
     }
 
-    /// Decides again what to mirror. `is_mirrored` says whether the mirror has a region in full.
-    pub fn review(&mut self, now: Moment, is_mirrored: impl Fn(RegionId) -> bool) {
-        let (health, chosen) = (self.health(), self.routes.chosen());
-        let is_served = |region: RegionId| chosen[region.index()].is_some();
-        self.assignment.review((&self.map, health), &self.peers, is_served);
-        let healthy = self.peers.iter().filter(|(_, said)| said.health == Health::Healthy);
-        let healthy: Vec<_> = healthy.map(|(server, said)| (*server, said)).collect();
-        let Presence { load, refuses_logins, .. } = self.own;
-        let loads = self.peers.values().filter_map(Presence::working_load).chain([load]);
-        if Load::median(loads) >= Load::OVERLOADED {
-            self.settles_at = now + timing::SETTLING_AFTER_OVERLOAD;
+    /// Decides again what to mirror, and who helps. The mirror has the regions in `mirrored` in full,
+    /// and `views` counts the views that run here for each region.
+    pub fn review(
+        &mut self,
+        now: Moment,
+        mirrored: &[RegionId],
+        views: &BTreeMap<RegionId, usize>,
+    ) {
+        let (me, health, usual) = (self.me, self.health(), self.routes.usual());
+        let is_served = |region: RegionId| usual[region.index()].is_some();
+        self.assignment.review((&self.map, health), &self.heard, is_served);
+        self.writers.review();
+        let (all, busy) = (views.values().sum::<usize>(), usize::from(self.busy.on_views().0));
+        let share = |count: usize| Load((busy * count).div_ceil(all).max(1) as u16);
+        let shares = BTreeMap::from_iter(views.iter().map(|(it, count)| (*it, share(*count))));
+        if health == Health::Healthy {
+            self.teams.decide(now, me, usual, &shares, &self.heard);
         }
-        let has_room = load < Load::BEHIND && now >= self.settles_at;
-        self.crowds.review(now, (&healthy, has_room), chosen, &is_mirrored);
-        if health < Health::Healthy {
-            self.crowds.withdraw();
-        }
-        let (ready, loading) = self.assignment.regions().partition(|&region| is_mirrored(region));
-        self.own =
-            Presence { health, load, refuses_logins, ready, loading, ..self.crowds.presence() };
+
+        let is_mirrored = |region: &RegionId| mirrored.contains(region);
+        let (ready, loading) = self.assignment.regions().partition(is_mirrored);
+        let helped = self.helped_regions().filter(is_mirrored);
+        let helping = helped.map(|it| (it, shares.get(&it).copied().unwrap_or_default())).collect();
+        let teams = self.teams.iter().filter(|(it, _)| self.mirrored_regions().any(|my| my == *it));
+        let teams = teams.map(|(region, helpers)| (region, helpers.to_vec())).collect();
+        let own = Presence { health, ready, loading, helping, teams, ..self.presence().clone() };
+        self.heard.insert(me, own);
         self.refresh();
     }
 
     /// What to tell the other servers.
     pub fn presence(&self) -> &Presence {
-        &self.own
+        &self.heard[&self.me]
     }
 
     /// All that this server is to mirror.
     pub fn mirrored_regions(&self) -> impl Iterator<Item = RegionId> {
-        self.assignment.regions().chain(self.crowds.helped_regions())
+        self.assignment.regions().chain(self.helped_regions())
     }
 
-    /// Where to open a view at `place`. Among a crowd's servers, `lot` chooses.
-    pub fn server_for(&self, place: Place, lot: u64) -> Option<ServerId> {
-        let region = self.map.world.land.region_at(place);
-        if self.is_mine(region) {
-            return Some(self.me);
-        }
-        let helper = self.crowds.server_for(region, lot).filter(|&it| self.is_running(it));
-        helper.or(self.routes.chosen()[region.index()])
+    fn helped_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.teams.helped_by(self.me).filter(|_| self.health() == Health::Healthy)
     }
 
-    /// Whether one of this server's views, at `place`, should stay.
-    pub fn judge(&self, place: Place, lot: u64) -> Verdict {
-        match self.margins.keeping(place).find(|&region| self.is_mine(region)) {
-            Some(region) => Verdict::Belongs(region),
-            None => self.server_for(place, lot).map_or(Verdict::Nowhere, Verdict::Elsewhere),
-        }
-    }
-
-    fn is_mine(&self, region: RegionId) -> bool {
-        self.routes.chosen()[region.index()] == Some(self.me) || self.crowds.is_helping(region)
-    }
-
-    /// Whether `server` says that it mirrors all that is seen from `place`.
-    pub fn covers(&self, server: ServerId, place: Place) -> bool {
-        self.margins.covering(place).any(|region| self.routes.is_offered_by(server, region))
+    /// Where views belong.
+    pub fn routes(&self) -> &Arc<Routes> {
+        &self.routes
     }
 
     /// What `server` last said, if it can be reached.
     pub fn presence_of(&self, server: ServerId) -> Option<&Presence> {
-        if server == self.me { Some(&self.own) } else { self.peers.get(&server) }
+        self.heard.get(&server)
     }
 
     /// Whether `server`'s views are running well, as far as this one can tell.
     pub fn is_running(&self, server: ServerId) -> bool {
-        server == self.me || self.peers.get(&server).is_some_and(|it| it.health > Health::Slow)
+        server == self.me || self.heard.get(&server).is_some_and(|it| it.health > Health::Slow)
     }
 
     /// Whether a view at `place` on `server` should be given up without waiting for that server.
     /// A slow view is better than none, so one stays for as long as no other server offers room.
     pub fn has_failed(&self, server: ServerId, place: Option<Place>) -> bool {
-        let chosen =
-            place.and_then(|it| self.routes.chosen()[self.map.world.land.region_at(it).index()]);
-        !self.is_running(server) && chosen != Some(server)
-    }
-
-    /// For each region, the usual server for its views.
-    pub fn view_servers(&self) -> &[Option<ServerId>] {
-        self.routes.chosen()
+        let usual =
+            place.and_then(|it| self.routes.usual()[self.map.world.land.region_at(it).index()]);
+        !self.is_running(server) && usual != Some(server)
     }
 
     /// The other servers that can be reached.
     pub fn peers(&self) -> impl Iterator<Item = ServerId> {
-        self.peers.keys().copied()
+        self.heard.keys().copied().filter(|it| *it != self.me)
     }
 
     /// How fit this server is.
@@ -195,7 +181,7 @@ impl Balancer {
     pub fn may_have_a_fitter_peer(&self) -> bool {
         let health = self.health();
         health < Health::Healthy
-            && (self.is_cut_off() || self.peers.values().any(|said| said.health > health))
+            && (self.is_cut_off() || self.peers().any(|it| self.heard[&it].health > health))
     }
 
     /// Whether most of the cluster is out of reach, so that clients here would go stale.
@@ -205,7 +191,7 @@ impl Balancer {
 
     /// Whether this server's clients should all leave at once, without waiting for it.
     pub fn is_unfit(&self) -> bool {
-        self.is_cut_off() || self.health() == Health::Slow
+        self.is_cut_off() || self.availability.is_stalled() || self.health() == Health::Slow
     }
 
     /// Whether the map wants this server's clients to go elsewhere.
@@ -222,7 +208,7 @@ impl Balancer {
     pub fn refuges(&self) -> Vec<ServerId> {
         let domain = |server: &ServerId| self.map.members.get(server).map(|member| &member.domain);
         // Those out of reach, but for any of this failure domain, which likely share its trouble.
-        let is_refuge = |server: &ServerId| match self.peers.get(server) {
+        let is_refuge = |server: &ServerId| match self.heard.get(server) {
             Some(said) => !self.is_cut_off() && said.health == Health::Healthy,
             None => self.is_cut_off() && domain(server) != domain(&self.me),
         };
@@ -241,30 +227,31 @@ impl Balancer {
     }
 }
 
-/// Load, and sharing it out.
+/// Sharing out the work that is here already.
 impl Balancer {
-    /// Counts work, once between two reviews: a view's under its region, and a writer's under `None`.
-    pub fn count(&mut self, region: Option<RegionId>, work: Work) {
-        self.crowds.count(region, work);
+    /// How busy this server's threads are.
+    pub fn busy(&self) -> Busy {
+        self.busy
     }
 
-    /// A less loaded server for a view that belongs here on account of `region`, if it should go.
-    pub fn shed_viewer(&mut self, region: RegionId, work: Work, lot: u64) -> Option<ServerId> {
-        self.crowds.shed_viewer(region, work, lot)
+    /// The share of its views that this server should pass to roomier ones in each second.
+    pub fn excess_share(&self) -> f32 {
+        let room = self.busy.steady_room(self.presence().load).0;
+        if room < -NOISE { f32::from(-room) / 100.0 } else { 0.0 }
     }
 
-    /// A less loaded server for a client that only writes, if it should go.
-    pub fn shed_writer(&mut self, now: Moment, work: Work, lot: u64) -> Option<ServerId> {
-        (now >= self.settles_at).then(|| self.crowds.shed_writer(now, work, lot)).flatten()
+    /// Counts the changes that one client has lately brought. Call it once between two reviews.
+    pub fn count_changes(&mut self, changes: u64) {
+        self.writers.count(changes);
     }
 
-    /// Whether this server has so much to do that it should take on nothing optional.
-    pub fn is_hard_pressed(&self) -> bool {
-        self.crowds.is_hard_pressed()
+    /// A less busy server for a client that only writes and brings so many `changes`, if it should go.
+    pub fn shed_writer(&mut self, now: Moment, changes: u64, lot: u64) -> Option<ServerId> {
+        self.writers.shed(now, self.busy.front, changes, &self.heard, lot)
     }
 
-    /// What it has done about crowds.
-    pub fn crowd_counters(&self) -> CrowdCounters {
-        self.crowds.counters
+    /// What it has decided about crowds.
+    pub fn team_counters(&self) -> TeamCounters {
+        self.teams.counters
     }
 }

@@ -1,21 +1,25 @@
 //! Which server computes the views for which land.
 //!
-//! Each server decides only what it mirrors itself, from the map and its peers' heartbeats, and
-//! announces that. Sessions open views only where they have been offered room. So no client can
-//! enlarge a mirror, and no server is anybody's default: a viewer with nowhere to go waits.
+//! Each region has a usual server for its views, which follows from the map and from heartbeats. If
+//! that server runs short of room, it names helpers. Sessions open views only on servers that have
+//! offered to take them. So no client can enlarge a mirror, and no server is anybody's default: a
+//! viewer with nowhere to go waits.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod assignment;
 mod availability;
 mod balancer;
-mod crowds;
+mod busy;
 mod margins;
 mod overload;
 mod routes;
-mod team;
+mod teams;
+mod writers;
 
-pub use balancer::{Balancer, Verdict};
-pub use crowds::CrowdCounters;
+pub use balancer::Balancer;
+pub use busy::Busy;
 pub use margins::Margins;
 pub use overload::{Overload, OverloadLevel};
+pub use routes::{Routes, Verdict};
+pub use teams::TeamCounters;

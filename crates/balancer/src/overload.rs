@@ -28,6 +28,8 @@ pub struct Overload {
     /// The same, but a step in which regions were behind with their answers counts as a very slow
     /// one. That may be another machine's fault, so it isn't part of this one's load.
     pressure: LoadMeter,
+    /// That of the thread that runs the views.
+    views_load: Load,
     level: OverloadLevel,
 }
 
@@ -41,6 +43,7 @@ impl Overload {
             last_took: Duration::ZERO,
             load: meter,
             pressure: meter,
+            views_load: Load(0),
             level,
         }
     }
@@ -52,7 +55,7 @@ impl Overload {
         let took = self.last_took.max(stride.saturating_sub(self.step));
         self.load.record(stride, took);
         self.pressure.record(stride, if has_backlog { Duration::MAX } else { took });
-        self.level = match self.pressure.load() {
+        self.level = match self.pressure.load().max(self.views_load) {
             Load(percent) if percent >= 2 * Load::FAR_BEHIND.0 => OverloadLevel::PushingBack,
             load if load >= Load::FAR_BEHIND => OverloadLevel::RefusingLogins,
             load if load >= Load::OVERLOADED => OverloadLevel::Rationing,
@@ -67,9 +70,14 @@ impl Overload {
         self.last_took = took;
     }
 
-    /// How well the front keeps up.
+    /// The thread that runs the views has said how well it keeps up.
+    pub fn note_views(&mut self, load: Load) {
+        self.views_load = load;
+    }
+
+    /// How well the front and the views keep up.
     pub fn load(&self) -> Load {
-        self.load.load()
+        self.load.load().max(self.views_load)
     }
 
     /// Whether anything has had to give way.

@@ -33,7 +33,7 @@ mod withheld;
 pub use config::Config;
 pub use edition::Edition;
 pub use interest::Interest;
-pub use merge::{Orphan, Scene, Source};
+pub use merge::{Move, Orphan, Scene, Source};
 pub use message::{Ask, Delivery, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;

@@ -71,6 +71,9 @@ pub struct Source {
     pub stamp: Stamp,
 }
 
+/// An object, with the region that it has come to and its version then, or `None` if it has left the mirror.
+pub type Move = (ObjectId, Option<(RegionId, Version)>);
+
 /// A mirrored object whose fate no feed is going to tell, so that it must be read by id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Orphan {
@@ -107,6 +110,8 @@ pub(crate) struct Merge<K> {
     pub withheld: Withheld,
     /// Objects whose target has not been heard to admit them, and since when.
     handoffs: BTreeMap<ObjectId, (Departure, Moment)>,
+    /// Objects that have come, changed region or gone, since this was last taken.
+    pub moves: Vec<Move>,
 }
 
 #[derive(Debug)]
@@ -157,6 +162,7 @@ impl<K: Copy> Merge<K> {
             horizon: Stamp(0),
             withheld: Withheld::default(),
             handoffs: BTreeMap::new(),
+            moves: Vec::new(),
         }
     }
 
@@ -221,11 +227,9 @@ impl<K: Copy> Merge<K> {
                 return self.take_gone(now, (id, last, bounds), page.stamp, scene);
             }
             Event::Emitted(id, event) => return scene.hear(id, event.into_owned(), false),
+            Event::Repeated(_, event) if event.has_expired(page.stamp) => return,
             Event::Repeated(id, event) => {
-                if !event.has_expired(page.stamp) {
-                    scene.hear(id, event.into_owned(), true);
-                }
-                return;
+                return scene.hear(id, event.into_owned(), true);
             }
             Event::Present { id, version, pose, data, departure, group_layer } => {
                 (id, version, pose, data.map(Cow::into_owned), departure, group_layer)
@@ -244,6 +248,7 @@ impl<K: Copy> Merge<K> {
             is_departing: departure.is_some(),
             is_orphan: false,
         };
+        let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
         if let Some(known) = self.objects.get_mut(&id) {
             // An event without data builds on an earlier one of its feed, which must have counted.
             if stamp < known.stamp || (data.is_none() && known.teller != page.region) {
@@ -266,6 +271,8 @@ impl<K: Copy> Merge<K> {
                 self.regions[known.teller.index()].told.remove(&id);
                 self.regions[page.region.index()].told.insert(id);
             }
+            let has_moved = known.teller != page.region || known.is_departing || told.is_departing;
+            self.moves.extend(has_moved.then_some(arrival));
             *known = Mirrored { key: known.key, ..told };
         } else {
             let Some(data) = data else { return };
@@ -281,11 +288,10 @@ impl<K: Copy> Merge<K> {
                 self.withheld.insert(object, wait(floor));
             }
             self.objects.insert(id, told);
+            self.moves.push(arrival);
             self.regions[page.region.index()].told.insert(id);
         }
-        if let Some(departure) = departure {
-            self.handoffs.insert(id, (departure, now));
-        }
+        self.handoffs.extend(departure.map(|it| (id, (it, now))));
     }
 
     fn take_gone(
@@ -388,6 +394,7 @@ impl<K: Copy> Merge<K> {
         self.handoffs.remove(&id);
         self.orphans.remove(&id);
         let known = self.objects.remove(&id)?;
+        self.moves.push((id, None));
         self.regions[known.teller.index()].told.remove(&id);
         known.key
     }

@@ -6,7 +6,7 @@ use meridian_region::Found;
 use meridian_world::{Moment, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
-    Ask, Delivery, Interest, Orphan, Scene, ToPublisher,
+    Ask, Delivery, Interest, Move, Orphan, Scene, ToPublisher,
     merge::Merge,
     message::{Page, PageKind},
     stream::{Arrival, Stream},
@@ -300,6 +300,11 @@ impl<K: Copy> Mirror<K> {
     /// Regions whose feeds have begun afresh since the last call, each with its owner.
     pub fn drain_new_owners(&mut self) -> impl Iterator<Item = (RegionId, ServerId)> {
         self.new_owners.drain(..)
+    }
+
+    /// The objects that have come, changed region or gone since the last call, in order.
+    pub fn take_moves(&mut self) -> Vec<Move> {
+        std::mem::take(&mut self.merge.moves)
     }
 
     /// The server that feeds `region`, unless it has resigned, can't be reached or has fallen silent.

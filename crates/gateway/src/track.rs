@@ -141,11 +141,17 @@ impl Track {
     }
 
     /// A track that has never found its object is sent to the id's home. If that has no owner, it tries
-    /// each region from which a short move could have come, once.
+    /// each region from which a short move could have come, once. One of those may lose its owner too,
+    /// and is then not waited for if the home has one again.
     pub fn look_nearby(&mut self, land: &Land, clients: &impl Clients) -> Option<RegionId> {
         let Subject::Object(id) = self.subject else { return None };
-        if self.chased > Version(0) || self.region != land.home_of(id) || self.sought().is_some() {
+        let home = land.home_of(id);
+        if self.chased > Version(0) || self.sought().is_some() {
             return None;
+        } else if self.region != home {
+            clients.owner(home).filter(|_| self.nearby_tried > 0 && !self.is_told)?;
+            self.region = home;
+            return Some(home);
         }
         let nearby = regions_near(land, self.queue.first()?.destination()?);
         let mut untried = nearby.into_iter().skip(self.nearby_tried.into());

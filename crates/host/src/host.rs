@@ -20,8 +20,9 @@ use meridian_world::{
 };
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, expiry::Reach,
-    follower::Unapplied, lateness::Lateness, ownership::Ownership, succession::Successions,
+    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
+    expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership,
+    succession::Successions,
 };
 
 type TakeSnapshot = dyn Fn(&Region) -> Vec<u8> + Send;
@@ -76,6 +77,7 @@ pub struct Host {
     announced_at: Moment,
     reachable: Vec<ServerId>,
     reach: Reach,
+    ceding: Ceding,
     to_front: VecDeque<ToFront>,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
@@ -149,6 +151,7 @@ impl Host {
             announced_at: now,
             reachable: Vec::new(),
             reach: Reach::default(),
+            ceding: Ceding::default(),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
@@ -224,7 +227,12 @@ impl Host {
         self.replicas.handle_saved(saved);
     }
 
-    /// This server's front has something to say.
+    /// The host's thread has worked for so long, since it last waited.
+    pub fn handle_turn_time(&mut self, took: Duration) {
+        self.lateness.note_turn(took);
+    }
+
+    /// This server's front or its views have something to say.
     pub fn handle_front(&mut self, now: Moment, ToHost { clock, instruction }: ToHost) {
         self.now = self.timeouts.advance(now);
         self.clock = self.clock.max(clock);
@@ -401,9 +409,12 @@ impl Host {
             _ => {}
         }
         let health = if is_slow { Health::Slow } else { self.presence.health };
+        let host_busy = self.lateness.busy();
         self.mesh.beat(Presence {
             health,
             load,
+            host_busy,
+            ceded: self.ceding.ceded().collect(),
             millicores: self.lateness.millicores(),
             ..self.presence.clone()
         });
@@ -424,6 +435,7 @@ impl Host {
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
         self.replicas.set_unready(unready.map(|(id, ..)| *id));
+        self.choose_leaders(host_busy, &peers);
         let slow = || peers.iter().filter(|(.., it)| it.health == Health::Slow).map(|(id, ..)| *id);
         self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
         // A slow leader hands its regions over, but may be too slow even for that.
@@ -432,9 +444,19 @@ impl Host {
         self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, said.load >= Load::BEHIND)));
         self.publisher.keep_alive();
         let (host_load, median_load) = (self.lateness.own_load(), self.mesh.median_load(load));
-        let news = News::Peers(Peers { reachable: peers, host_load, median_load, is_slow });
+        let news =
+            News::Peers(Peers { reachable: peers, host_load, host_busy, median_load, is_slow });
         self.to_front.push_back(ToFront { clock: self.clock, news });
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
+    }
+
+    /// Cedes a region that is too much for this host, and follows the others that have done so.
+    fn choose_leaders(&mut self, busy: Load, peers: &[(ServerId, ServerId, Presence)]) {
+        let said = |id| peers.binary_search_by_key(&id, |it| it.0).ok().map(|at| &peers[at].2);
+        let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
+        self.ceding.review(self.now, self.settings.me, busy, &self.map, work, said);
+        let by_others = peers.iter().flat_map(|(.., said)| said.ceded.iter().copied());
+        self.replicas.set_first_choices(by_others.chain(self.ceding.ceded()));
     }
 
     /// Retries back off in case silence means overload. After a known loss they needn't.

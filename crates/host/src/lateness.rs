@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{Load, LoadMeter, Waiting};
+use meridian_mesh::{BusyMeter, Load, LoadMeter, Waiting};
 use meridian_world::{Moment, timing};
 
 /// A thread that is behind would use a whole core if it could. So a process that is behind, and
@@ -14,6 +14,9 @@ pub(crate) struct Lateness {
     tick: Duration,
     last_tick: Moment,
     host: LoadMeter,
+    busy: BusyMeter,
+    /// How long the host has worked since its last tick.
+    worked: Duration,
     disk: LoadMeter,
     /// When the write that is under way began.
     saving_since: Option<Moment>,
@@ -33,6 +36,8 @@ impl Lateness {
             tick,
             last_tick: now,
             host: LoadMeter::new(tick),
+            busy: BusyMeter::new(now),
+            worked: Duration::ZERO,
             disk: LoadMeter::new(tick),
             saving_since: None,
             last_save: Duration::ZERO,
@@ -53,9 +58,19 @@ impl Lateness {
     pub fn note_tick(&mut self, now: Moment) {
         let stride = now - std::mem::replace(&mut self.last_tick, now);
         self.host.record(stride, stride.saturating_sub(self.tick));
+        self.busy.record(now, std::mem::take(&mut self.worked));
         // A change waits for the write that is under way, and then for its own.
         let wait = self.saving_since.map(|then| (now - then) + self.last_save);
         self.disk.record(stride, wait.unwrap_or_default());
+    }
+
+    pub fn note_turn(&mut self, took: Duration) {
+        self.worked += took;
+    }
+
+    /// The share of its time in which the host's thread works.
+    pub fn busy(&self) -> Load {
+        self.busy.busy()
     }
 
     pub fn note_front(&mut self, now: Moment, load: Load) {

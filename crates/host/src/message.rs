@@ -100,6 +100,11 @@ pub struct ToFront {
 }
 
 impl ToFront {
+    /// Whether it is a delivery of a feed. Those go straight to the views, and not to the sessions.
+    pub fn is_feed(&self) -> bool {
+        matches!(self.news, News::Message(_, _, ForFront::Feed(_)))
+    }
+
     /// If this is a delivery: how far it brings each region's feed.
     pub fn feed_stamps(&self) -> Option<impl Iterator<Item = (RegionId, Stamp)>> {
         let News::Message(_, _, ForFront::Feed(delivery)) = &self.news else { return None };
@@ -129,6 +134,8 @@ pub struct Peers {
     pub reachable: Vec<(ServerId, ServerId, Presence)>,
     /// The load of this server's host and disk.
     pub host_load: Load,
+    /// The share of its time in which the host's thread works.
+    pub host_busy: Load,
     /// The median of all the servers' loads.
     pub median_load: Load,
     /// Whether this server is so much slower than the others that they are taking its work.

@@ -52,13 +52,9 @@ pub struct Sample {
 /// viewers whose views it runs.
 pub fn gather(Subject { id, world, probe }: &Subject, ask: Ask) -> Option<Sample> {
     let window = Area { min: [ask.west, ask.south], max: [ask.east, ask.north] };
-    let ((view_servers, avatars), longest_call) = probe.with_front(|front| {
-        timed(|| {
-            (
-                front.balancer().view_servers().to_vec(),
-                Vec::from_iter(front.views().viewers().map(|it| it.avatar())),
-            )
-        })
+    let view_servers = probe.with_front(|front| front.balancer().routes().usual().to_vec())?;
+    let (avatars, longest_call) = probe.with_views(|views| {
+        timed(|| Vec::from_iter(views.server().viewers().map(|it| it.avatar())))
     })?;
     let avatars = HashSet::from_iter(avatars);
     let is_mine = |dot: &Dot| {
@@ -69,7 +65,7 @@ pub fn gather(Subject { id, world, probe }: &Subject, ask: Ask) -> Option<Sample
     while let Some(first) = next {
         thread::sleep(PAUSE);
         let ((dots, rest), took) =
-            probe.with_front(move |front| timed(|| slice(front.views().view(), first, window)))?;
+            probe.with_views(move |views| timed(|| slice(views.server().view(), first, window)))?;
         let dots = dots.into_iter().map(|dot| Dot { is_viewer: avatars.contains(&dot.id), ..dot });
         sample.offer(dots.filter(is_mine), ask.limit.min(MAX_DOTS));
         (sample.longest_call, next) = (sample.longest_call.max(took), rest);

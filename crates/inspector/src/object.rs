@@ -17,12 +17,13 @@ pub struct Ask {
 pub fn describe(subject: &Subject, id: ObjectId, ask: Ask) -> Option<Value> {
     let Subject { world, probe, .. } = subject;
     let (object, (edges, children, events), viewer, is_viewer) =
-        probe.with_front(move |front| {
-            let viewer = front.views().viewers().find(|viewer| Some(viewer.avatar()) == ask.viewer);
+        probe.with_views(move |views| {
+            let viewer =
+                views.server().viewers().find(|viewer| Some(viewer.avatar()) == ask.viewer);
             let viewer = viewer
-                .and_then(|it| Some((front.views().view().prospect(it, id)?, it.is_throttled())));
-            let is_viewer = front.views().viewers().any(|viewer| viewer.avatar() == id);
-            let view = front.views().view();
+                .and_then(|it| Some((views.server().view().prospect(it, id)?, it.is_throttled())));
+            let is_viewer = views.server().viewers().any(|viewer| viewer.avatar() == id);
+            let view = views.server().view();
             let object =
                 view.get(id).zip(view.observe(id).and_then(|it| it.pose)).zip(view.root_of(id));
             let object = object.map(|((it, placed), root)| (it.clone(), placed, root.clone()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_world::timing;
+use meridian_world::{Moment, timing};
 use serde::{Deserialize, Serialize};
 
 /// The time that a round of work takes, in percent of a step. A machine's load is that of its
@@ -67,6 +67,40 @@ impl LoadMeter {
         Load(self.percent as u16)
     }
 }
+
+/// The share of its time that a thread has lately spent on one kind of work.
+#[derive(Clone, Copy, Debug)]
+pub struct BusyMeter {
+    read_at: Moment,
+    percent: f32,
+}
+
+impl BusyMeter {
+    /// For a thread that has been idle until `now`, by the steady clock.
+    pub fn new(now: Moment) -> Self {
+        Self { read_at: now, percent: 0.0 }
+    }
+
+    /// Since the last call, the thread has `worked` for so long. A long span counts for no more than
+    /// a tick does, so one pause doesn't make a thread look full.
+    pub fn record(&mut self, now: Moment, worked: Duration) {
+        let span = (now - std::mem::replace(&mut self.read_at, now)).max(worked);
+        if !span.is_zero() {
+            let weight = span.min(timing::TICK).div_duration_f32(timing::LOAD_MEMORY);
+            self.percent += weight * (100.0 * worked.div_duration_f32(span) - self.percent);
+        }
+    }
+
+    /// That share.
+    pub fn busy(&self) -> Load {
+        Load(self.percent as u16)
+    }
+}
+
+/// How much busier a server is willing to be, in percent of its busiest thread's time. It is below
+/// zero if the server is busier than it aims to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Room(pub i16);
 
 #[cfg(test)]
 mod tests {

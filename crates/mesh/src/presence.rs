@@ -3,10 +3,7 @@
 use meridian_world::{Land, RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::Load;
-
-/// What serving viewers costs in 100 ms: their frames' bytes, and an allowance for each write.
-pub type Work = u64;
+use crate::{Load, Room};
 
 /// How fit a server is to take viewers, from worst to best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,10 +26,16 @@ pub enum Health {
 pub struct Presence {
     /// How fit it is.
     pub health: Health,
-    /// The work of all its viewers and writers.
-    pub work: Work,
-    /// How well its machine keeps up with that work.
+    /// How well its machine keeps up with its work.
     pub load: Load,
+    /// How much more work it would take.
+    pub room: Room,
+    /// The share of its time in which its front works.
+    pub front_busy: Load,
+    /// The same for its host.
+    pub host_busy: Load,
+    /// The regions that it should lead and is too busy for, each with the follower that is to lead instead.
+    pub ceded: Vec<(RegionId, ServerId)>,
     /// How many thousandths of a core it has been using.
     pub millicores: u16,
     /// Whether it is too overloaded for new players.
@@ -41,12 +44,12 @@ pub struct Presence {
     pub ready: Vec<RegionId>,
     /// Those that it serves, and has yet to mirror in full.
     pub loading: Vec<RegionId>,
-    /// Other servers' crowded regions whose viewers it takes.
-    pub helping: Vec<RegionId>,
-    /// Those whose viewers it will take, once it mirrors them.
-    pub preparing: Vec<RegionId>,
-    /// Whom it asks to help with which region.
-    pub invitations: Vec<(RegionId, ServerId)>,
+    /// Other servers' crowded regions that it has mirrored and takes viewers of. Each comes with the
+    /// share of its time that those viewers take.
+    pub helping: Vec<(RegionId, Load)>,
+    /// The helpers of each crowded region that it serves. Only the word of a region's usual server
+    /// is a decision. The others repeat that, for a successor.
+    pub teams: Vec<(RegionId, Vec<ServerId>)>,
 }
 
 impl Presence {
@@ -55,10 +58,15 @@ impl Presence {
         (self.health != Health::Slow).then_some(self.load)
     }
 
-    /// Whether its regions are on the land, and its work can be added up without overflow.
+    /// The share of its time that it spends on helping with `region`, if it is ready to help.
+    pub fn help_with(&self, region: RegionId) -> Option<Load> {
+        self.helping.iter().find(|(it, _)| *it == region).map(|(_, share)| *share)
+    }
+
+    /// Whether its regions are on the land.
     pub fn is_sound(&self, land: &Land) -> bool {
-        let listed = [&self.ready, &self.loading, &self.helping, &self.preparing];
-        let invited = self.invitations.iter().map(|(region, _)| region);
-        self.work < 1 << 44 && listed.into_iter().flatten().chain(invited).all(|&it| land.has(it))
+        let helped = self.helping.iter().map(|(region, _)| region);
+        let crowded = self.teams.iter().map(|(region, _)| region);
+        self.ready.iter().chain(&self.loading).chain(helped).chain(crowded).all(|&it| land.has(it))
     }
 }

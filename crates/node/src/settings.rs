@@ -21,9 +21,6 @@ pub struct Settings {
     /// The least time between two log entries of a region. Gateways send once a step, and all at
     /// once, so most slots are empty.
     pub slot: Duration,
-    /// A server asks others for help with a crowd only above this load. A viewer's load is the
-    /// bytes of its frame, and 8 kB for the write. The default is about a third of a core.
-    pub comfortable_load_bytes: u64,
     /// How Raft is timed.
     pub replication: meridian_replication::Config,
     /// How feeds are published.
@@ -55,7 +52,6 @@ impl Settings {
             token_keys: Vec::new(),
             caps: Caps::default(),
             slot: timing::SLOT,
-            comfortable_load_bytes: 24 << 20,
             replication: meridian_replication::Config::new(me, incarnation),
             feed: meridian_feed::Config::default(),
             view: meridian_view::Config::default(),

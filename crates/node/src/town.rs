@@ -17,7 +17,7 @@ use meridian_world::{
     Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
 };
 
-use crate::{ConnectionId, Front, Host, Inline, Outlet, Settings};
+use crate::{ConnectionId, Front, Host, Inline, Outlet, Settings, StepTimes, Views};
 
 pub const WORLD: &str = "name = 'town'\nregions = [2, 2]\nregion_side_m = 100\nthreshold = 0.02";
 const STEP: Duration = Duration::from_millis(20);
@@ -28,8 +28,8 @@ const CARTS: u64 = 5;
 pub struct Pipe(Vec<Vec<u8>>);
 
 impl Outlet for Pipe {
-    fn send(&mut self, message: [&[u8]; 2]) {
-        self.0.push(message.concat());
+    fn send(&mut self, notice: &[u8], frame: Bytes) {
+        self.0.push([notice, &frame].concat());
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -78,6 +78,9 @@ pub struct Town {
     pub hosts: [Host; 2],
     disks: [MemoryDisk; 2],
     pub fronts: [Front<Pipe>; 2],
+    pub views: [Views; 2],
+    /// How much of each step each view is said to take.
+    pub time_of_a_view: Duration,
     /// The service that drives the carts, and then the player.
     pub guests: Vec<Guest>,
     /// Connections that the servers have closed, with what was left unread on them.
@@ -166,6 +169,8 @@ impl Town {
             hosts,
             disks: Default::default(),
             fronts,
+            views: settings.each_ref().map(|it| Views::new(it, &map, now)),
+            time_of_a_view: Duration::ZERO,
             guests: Vec::new(),
             farewells: Vec::new(),
             packets: Vec::new(),
@@ -238,11 +243,22 @@ impl Town {
         let awake = self.guests.iter_mut().filter(|guest| !guest.is_asleep);
         awake.for_each(|guest| guest.step(now, &mut self.fronts));
         for (at, (host, front)) in self.hosts.iter_mut().zip(&mut self.fronts).enumerate() {
-            std::iter::from_fn(|| host.poll_front()).for_each(|news| front.handle_host(now, news));
+            let views = &mut self.views[at];
+            while let Some(news) = host.poll_front() {
+                if news.is_feed() { views.handle_host(news) } else { front.handle_host(now, news) }
+            }
             front.handle_wall_clock(Stamp(now.0));
-            front.step(now, &Inline);
+            front.step(now);
+            std::iter::from_fn(|| front.poll_views()).for_each(|it| views.handle_front(now, it));
+            views.take_feeds(now);
+            views.step(now, &Inline);
+            views.admit(&Inline, || true);
+            let frames = self.time_of_a_view * views.server().viewers().count() as u32;
+            views.handle_step_times(now, StepTimes { frames, ..StepTimes::default() });
+            views.poll_front().into_iter().for_each(|news| front.handle_views(now, news));
             self.farewells.extend(std::iter::from_fn(|| front.poll_closed()));
-            std::iter::from_fn(|| front.poll_host(now)).for_each(|it| host.handle_front(now, it));
+            let for_host = std::iter::from_fn(|| front.poll_host().or_else(|| views.poll_host()));
+            for_host.for_each(|it| host.handle_front(now, it));
             let relayed = std::iter::from_fn(|| front.poll_packet());
             self.relayed.extend(relayed.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));
             host.handle_timeout(now, Stamp(now.0));

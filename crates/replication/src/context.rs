@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub unready: Vec<ServerId>,
     /// Servers that are far slower than the rest, perhaps including this one.
     pub slow: Vec<ServerId>,
+    /// Leaders that are to be preferred to the first in their regions' placements.
+    pub first_choices: Vec<(RegionId, ServerId)>,
     /// Servers that are heard, but that no answer reaches.
     pub deaf: Vec<ServerId>,
     /// Each new leader's server sends snapshots to mirrors.
@@ -42,6 +44,7 @@ impl Context {
             servers: Vec::new(),
             unready: Vec::new(),
             slow: Vec::new(),
+            first_choices: Vec::new(),
             deaf: Vec::new(),
             transfers: Quota::default(),
             enrolments: Quota::default(),

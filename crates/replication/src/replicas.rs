@@ -136,6 +136,11 @@ impl Replicas {
         self.context.unready = servers.into_iter().collect();
     }
 
+    /// Names some regions' first choices of leader, in place of the first in each placement.
+    pub fn set_first_choices(&mut self, choices: impl IntoIterator<Item = (RegionId, ServerId)>) {
+        self.context.first_choices = choices.into_iter().collect();
+    }
+
     /// Names the servers that are far slower than the rest. If this is one, it hands over all that
     /// it leads to those that aren't.
     pub fn set_slow(&mut self, servers: impl IntoIterator<Item = ServerId>) {

@@ -5,16 +5,17 @@
 //! asked once a step and never slept on, so their messages wake nobody. Nothing is lost by that:
 //! a change would have waited for the step anyway.
 
-use std::{collections::BTreeMap, io, mem, net::TcpListener, time::Duration};
+use std::{collections::BTreeSet, io, mem, net::TcpListener, time::Duration};
 
+use bytes::Bytes;
 use meridian_node::{ConnectionId, Front, Outlet};
 use meridian_protocol::{
     join_notice,
     wire::{Close, Notice, close::Reason},
 };
-use meridian_socket::{Ended, Inbox, ServerTls, Socket};
+use meridian_socket::{Ended, ServerTls, Socket};
 use meridian_world::{Moment, limits};
-use mio::{Events, Poll, Registry, Token, net::TcpStream};
+use mio::{Events, Poll, Registry, Token, event::Event, net::TcpStream};
 use rustix::process::{Resource, getrlimit};
 use slab::Slab;
 
@@ -22,13 +23,12 @@ use crate::{
     clock::wait,
     listener::{Listener, give_up_after},
     pool::Pool,
+    sockets::{MAX_MESSAGE_BYTES, Outbox, Read, Reads, Sockets},
 };
 
 /// Sockets take the tokens from 0 up.
 const LISTENER: Token = Token(usize::MAX);
 const MAX_HELLO_BYTES: usize = 16 << 10;
-/// Room for a Watch that lists 250,000 objects.
-const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// A client whose machine has acknowledged nothing for this long is gone, and its avatar's grace
 /// must begin. TCP alone would keep trying for a quarter of an hour.
 const VANISHED_AFTER: Duration = Duration::from_secs(20);
@@ -38,45 +38,34 @@ const DOORWAY_TIME: Duration = Duration::from_secs(5);
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 /// Bounds the handshakes by which a step can be late.
-const PROMPT_BATCH: usize = 128;
+const PROMPT_BATCH: usize = 32;
 const MIN_SPARE_FILES: usize = 256;
 const READS_A_TURN: usize = 8;
 const LOOKAHEAD: usize = 16;
 
-/// The socket of a client that the front serves.
+/// The way to a client that the front serves.
 pub struct Client {
-    socket: Socket,
     key: usize,
+    outbox: Outbox,
+    backlog_bytes: usize,
 }
 
 impl Outlet for Client {
-    fn send(&mut self, message: [&[u8]; 2]) {
-        let length = message[0].len() + message[1].len();
-        if length <= limits::SEND_BUFFER_BYTES {
-            return self.socket.send_parts(message);
-        }
-        // A crowd's first frames would otherwise trickle out over many steps, a buffer at a time.
-        // Those before this one are still in the buffer, so it needs room for them too.
-        // If the kernel won't make room, that is all that happens.
-        _ = self.socket.set_send_buffer((2 * length).min(MAX_MESSAGE_BYTES));
-        self.socket.send_parts(message);
-        _ = self.socket.set_send_buffer(limits::SEND_BUFFER_BYTES);
+    fn send(&mut self, notice: &[u8], frame: Bytes) {
+        self.outbox.push(self.key, notice, frame);
     }
 
     fn backlog_bytes(&self) -> usize {
-        self.socket.backlog_bytes()
+        self.backlog_bytes
     }
 }
 
 enum Slot {
     /// Its WebSocket has yet to open, or it has been told goodbye.
     Doorway { since: Moment },
-    /// The front has the socket.
-    Served { id: ConnectionId, is_batched: bool },
+    /// The front has it, and was last told that it has a backlog or that it has none.
+    Served { id: ConnectionId, is_batched: bool, has_backlog: bool },
 }
-
-/// The sockets that the front does not have, with their slots, oldest first.
-type Doorway = BTreeMap<(Moment, usize), Socket>;
 
 pub struct Clients {
     prompt: Poll,
@@ -88,12 +77,15 @@ pub struct Clients {
     slots: Slab<Slot>,
     /// Clients never get the last of the process's files: a log that can't open one is fatal.
     max_slots: usize,
-    doorway: Doorway,
+    sockets: Sockets,
+    /// The slots that the front does not have, oldest first.
+    doorway: BTreeSet<(Moment, usize)>,
     /// How many of the front's sockets have yet to say Hello, as last counted.
     strangers: usize,
     /// Slots that had more to read than their turn allowed, or that the front pushed back on.
     unread: Vec<usize>,
-    inbox: Inbox,
+    /// Slots whose connections have ended, and why. They are freed once nothing waits to be sent to them.
+    ended: Vec<(usize, Ended)>,
 }
 
 impl Clients {
@@ -109,10 +101,11 @@ impl Clients {
             tls,
             slots: Slab::new(),
             max_slots: files - (files / 10).max(MIN_SPARE_FILES).min(files / 2),
-            doorway: BTreeMap::new(),
+            sockets: Sockets::default(),
+            doorway: BTreeSet::new(),
             strangers: 0,
             unread: Vec::new(),
-            inbox: Inbox::default(),
+            ended: Vec::new(),
         })
     }
 
@@ -127,24 +120,17 @@ impl Clients {
         wait(&mut self.prompt, &mut self.prompt_events, timeout).map(|()| &self.prompt_events)
     }
 
-    /// Serves whatever ended the last wait, and says whether more may be waiting.
+    /// Serves whatever ended the last wait. [`Self::flush`] must follow.
     ///
     /// Those in the doorway come before newcomers. Otherwise a rush would fill it with handshakes
     /// that all time out half done, and nobody could get in, not even from another server.
-    pub fn serve_arrivals(&mut self, now: Moment, front: &mut Front<Client>) -> bool {
-        let mut keys = Vec::new();
-        for event in &self.prompt_events {
-            if event.token() == LISTENER {
-                self.listener.handle_event();
-            } else if let Some(socket) =
-                socket_of(&self.slots, &mut self.doorway, front, event.token().0)
-            {
-                socket.handle_event(event);
-                keys.push(event.token().0);
-            }
+    pub fn serve_arrivals(&mut self, now: Moment, front: &mut Front<Client>, pool: &Pool) {
+        if self.prompt_events.iter().any(|event| event.token() == LISTENER) {
+            self.listener.handle_event();
         }
+        let keys = note_events(&self.prompt_events, &mut self.sockets);
         let served = keys.len();
-        keys.into_iter().for_each(|key| self.read(now, front, key));
+        self.read(now, front, keys, pool);
         self.strangers = front.sessions().stranger_count();
         for _ in 0..(PROMPT_BATCH - served).min(self.room()) {
             let Some(tcp) = self.listener.accept() else { break };
@@ -152,50 +138,40 @@ impl Clients {
                 tracing::debug!(%error, "a client's connection could not be taken");
             }
         }
-        served > 0 || self.may_accept()
     }
 
-    /// Reads what everyone else has sent since the last step.
+    /// Reads what everyone else has sent since the last step. [`Self::flush`] must follow.
     pub fn serve_batch(
         &mut self,
         now: Moment,
         front: &mut Front<Client>,
         pool: &Pool,
     ) -> io::Result<()> {
+        self.clear_doorway(now);
         wait(&mut self.batched, &mut self.batched_events, Duration::ZERO)?;
         let mut keys = mem::take(&mut self.unread);
-        for event in &self.batched_events {
-            if let Some(socket) = socket_of(&self.slots, &mut self.doorway, front, event.token().0)
-            {
-                socket.handle_event(event);
-                keys.push(event.token().0);
-            }
-        }
-        keys.sort_unstable();
-        keys.dedup();
-        front.read_beside_feeds(now, pool, &self.ids(&keys), |client| client.socket.read_ahead());
-        for keys in keys.chunks(LOOKAHEAD) {
-            front.prefetch(&self.ids(keys));
-            keys.iter().for_each(|&key| self.read(now, front, key));
-        }
-        self.clear_doorway(now);
+        keys.extend(note_events(&self.batched_events, &mut self.sockets));
+        self.read(now, front, keys, pool);
         Ok(())
     }
 
-    /// Says goodbye to the clients that the front has finished with.
-    pub fn see_off(&mut self, now: Moment, front: &mut Front<Client>) {
+    /// Sends what the front has for its clients, and says goodbye to those that it has finished with.
+    pub fn flush(&mut self, now: Moment, front: &mut Front<Client>, pool: &Pool) {
+        self.sockets.flush(pool).into_iter().for_each(|key| self.report_backlog(front, key));
         while let Some(client) = front.poll_closed() {
-            self.linger(now, client);
+            self.linger(now, client.key);
         }
+        mem::take(&mut self.ended).into_iter().for_each(|(key, ended)| self.end(now, key, &ended));
     }
 
-    /// The connections of those of `keys` that the front has.
-    fn ids(&self, keys: &[usize]) -> Vec<ConnectionId> {
-        let id = |&key: &usize| match self.slots.get(key)? {
-            Slot::Served { id, .. } => Some(*id),
-            Slot::Doorway { .. } => None,
-        };
-        keys.iter().filter_map(id).collect()
+    fn report_backlog(&mut self, front: &mut Front<Client>, key: usize) {
+        let backlog_bytes = self.sockets.get_mut(key).map_or(0, |socket| socket.backlog_bytes());
+        if let Some(Slot::Served { id, has_backlog, .. }) = self.slots.get_mut(key)
+            && (mem::replace(has_backlog, backlog_bytes > 0) || backlog_bytes > 0)
+            && let Some(client) = front.outlet_mut(*id)
+        {
+            client.backlog_bytes = backlog_bytes;
+        }
     }
 
     fn may_accept(&self) -> bool {
@@ -215,58 +191,91 @@ impl Clients {
         socket.set_limit_after_next(MAX_MESSAGE_BYTES);
         socket.set_send_buffer(limits::SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
-        self.doorway.insert((now, self.slots.insert(Slot::Doorway { since: now })), socket);
+        let key = self.slots.insert(Slot::Doorway { since: now });
+        self.sockets.insert(key, socket);
+        self.doorway.insert((now, key));
         Ok(())
     }
 
-    fn read(&mut self, now: Moment, front: &mut Front<Client>, key: usize) {
-        for turn in 0.. {
-            let is_wanted = match self.slots.get(key) {
-                Some(&Slot::Served { id, .. }) => turn < READS_A_TURN && front.wants_input(now, id),
-                _ => turn == 0,
-            };
-            let Some(socket) = socket_of(&self.slots, &mut self.doorway, front, key) else { break };
-            if !socket.is_readable() {
+    /// Reads these sockets in rounds, for as long as they have more and the front wants it.
+    fn read(&mut self, now: Moment, front: &mut Front<Client>, mut keys: Vec<usize>, pool: &Pool) {
+        // An event may have been for room to send.
+        keys.iter().for_each(|&key| self.report_backlog(front, key));
+        for round in 0.. {
+            keys.sort_unstable();
+            keys.dedup();
+            keys.retain(|&key| {
+                self.sockets.get_mut(key).is_some_and(|socket| socket.is_readable())
+            });
+            self.unread.extend(keys.extract_if(.., |key| match self.slots[*key] {
+                Slot::Served { id, .. } => round == READS_A_TURN || !front.wants_input(id),
+                Slot::Doorway { .. } => round > 0,
+            }));
+            if keys.is_empty() {
                 break;
-            } else if !is_wanted {
-                self.unread.push(key);
-                break;
             }
-            let was_open = socket.is_open();
-            let received = socket.receive(&mut self.inbox);
-            if socket.is_open() && !was_open || self.inbox.messages().next().is_some() {
-                let id = self.admit(now, front, key);
-                self.inbox.messages().for_each(|message| front.handle_message(now, id, message));
-            }
-            if let (&Slot::Served { id, .. }, overhead @ 1..) =
-                (&self.slots[key], self.inbox.overhead())
-            {
-                front.handle_overhead(now, id, overhead);
-            }
-            let served = received.and_then(|()| Ok(self.batch_if_settled(front, key)?));
-            self.see_off(now, front);
-            if let Err(ended) = served {
-                return self.end(now, front, key, &ended);
+            for mut reads in self.sockets.read(&mem::take(&mut keys), pool) {
+                for some in mem::take(&mut reads.all).chunks_mut(LOOKAHEAD) {
+                    front.prefetch(&self.ids(some.iter().map(|read| read.key)));
+                    for read in some {
+                        keys.extend(self.pass_on(now, front, &reads, read).then_some(read.key));
+                    }
+                }
             }
         }
     }
 
-    /// Gives a socket to the front, unless the front has it already.
-    fn admit(&mut self, now: Moment, front: &mut Front<Client>, key: usize) -> ConnectionId {
-        let since = match self.slots[key] {
-            Slot::Served { id, .. } => return id,
-            Slot::Doorway { since } => since,
+    /// The connections of those of `keys` that the front has.
+    fn ids(&self, keys: impl Iterator<Item = usize>) -> Vec<ConnectionId> {
+        let id = |key| match self.slots.get(key)? {
+            Slot::Served { id, .. } => Some(*id),
+            Slot::Doorway { .. } => None,
         };
-        let socket = self.doorway.remove(&(since, key)).expect("its slot says so");
-        let id = front.handle_connect(now, Client { socket, key });
-        self.slots[key] = Slot::Served { id, is_batched: false };
+        keys.filter_map(id).collect()
+    }
+
+    /// Gives the front what one read has brought. Returns whether the connection goes on.
+    fn pass_on(
+        &mut self,
+        now: Moment,
+        front: &mut Front<Client>,
+        reads: &Reads,
+        read: &mut Read,
+    ) -> bool {
+        let key = read.key;
+        if read.has_news {
+            let id = self.admit(now, front, key);
+            reads.messages(read).for_each(|message| front.handle_message(now, id, message));
+        }
+        if let (&Slot::Served { id, .. }, overhead @ 1..) = (&self.slots[key], read.overhead) {
+            front.handle_overhead(now, id, overhead);
+        }
+        let failure =
+            read.ended.take().or_else(|| self.batch_if_settled(front, key).err().map(Into::into));
+        let Some(ended) = failure else { return true };
+        if let Slot::Served { id, .. } = self.slots[key] {
+            front.handle_disconnect(now, id);
+        }
+        self.ended.push((key, ended));
+        false
+    }
+
+    /// Gives a client to the front, unless the front has it already.
+    fn admit(&mut self, now: Moment, front: &mut Front<Client>, key: usize) -> ConnectionId {
+        match self.slots[key] {
+            Slot::Served { id, .. } => return id,
+            Slot::Doorway { since } => self.doorway.remove(&(since, key)),
+        };
+        let client = Client { key, outbox: self.sockets.outbox.clone(), backlog_bytes: 0 };
+        let id = front.handle_connect(now, client);
+        self.slots[key] = Slot::Served { id, is_batched: false, has_backlog: false };
         id
     }
 
-    fn batch_if_settled(&mut self, front: &mut Front<Client>, key: usize) -> io::Result<()> {
-        if let Slot::Served { id, is_batched: is_batched @ false } = &mut self.slots[key]
+    fn batch_if_settled(&mut self, front: &Front<Client>, key: usize) -> io::Result<()> {
+        if let Slot::Served { id, is_batched: is_batched @ false, .. } = &mut self.slots[key]
             && !front.sessions().is_stranger(*id)
-            && let Some(Client { socket, .. }) = front.outlet_mut(*id)
+            && let Some(socket) = self.sockets.get_mut(key)
         {
             *is_batched = true;
             socket.deregister(self.prompt.registry())?;
@@ -275,57 +284,52 @@ impl Clients {
         Ok(())
     }
 
-    fn end(&mut self, now: Moment, front: &mut Front<Client>, key: usize, ended: &Ended) {
+    fn end(&mut self, now: Moment, key: usize, ended: &Ended) {
         tracing::trace!(%ended, "a client's connection ended");
-        let socket = match self.slots[key] {
-            Slot::Served { id, .. } => front.handle_disconnect(now, id).map(|client| client.socket),
-            Slot::Doorway { since } => self.doorway.remove(&(since, key)),
-        };
         let reason = match ended {
-            Ended::Malformed(_) => Some(Reason::Malformed),
-            Ended::TooLong { .. } => Some(Reason::OverLimit),
-            Ended::Closed | Ended::Io(_) | Ended::Tls(_) => None,
+            Ended::Malformed(_) => Reason::Malformed,
+            Ended::TooLong { .. } => Reason::OverLimit,
+            Ended::Closed | Ended::Io(_) | Ended::Tls(_) => return self.remove(key),
         };
-        if let Some(mut socket) = socket {
-            if let Some(reason) = reason {
-                say_why(&mut socket, reason, ended.to_string());
-                return self.linger(now, Client { socket, key });
-            }
-            socket.close();
-        }
-        self.slots.remove(key);
+        self.sockets.get_mut(key).into_iter().for_each(|it| say_why(it, reason, ended.to_string()));
+        self.linger(now, key);
     }
 
     /// Keeps a socket until the client hangs up, so that its last message is not cut off.
-    fn linger(&mut self, now: Moment, Client { mut socket, key }: Client) {
-        socket.close();
-        self.slots[key] = Slot::Doorway { since: now };
-        self.doorway.insert((now, key), socket);
+    fn linger(&mut self, now: Moment, key: usize) {
+        self.sockets.get_mut(key).into_iter().for_each(Socket::close);
+        if let Slot::Doorway { since } =
+            mem::replace(&mut self.slots[key], Slot::Doorway { since: now })
+        {
+            self.doorway.remove(&(since, key));
+        }
+        self.doorway.insert((now, key));
         self.unread.push(key);
+    }
+
+    fn remove(&mut self, key: usize) {
+        if let Slot::Doorway { since } = self.slots.remove(key) {
+            self.doorway.remove(&(since, key));
+        }
+        self.sockets.remove(key);
     }
 
     fn clear_doorway(&mut self, now: Moment) {
         let allowed = if self.room() == 0 { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
-        while let Some(oldest) = self.doorway.first_entry()
-            && now - oldest.key().0 > allowed
+        while let Some(&(_, key)) = self.doorway.first().filter(|(since, _)| now - *since > allowed)
         {
-            let ((_, key), mut socket) = oldest.remove_entry();
-            socket.close();
-            self.slots.remove(key);
+            self.remove(key);
         }
     }
 }
 
-fn socket_of<'a>(
-    slots: &Slab<Slot>,
-    doorway: &'a mut Doorway,
-    front: &'a mut Front<Client>,
-    key: usize,
-) -> Option<&'a mut Socket> {
-    match *slots.get(key)? {
-        Slot::Doorway { since } => doorway.get_mut(&(since, key)),
-        Slot::Served { id, .. } => front.outlet_mut(id).map(|client| &mut client.socket),
-    }
+/// Tells each socket of its event, and returns their keys.
+fn note_events(events: &Events, sockets: &mut Sockets) -> Vec<usize> {
+    let note = |event: &Event| {
+        sockets.get_mut(event.token().0)?.handle_event(event);
+        Some(event.token().0)
+    };
+    events.iter().filter_map(note).collect()
 }
 
 fn say_why(socket: &mut Socket, reason: Reason, message: String) {

@@ -12,17 +12,21 @@
 mod clients;
 mod clock;
 mod folder;
+mod front_thread;
 mod listener;
 mod memory;
 mod peers;
 mod pool;
 mod probe;
 mod server;
+mod sockets;
 mod threads;
 mod tracer;
+mod views_thread;
 
 pub use clients::Client;
 pub use meridian_socket::ServerTls;
+pub use pool::Pool;
 pub use probe::Probe;
 pub use server::{Config, Server};
 pub use threads::{Rounds, exit_on_failed_fsync};

@@ -25,7 +25,7 @@ use std::{
 use bytes::Bytes;
 use meridian_placement::Map;
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
-use meridian_world::{HashMap, Moment, ServerId, limits};
+use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
 
@@ -210,11 +210,12 @@ impl Peers {
     }
 
     /// Writes each peer's batch with one system call, and dials those that have no link.
-    pub fn flush(&mut self, now: Moment) {
+    pub fn flush(&mut self, now: Moment, workers: &impl Workers) {
+        let mut batches = BTreeMap::new();
         for id in mem::take(&mut self.unsent) {
             let peer = self.peers.get_mut(&id).expect("peers are never forgotten");
             if let Some(&key) = peer.links.last() {
-                self.links[key].stream.send(&[IoSlice::new(&mem::take(&mut peer.batch))]);
+                batches.insert(key, mem::take(&mut peer.batch));
             } else if now - peer.batch_began > MAX_WAIT {
                 peer.batch = Vec::new();
             } else {
@@ -226,6 +227,21 @@ impl Peers {
                 }
             }
         }
+        if batches.is_empty() {
+            return;
+        }
+        // A crowd's first frames are megabytes in each step, and all of it has to be encrypted.
+        let links = self.links.iter_mut();
+        let mut sends =
+            Vec::from_iter(links.filter_map(|(key, link)| Some((link, batches.remove(&key)?))));
+        workers.share(
+            &mut sends,
+            &mut vec![(); workers.count()],
+            |_| 1,
+            |(), sends| {
+                sends.iter_mut().for_each(|(link, batch)| link.stream.send(&[IoSlice::new(batch)]));
+            },
+        );
     }
 
     /// Takes the next link that another server has dialled, if there is one.

@@ -1,11 +1,23 @@
 //! Extra threads for a step or a snapshot that one thread would not finish in time.
 
-use meridian_node::Workers;
+use std::{
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use meridian_world::{Workers, take_piece};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// A step's work is bounded by what the one front thread can feed, so more would only idle.
+/// A step's work is bounded by what one thread can prepare, so more would only idle.
 const MAX_THREADS: usize = 8;
 
+/// Other threads cost a fifth more, in wake-ups and cold caches. So they are woken only for work that
+/// would otherwise take longer than this.
+const SLICE: Duration = Duration::from_millis(3);
+/// Less work than this says little of the rest, and isn't worth waking a thread for.
+const SAMPLE: Duration = Duration::from_micros(750);
+
+/// A server's worker threads.
 pub struct Pool(ThreadPool);
 
 impl Pool {
@@ -38,6 +50,46 @@ impl Workers for Pool {
         self.0.in_place_scope(|scope| {
             rest.iter_mut().for_each(|job| scope.spawn(|_| work(job)));
             work(first);
+        });
+    }
+
+    /// The calling thread begins alone. From its own pace it can tell how many more are needed, so this
+    /// needs no guess at what an item costs, and no memory of earlier steps.
+    fn share<T: Send, J: Send>(
+        &self,
+        items: &mut [T],
+        jobs: &mut [J],
+        piece: impl Fn(&[T]) -> usize + Sync,
+        work: impl Fn(&mut J, &mut [T]) + Sync,
+    ) {
+        let Some((own, others)) = jobs.split_first_mut().filter(|_| !items.is_empty()) else {
+            return;
+        };
+        let (began, pile) = (Instant::now(), Mutex::new(items));
+        let draw = || {
+            let mut pile = pile.lock().ok()?;
+            take_piece(&mut pile, &piece).map(|taken| (taken, pile.len()))
+        };
+        self.0.in_place_scope(|scope| {
+            let (mut others, mut threads, mut done) = (others.iter_mut(), 1, 0);
+            while let Some((taken, left)) = draw() {
+                let spent = began.elapsed();
+                if spent >= SAMPLE && done > 0 {
+                    let to_come = spent.mul_f32((taken.len() + left) as f32 / done as f32);
+                    let needed = to_come.div_duration_f32(SLICE.saturating_sub(spent).max(SAMPLE));
+                    for job in others
+                        .by_ref()
+                        .take((needed.ceil() as usize).min(1 + left).saturating_sub(threads))
+                    {
+                        scope.spawn(|_| {
+                            std::iter::from_fn(draw).for_each(|(taken, _)| work(job, taken))
+                        });
+                        threads += 1;
+                    }
+                }
+                done += taken.len();
+                work(own, taken);
+            }
         });
     }
 }

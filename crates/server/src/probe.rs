@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{SyncSender, sync_channel};
 
-use meridian_node::{Front, Host};
+use meridian_node::{Front, Host, Views};
 
 use crate::{Client, Tracer, threads::Call};
 
@@ -11,6 +11,7 @@ use crate::{Client, Tracer, threads::Call};
 pub struct Probe {
     pub(crate) host_calls: SyncSender<Call<Host>>,
     pub(crate) front_calls: SyncSender<Call<Front<Client>>>,
+    pub(crate) views_calls: SyncSender<Call<Views>>,
     pub(crate) tracer: Tracer,
 }
 
@@ -34,6 +35,14 @@ impl Probe {
         call: impl FnOnce(&mut Front<Client>) -> T + Send + 'static,
     ) -> Option<T> {
         ask(&self.front_calls, call)
+    }
+
+    /// The same, for the mirror and the views.
+    pub fn with_views<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Views) -> T + Send + 'static,
+    ) -> Option<T> {
+        ask(&self.views_calls, call)
     }
 }
 

@@ -4,12 +4,16 @@ use std::{
     collections::BTreeMap,
     net::TcpListener,
     path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc::sync_channel},
+    sync::{
+        Arc,
+        atomic::Ordering::Relaxed,
+        mpsc::{channel, sync_channel},
+    },
     thread::{self, JoinHandle},
 };
 
 use anyhow::{Context, Result, anyhow};
-use meridian_node::{Front, Host, Settings};
+use meridian_node::{Front, Host, Settings, StepTimes, Views};
 use meridian_placement::Map;
 use meridian_replication::{Disk, OnDamage};
 use meridian_socket::ServerTls;
@@ -20,9 +24,11 @@ use crate::{
     Probe,
     clients::Clients,
     folder::Folder,
+    front_thread::FrontThread,
     peers::Peers,
     pool::Pool,
-    threads::{DiskThread, FrontThread, HostThread, Rounds, Shared, WAKER},
+    threads::{DiskThread, HostThread, Rounds, Shared, WAKER},
+    views_thread::ViewsThread,
 };
 
 const QUEUED_CALLS: usize = 16;
@@ -39,7 +45,8 @@ pub struct Config {
     pub client_listener: TcpListener,
     /// Addresses to dial for some peers, instead of those in the map.
     pub routes: BTreeMap<ServerId, String>,
-    /// How many threads may write frames at once. 0 means one for each core.
+    /// How many threads may write frames at once, and how many may serve sockets. 0 means one for
+    /// each core, up to 8.
     pub threads: usize,
     /// Without this, clients speak plain `ws://`. Servers always use TLS among themselves.
     pub client_tls: Option<ServerTls>,
@@ -92,43 +99,57 @@ impl Server {
         let (to_disk, writes) = sync_channel(1);
         let (saved, from_disk) = sync_channel(1);
         let (to_front, from_host) = sync_channel(limits::QUEUED_BATCHES);
+        let (to_views, feeds) = sync_channel(limits::QUEUED_BATCHES);
         let (to_host, from_front) = sync_channel(limits::QUEUED_BATCHES);
 
         let disk = DiskThread { disk, writes, saved };
+        let Settings { me, secret, .. } = &settings;
+        let peers = Peers::new(*me, secret, peer_listener, routes, &map, poll.registry())?;
         let (host_calls, calls) = sync_channel(QUEUED_CALLS);
         let mut host = HostThread {
             calls,
             host: Host::new(&settings.for_host(), map.clone(), stored, now),
-            peers: Peers::new(
-                settings.me,
-                &settings.secret,
-                peer_listener,
-                routes,
-                &map,
-                poll.registry(),
-            )?,
+            peers,
             poll,
             to_disk,
             from_disk,
             to_front,
+            to_views,
             from_front,
             is_saving: false,
         };
         host.host.set_workers(Pool::beside(config.threads)?);
-        let (front_calls, calls) = sync_channel(QUEUED_CALLS);
         let clients = Clients::new(client_listener, config.client_tls)?;
+        let peers = host.peers.open_front_lane(&map, clients.registry())?;
+        let (to_front, from_views) = sync_channel(limits::QUEUED_BATCHES_OF_FRAMES);
+        let (to_views, from_front) = channel();
+        let (views_calls, calls) = sync_channel(QUEUED_CALLS);
+        let views = ViewsThread {
+            calls,
+            views: Views::new(&settings, &map, now),
+            threads: config.threads,
+            to_host: to_host.clone(),
+            from_host: feeds,
+            to_front,
+            front_waker: Waker::new(clients.registry(), WAKER)?,
+            from_front,
+            times: StepTimes::default(),
+        };
+        let (front_calls, calls) = sync_channel(QUEUED_CALLS);
+        let probe = Probe { host_calls, front_calls, views_calls, tracer: shared.tracer.clone() };
+        let mut server = Self { shared, threads: Vec::new(), probe, _folder: folder };
         let front = FrontThread {
             calls,
             front: Front::new(&settings, map.clone(), now),
-            peers: host.peers.open_front_lane(&map, clients.registry())?,
+            peers,
             clients,
             threads: config.threads,
             to_host,
             from_host,
-            feeds: Vec::new(),
+            to_views,
+            from_views,
+            views_thread: server.spawn("views", move |shared| views.run(shared))?,
         };
-        let probe = Probe { host_calls, front_calls, tracer: shared.tracer.clone() };
-        let mut server = Self { shared, threads: Vec::new(), probe, _folder: folder };
         let host_map = map.clone();
         server.spawn("disk", move |shared| disk.run(shared))?;
         server.spawn("host", move |shared| host.run(shared, host_map))?;
@@ -177,11 +198,13 @@ impl Server {
         &mut self,
         name: &str,
         run: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
-    ) -> Result<()> {
+    ) -> Result<thread::Thread> {
         let all_or_none = StopsAll(self.shared.clone());
         let thread = thread::Builder::new().name(name.to_owned());
-        self.threads.push(thread.spawn(move || run(&all_or_none.0))?);
-        Ok(())
+        let handle = thread.spawn(move || run(&all_or_none.0))?;
+        let thread = handle.thread().clone();
+        self.threads.push(handle);
+        Ok(thread)
     }
 }
 

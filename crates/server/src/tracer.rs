@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use meridian_trace::{Commit, Recent, SlowStep, Step, Task, Thread, Trace};
-use meridian_world::{Moment, timing};
+use meridian_trace::{Commit, Feeding, Recent, SlowStep, Step, Task, Thread, Trace};
+use meridian_world::{Moment, RegionId, Stamp, timing};
 
 use crate::clock::{Clock, thread_time};
 
@@ -24,9 +24,10 @@ pub struct Tracer {
 #[derive(Debug, Default)]
 struct Records {
     /// Each thread has its own, so that a slow disk can't crowd out the front's.
-    slow_steps: [Recent<SlowStep, 128>; 3],
+    slow_steps: [Recent<SlowStep, 128>; 4],
     /// About five seconds of them.
     steps: Recent<Step, 256>,
+    feedings: Recent<Feeding, 512>,
     /// As long a time, for a server that owns eight busy regions.
     commits: Recent<Commit, 4096>,
 }
@@ -43,6 +44,7 @@ impl Tracer {
             now,
             slow_steps: records.slow_steps.iter().flat_map(|it| it.since(since)).copied().collect(),
             steps: records.steps.since(since).cloned().collect(),
+            feedings: records.feedings.since(since).cloned().collect(),
             commits: records.commits.since(since).copied().collect(),
         }
     }
@@ -54,14 +56,18 @@ impl Tracer {
         records.slow_steps.iter().flat_map(|it| it.since(since)).copied().collect()
     }
 
-    pub(crate) fn add_step(&self, mut step: Step) {
-        for time in [&mut step.began, &mut step.forwarded, &mut step.fed] {
-            *time = self.clock.since_1970(*time);
-        }
-        step.feeds.sort_unstable_by(|one, other| other.cmp(one));
-        step.feeds.dedup_by_key(|(region, _)| *region);
+    pub(crate) fn add_step(&self, began: Moment, forwarded: Moment) {
+        let [began, forwarded] = [began, forwarded].map(|it| self.clock.since_1970(it));
         let (mut records, now) = self.lock();
-        records.steps.push(now, step);
+        records.steps.push(now, Step { began, forwarded });
+    }
+
+    /// The views have just taken in deliveries that brought these regions' feeds so far.
+    pub(crate) fn add_feeding(&self, mut feeds: Vec<(RegionId, Stamp)>) {
+        feeds.sort_unstable_by(|one, other| other.cmp(one));
+        feeds.dedup_by_key(|(region, _)| *region);
+        let (mut records, now) = self.lock();
+        records.feedings.push(now, Feeding { fed: now, feeds });
     }
 
     pub(crate) fn add_commit(&self, commit: Commit) {

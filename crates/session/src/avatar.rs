@@ -107,7 +107,7 @@ impl Avatar {
         let version = self.version;
         let pending = self.pending_move.map(|(sequence, place)| Destination {
             place,
-            version: Version(version.0 + self.unanswered),
+            version: Version(version.0.saturating_add(self.unanswered)),
             sequence,
         });
         pending.or(self.place.map(|place| Destination { place, version, sequence: 0 }))

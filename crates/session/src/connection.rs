@@ -7,14 +7,12 @@ use meridian_protocol::{
     Malformed,
     wire::{self, close::Reason, request::Kind},
 };
-use meridian_relay::FrameHeader;
-use meridian_view::prefetch;
 use meridian_world::{Moment, ServerId, timing};
 use prost::Message;
 
 use crate::{
-    Context, Outlet, Signer, context::Shared, farewell::Farewell, greeter, line::Line,
-    session::Session, view_link::Address,
+    Context, Outlet, context::Shared, farewell::Farewell, greeter, line::Line, session::Session,
+    view_link::Address,
 };
 
 /// Before its Hello a client has no account to charge. A proxy may ping it, but no more than this.
@@ -61,28 +59,9 @@ impl<O: Outlet> Connection<O> {
         self.line.outlet_mut()
     }
 
-    /// Whether the client is too far behind for a frame.
-    pub fn is_backed_up(&self) -> bool {
-        self.line.is_backed_up()
-    }
-
-    /// A hint that it is about to be sent a frame.
-    pub fn prefetch(&self) {
-        prefetch(self);
-    }
-
-    /// Sends a frame of the session's view, which runs on this very server. `buffer` is scratch space.
-    pub fn send_frame(
-        &mut self,
-        sender: (Moment, ServerId, &Signer),
-        frame: (FrameHeader, &[u8]),
-        buffer: &mut Vec<u8>,
-    ) {
+    /// A hint that it is about to be sent a message. The connection itself should be in the cache by now.
+    pub(crate) fn prefetch_notice(&self) {
         self.line.prefetch();
-        if let Stage::Session(session) = &mut self.stage {
-            // No frame is lost within one process. If one were, the next poll would show it.
-            _ = session.send_frame(sender, frame, &mut self.line, buffer);
-        }
     }
 
     pub(crate) fn session(&self) -> Option<&Session> {

@@ -116,6 +116,8 @@ pub(crate) struct Shared {
     pub spare_redirects: usize,
     /// How many more changes heavy writers may bring before the next step.
     pub spare_intake: usize,
+    /// Scratch space for encoding a notice.
+    pub buffer: Vec<u8>,
     last_number: u64,
 }
 
@@ -137,6 +139,7 @@ impl Shared {
             to_views: VecDeque::new(),
             spare_redirects: 0,
             spare_intake: usize::MAX,
+            buffer: Vec::new(),
             last_number: seed,
         }
     }

@@ -96,7 +96,7 @@ pub(crate) fn welcome(
 
 /// Whether this server, or the one that would compute the view, is too overloaded for a new player.
 fn refuses_logins(near: Option<Place>, lot: u64, cx: &Context) -> bool {
-    let view_server =
-        near.and_then(|place| cx.balancer.presence_of(cx.balancer.server_for(place, lot)?));
+    let view_server = near
+        .and_then(|place| cx.balancer.presence_of(cx.balancer.routes().server_for(place, lot)?));
     cx.overload >= OverloadLevel::RefusingLogins || view_server.is_some_and(|it| it.refuses_logins)
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use meridian_protocol::{join_notice, wire::Notice};
 use meridian_view::prefetch;
 use meridian_world::{Moment, limits, timing};
@@ -12,9 +13,9 @@ const KEEP_ALIVE_STEPS: u32 = 9;
 
 /// One client's socket.
 pub trait Outlet: Send {
-    /// Sends one message, which is its parts joined. It never blocks, and keeps what the network
+    /// Sends one message, which is the two parts joined. It never blocks, and keeps what the network
     /// won't take yet.
-    fn send(&mut self, message: [&[u8]; 2]);
+    fn send(&mut self, notice: &[u8], frame: Bytes);
     /// How much has been kept.
     fn backlog_bytes(&self) -> usize;
 }
@@ -70,11 +71,11 @@ impl<O: Outlet> Line<O> {
     }
 
     /// Sends the notice now, followed by `frame`, which may be empty.
-    pub fn send(&mut self, now: Moment, frame: &[u8], buffer: &mut Vec<u8>) {
+    pub fn send(&mut self, now: Moment, frame: Bytes, buffer: &mut Vec<u8>) {
         if !self.is_muted {
             buffer.clear();
             join_notice(&self.notice, buffer);
-            self.outlet.send([buffer, frame]);
+            self.outlet.send(buffer, frame);
         }
         prost::Message::clear(&mut self.notice);
         (self.spoke_at, self.silent_steps) = (now, 0);
@@ -82,7 +83,7 @@ impl<O: Outlet> Line<O> {
 
     /// Sends the notice now, with no frame.
     pub fn speak(&mut self, now: Moment) {
-        self.send(now, &[], &mut Vec::new());
+        self.send(now, Bytes::new(), &mut Vec::new());
     }
 
     /// Sends the notice, and nothing ever after.
@@ -114,7 +115,7 @@ impl<O: Outlet> Line<O> {
             || now - self.spoke_at >= timing::SIGN_OF_LIFE
             || has_waited && self.notice != Notice::default();
         if is_due && !is_backed_up {
-            self.send(now, &[], buffer);
+            self.send(now, Bytes::new(), buffer);
         }
     }
 }

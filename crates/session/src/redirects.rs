@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{Health, Work};
+use meridian_mesh::{Health, Load, Presence};
 use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
@@ -64,11 +64,11 @@ impl Redirects {
         Self { following: None, patience: FIRST_PATIENCE, transfer: None, stays_until }
     }
 
-    /// The Redirect that is due, if any. A viewer has a `link`, and `work` is that of its changes.
+    /// The Redirect that is due, if any. A viewer has a `link`, and a writer brings so many `changes`.
     pub fn review(
         &mut self,
         link: Option<&ViewLink>,
-        work: Work,
+        changes: u64,
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Option<Redirect> {
@@ -83,7 +83,7 @@ impl Redirects {
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
             None if cx.now < self.stays_until => None,
             None => {
-                let lighter = cx.balancer.shed_writer(cx.now, work, lot);
+                let lighter = cx.balancer.shed_writer(cx.now, changes, lot);
                 self.leave(
                     lighter
                         .filter(|&it| cx.url_of(it) != cx.url_of(shared.me))
@@ -120,8 +120,9 @@ impl Redirects {
         let (view, clock) = ((me, id.number), cx.timestamp());
         let last = self.transfer.filter(|it| it.view == view && !it.has_expired(clock));
         let transfer = last.unwrap_or(Transfer { server, view, offered: clock });
-        let is_healthy =
-            cx.balancer.presence_of(server).is_some_and(|it| it.health == Health::Healthy);
+        // A server that is behind is about to pass the view on, and a handshake would only add to its work.
+        let is_well = |it: &Presence| it.health == Health::Healthy && it.load < Load::FULL;
+        let is_healthy = cx.balancer.presence_of(server).is_some_and(is_well);
         let url = cx.url_of(server).filter(|&url| is_healthy && Some(url) != cx.url_of(me));
         let asked_until =
             self.following.filter(|(asked, _)| *asked == server).map(|(_, until)| until);

@@ -2,7 +2,6 @@
 
 use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
-use meridian_mesh::Work;
 use meridian_protocol::wire::{self, Notice, close::Reason};
 use meridian_region::{Contents, Operation, Pace, Player, Submission};
 use meridian_world::{
@@ -19,10 +18,6 @@ use crate::{
 };
 
 const MAX_READS_WAITING: usize = 256;
-/// Carrying one change keeps the front's own thread as busy as this many bytes of frames do.
-const CHANGE_WORK: Work = 1000;
-/// Work is counted for so many seconds.
-const WORK_PERIOD_S: f32 = 0.1;
 
 /// Whose change it is.
 pub(crate) struct Sender<'a> {
@@ -41,14 +36,12 @@ pub(crate) struct Requests {
     answers_given: u64,
     padding: Padding,
     reads_waiting: usize,
-    /// When it was last weighed, and how many changes had been taken by then.
-    weighed: (Moment, u64),
-    /// The work of its recent changes, smoothed.
-    work: Work,
+    /// How many changes had been taken at the last review.
+    reviewed_changes: u64,
 }
 
 impl Requests {
-    pub fn new(now: Moment, connection: ConnectionId) -> Self {
+    pub fn new(connection: ConnectionId) -> Self {
         Self {
             connection,
             has_named_a_timestamp: false,
@@ -57,8 +50,7 @@ impl Requests {
             answers_given: 0,
             padding: Padding::default(),
             reads_waiting: 0,
-            weighed: (now, 0),
-            work: 0,
+            reviewed_changes: 0,
         }
     }
 
@@ -255,13 +247,8 @@ impl Requests {
         refusal.map_or(wire::Refusal::None, Into::into).into()
     }
 
-    /// The work of its recent changes. Call it once for each review.
-    pub fn weigh(&mut self, now: Moment) -> Work {
-        let (then, taken) = std::mem::replace(&mut self.weighed, (now, self.changes_taken));
-        // Slow steps gather more changes between two reviews, which doesn't make the writer heavier.
-        let periods = ((now - then).as_secs_f32() / WORK_PERIOD_S).max(1.0);
-        let changes = ((self.changes_taken - taken) as f32 / periods).round() as Work;
-        self.work = (7 * self.work + changes * CHANGE_WORK) / 8;
-        self.work
+    /// How many changes it has taken since the last call.
+    pub fn count_recent_changes(&mut self) -> u64 {
+        self.changes_taken - std::mem::replace(&mut self.reviewed_changes, self.changes_taken)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{mem, time::Duration};
 
+use bytes::Bytes;
 use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_protocol::{
@@ -12,12 +13,12 @@ use meridian_region::{Answer, Found, Operation, Submission};
 use meridian_relay::{FrameHeader, FromView};
 use meridian_view::Observation;
 use meridian_world::{
-    Bounds, Edit, Moment, Object, ObjectId, Refusal, RegionId, ServerId, Viewpoint, World, timing,
+    Bounds, Edit, Moment, Object, ObjectId, Refusal, RegionId, Viewpoint, World, timing,
 };
 use prost::Message;
 
 use crate::{
-    Context, Outlet, SessionCounters, Signer,
+    Context, Outlet, SessionCounters,
     context::Shared,
     farewell::Farewell,
     held_changes::{Accepted, HeldChanges},
@@ -66,7 +67,7 @@ impl Session {
             id,
             who,
             welcomed_at: now,
-            requests: Requests::new(now, id),
+            requests: Requests::new(id),
             viewing,
             sight_checks: SightChecks::default(),
             held: HeldChanges::default(),
@@ -354,12 +355,7 @@ impl Session {
         let outcome = match message {
             FromView::Frame(header, frame) => {
                 *cx.clock = header.floor.max(*cx.clock);
-                self.send_frame(
-                    (cx.now, shared.me, &shared.signer),
-                    (header, &frame),
-                    line,
-                    &mut Vec::new(),
-                )
+                self.send_frame(cx.now, &header, frame, line, shared)
             }
             FromView::Status { frames } => viewing.link().expect(frames),
             FromView::Ended(ending) => Ok(viewing.handle_ending(cx.now, *ending)?),
@@ -412,15 +408,16 @@ impl Session {
     }
 
     /// Sends the client its view's next frame, with whatever else is waiting.
-    pub fn send_frame<O: Outlet>(
+    fn send_frame<O: Outlet>(
         &mut self,
-        (now, me, signer): (Moment, ServerId, &Signer),
-        (header, frame): (FrameHeader, &[u8]),
+        now: Moment,
+        header: &FrameHeader,
+        frame: Bytes,
         line: &mut Line<O>,
-        buffer: &mut Vec<u8>,
+        Shared { me, signer, buffer, .. }: &mut Shared,
     ) -> Result<(), Gap> {
         let viewing = self.viewing.as_mut().ok_or(Gap)?;
-        viewing.take_frame((now, me), &header, frame)?;
+        viewing.take_frame((now, *me), header, &frame)?;
         self.held.note_layers(header.has_layers);
         let notice = &mut line.notice;
         viewing.round_trip.ping(now, notice);
@@ -504,10 +501,10 @@ impl Session {
             self.release_changes(&mut line.notice, cx, shared);
         }
         self.requests.release_refusals(cx.now, &mut line.notice);
-        let work = self.requests.weigh(cx.now);
-        cx.balancer.count(None, work);
+        let changes = self.requests.count_recent_changes();
+        cx.balancer.count_changes(changes);
         if let Some(redirect) =
-            self.redirects.review(self.viewing.as_ref().map(Viewing::link), work, cx, shared)
+            self.redirects.review(self.viewing.as_ref().map(Viewing::link), changes, cx, shared)
         {
             line.notice.redirect = Some(redirect);
             if cx.balancer.is_unfit() {

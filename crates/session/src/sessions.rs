@@ -216,14 +216,14 @@ impl<O: Outlet> Sessions<O> {
         self.table.get_mut(id)
     }
 
-    /// Lends out each connection at most once, so that several threads can write frames.
-    pub fn lend<'a>(&'a mut self) -> impl FnMut(ConnectionId) -> Option<&'a mut Connection<O>> {
-        self.table.lend()
-    }
-
     /// A hint that these connections are about to be used.
     pub fn prefetch(&self, ids: &[ConnectionId]) {
         ids.iter().for_each(|&id| self.table.prefetch(id));
+    }
+
+    /// A hint that these connections are about to be sent frames.
+    pub fn prefetch_notices(&self, ids: &[ConnectionId]) {
+        ids.iter().filter_map(|&id| self.table.get(id)).for_each(Connection::prefetch_notice);
     }
 
     /// Whether this client has yet to say Hello.

@@ -43,12 +43,6 @@ impl<O: Outlet> Table<O> {
         self.slots.get_mut(id.index())?.as_mut().filter(|open| open.id() == id)
     }
 
-    /// Lends out each connection at most once, so that several can be used at the same time.
-    pub fn lend<'a>(&'a mut self) -> impl FnMut(ConnectionId) -> Option<&'a mut Connection<O>> {
-        let mut slots: Vec<_> = self.slots.iter_mut().map(Some).collect();
-        move |id| slots.get_mut(id.index())?.take()?.as_mut().filter(|open| open.id() == id)
-    }
-
     pub fn prefetch(&self, id: ConnectionId) {
         self.slots.get(id.index()).into_iter().for_each(prefetch);
     }

@@ -131,18 +131,18 @@ impl Viewing {
 
     /// Opens a view if there is none, and moves one that the avatar has left or is about to.
     pub fn steer(&mut self, is_backed_up: bool, cx: &Context, shared: &mut Shared) {
-        let (avatar, balancer) = (&self.avatar, &*cx.balancer);
+        let (avatar, routes) = (&self.avatar, cx.balancer.routes());
         match &mut self.link {
             // The move begins while the change commits. A walker is left to its view, which can
             // move between two frames.
             ViewLink::Live(Live { at, is_stopping: is_stopping @ false, .. }) => {
-                let is_covered = |place: Place| balancer.covers(at.0, place);
+                let is_covered = |place: Place| routes.covers(at.0, place);
                 let is_leaving =
                     |&to: &Place| !is_covered(to) && avatar.place().is_some_and(is_covered);
                 if avatar
                     .pending_place()
                     .filter(is_leaving)
-                    .is_some_and(|to| balancer.server_for(to, 0).is_some())
+                    .is_some_and(|to| routes.server_for(to, 0).is_some())
                 {
                     tracing::debug!(avatar = %avatar.id(), server = %at.0, "stops its view");
                     *is_stopping = true;
@@ -155,7 +155,7 @@ impl Viewing {
                 if avatar.has_answered(destination.sequence) =>
             {
                 let is_elsewhere =
-                    |place| place != destination.place && !balancer.covers(at.0, place);
+                    |place| place != destination.place && !routes.covers(at.0, place);
                 if avatar.place().is_some_and(is_elsewhere) {
                     shared.to_views.push_back((*at, ToView::Close));
                     self.link = ViewLink::idle(cx.now, held.clone());
@@ -176,12 +176,22 @@ impl Viewing {
         let (place, version, lot) =
             (destination.place, destination.version, shared.fresh_number() >> 16);
         let advice = advice.filter(|&server| cx.balancer.is_running(server));
-        let offer = advice.filter(|&server| cx.balancer.covers(server, place));
+        let offer = advice.filter(|&server| cx.balancer.routes().covers(server, place));
         // Two servers with different maps may each leave a region to the other. Then nobody offers
         // it for a moment, though both still mirror it.
-        let Some(server) = offer.or_else(|| cx.balancer.server_for(place, lot)).or(advice) else {
+        let Some(server) = offer.or_else(|| cx.balancer.routes().server_for(place, lot)).or(advice)
+        else {
             return;
         };
+        // A set that is growing old goes anywhere. A login waits for room, for a time that is drawn by lot.
+        if held.objects.is_empty()
+            && cx.balancer.presence_of(server).is_some_and(|it| it.refuses_logins)
+        {
+            let not_before =
+                cx.now + timing::LONGEST_LOGIN_PAUSE * u32::from((lot >> 32) as u8) / 256;
+            self.link = ViewLink::Idle { held: held.clone(), not_before, advice: None };
+            return;
+        }
         let (at, held, avatar) =
             (self.fresh_address(server, shared), held.clone(), self.avatar.id());
         let (writer, credit, terms) = (self.writer, CREDIT_FRAMES, self.terms);
@@ -223,7 +233,11 @@ impl Viewing {
         }
         self.count_displacement(cx, shared);
         self.fit_tick(&shared.view);
-        let credit = self.link.frames() + if is_backed_up { 0 } else { CREDIT_FRAMES };
+        let credit = match self.link {
+            // It has yet to hear how many frames the view has written, and must not hold the view up.
+            ViewLink::Adopting { .. } => u64::MAX,
+            _ => self.link.frames() + if is_backed_up { 0 } else { CREDIT_FRAMES },
+        };
         shared.to_views.push_back((at, ToView::Poll { credit, terms: self.terms }));
         // The first may have been lost.
         shared

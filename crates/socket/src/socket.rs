@@ -110,11 +110,6 @@ impl Socket {
         self.stream.set_send_buffer(bytes)
     }
 
-    /// Makes the system call of the next [`Self::receive`] now, for use on another thread.
-    pub fn read_ahead(&mut self) {
-        self.stream.read_ahead();
-    }
-
     /// Reads once, and replaces what `inbox` holds with the messages that this completes.
     /// There may be some even with an error: those that came before it.
     pub fn receive(&mut self, inbox: &mut Inbox) -> Result<(), Ended> {

@@ -11,9 +11,6 @@ use socket2::SockRef;
 
 use crate::Ended;
 
-/// Enough for a player, and little to keep for one who is being pushed back.
-const MAX_AHEAD_BYTES: usize = 1 << 10;
-
 /// Room for one read. A thread needs only one, however many streams it has.
 pub struct Buffer {
     received: Box<[u8]>,
@@ -39,8 +36,6 @@ pub struct Stream {
     wire: Wire,
     tls: Option<Box<rustls::Connection>>,
     records: RecordCounter,
-    /// What was read ahead.
-    ahead: Vec<u8>,
     /// Whether the kernel has more.
     is_readable: bool,
     /// The end of the stream is waiting behind whatever is unread.
@@ -56,7 +51,6 @@ impl Stream {
             wire,
             tls: tls.map(Box::new),
             records: RecordCounter::default(),
-            ahead: Vec::new(),
             is_readable: false,
             is_ending: false,
         };
@@ -90,31 +84,12 @@ impl Stream {
 
     /// Whether [`Self::read`] has something to say. No further event comes until it has said it.
     pub fn is_readable(&self) -> bool {
-        self.is_readable || !self.ahead.is_empty() || self.wire.failure.is_some()
-    }
-
-    /// Makes the next read's system call now, so that it may be made on another thread.
-    pub(crate) fn read_ahead(&mut self) {
-        let mut room = [0; MAX_AHEAD_BYTES];
-        // After a failure the stream is still readable, and the next read finds it ended.
-        if self.is_readable
-            && self.ahead.is_empty()
-            && let Ok(count) = self.read_wire(&mut room)
-        {
-            self.ahead.extend_from_slice(&room[..count]);
-        }
+        self.is_readable || self.wire.failure.is_some()
     }
 
     /// Reads once. The bytes may be none.
     pub fn read<'b>(&mut self, buffer: &'b mut Buffer) -> Result<&'b mut [u8], Ended> {
-        let count = match self.ahead.len() {
-            0 => self.read_wire(&mut buffer.received)?,
-            count => {
-                buffer.received[..count].copy_from_slice(&self.ahead);
-                self.ahead.clear();
-                count
-            }
-        };
+        let count = self.read_wire(&mut buffer.received)?;
         buffer.is_decrypted = self.tls.is_some();
         let Some(tls) = &mut self.tls else { return Ok(&mut buffer.received[..count]) };
         self.records.count(&buffer.received[..count]);

@@ -27,6 +27,9 @@ pub struct Trace {
     pub slow_steps: Vec<SlowStep>,
     /// The front's steps, slow or not.
     pub steps: Vec<Step>,
+    /// The times that the views took in the feeds.
+    #[serde(default)]
+    pub feedings: Vec<Feeding>,
     /// The entries that were committed in the regions that this server owned.
     pub commits: Vec<Commit>,
 }
@@ -38,9 +41,14 @@ pub struct Step {
     pub began: Moment,
     /// It had passed their changes on by then.
     pub forwarded: Moment,
-    /// It had taken in the feeds by then.
+}
+
+/// One time that the views took in the feeds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feeding {
+    /// They had done so by then.
     pub fed: Moment,
-    /// Each region whose feed brought anything since the step before, and the newest stamp in that.
+    /// Each region whose feed brought anything since the time before, and the newest stamp in that.
     pub feeds: Vec<(RegionId, Stamp)>,
 }
 

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use meridian_world::Moment;
 use serde::{Deserialize, Serialize};
 
-/// One of the three threads that a change passes through.
+/// One of the four threads that a change passes through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "ARCHITECTURE.md describes them")]
@@ -13,6 +13,7 @@ pub enum Thread {
     Front,
     Host,
     Disk,
+    Views,
 }
 
 /// A part of a thread's round.
@@ -26,6 +27,8 @@ pub enum Task {
     Feeds,
     Reviewing,
     Frames,
+    Arrivals,
+    Sending,
     Receiving,
     Proposing,
     Applying,
@@ -66,7 +69,12 @@ impl SlowStep {
 
 impl fmt::Display for SlowStep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let thread = format!("{:?}", self.thread).to_lowercase();
+        let thread = match self.thread {
+            Thread::Front => "front",
+            Thread::Host => "host",
+            Thread::Disk => "disk",
+            Thread::Views => "thread of views",
+        };
         let [length_ms, stall_ms] = [self.length(), self.stall()].map(|it| it.as_millis());
         if self.stall() > self.length() / 2 {
             write!(f, "its {thread} was stalled for {stall_ms} ms of a step of {length_ms} ms")?;
@@ -80,12 +88,14 @@ impl fmt::Display for SlowStep {
 impl fmt::Display for Task {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Starting => "waiting to start, or letting new clients in",
+            Self::Starting => "waiting to start, or busy between steps",
             Self::Reading => "reading clients",
             Self::Forwarding => "sending changes to their regions",
             Self::Feeds => "taking in the feeds",
             Self::Reviewing => "reviewing sessions and views",
             Self::Frames => "writing frames",
+            Self::Arrivals => "filling the sets of new views",
+            Self::Sending => "sending to clients",
             Self::Receiving => "reading other servers",
             Self::Proposing => "on timers and proposals",
             Self::Applying => "applying, publishing and sending entries",

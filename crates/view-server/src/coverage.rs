@@ -73,9 +73,10 @@ impl Coverage {
         self.around(place).map(|(_, revision)| revision).min()
     }
 
-    /// The first revision of the interest to have `region`.
-    pub fn revision_of(&self, region: RegionId) -> Option<u64> {
-        self.regions.get(&region).map(|covered| covered.since.1)
+    /// The regions that were in the interest by that `revision`.
+    pub fn delivered(&self, revision: Option<u64>) -> impl Iterator<Item = RegionId> {
+        let regions = self.regions.iter().filter(move |(_, it)| Some(it.since.1) <= revision);
+        regions.map(|(region, _)| *region)
     }
 
     fn around(&self, place: Place) -> impl Iterator<Item = (Step, u64)> {

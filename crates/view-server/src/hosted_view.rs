@@ -2,25 +2,12 @@
 
 use std::sync::Arc;
 
-use meridian_balancer::{Balancer, Verdict};
-use meridian_mesh::Work;
 use meridian_region::WriterId;
 use meridian_relay::{Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
 use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
 
-use crate::{Conditions, mirror_state::MirrorState};
-
-/// Writing to a socket at all costs about as much as this many bytes of frame.
-const WRITE_WORK_BYTES: usize = 8 << 10;
-/// A guess at the frame that fills a set.
-const FIRST_FRAME_BYTES: usize = 64 << 10;
-/// A larger frame is a set being filled, which says nothing of the frames to come.
-const MAX_STEADY_FRAME_BYTES: usize = 24 << 10;
-/// A view that is running costs as much to move as this many objects do, however small its set.
-const LEAST_MOVED_OBJECTS: usize = 3_000;
-/// What a viewer is taken to cost until its frames say otherwise.
-const NEWCOMER_WORK: Work = 16 << 10;
+use crate::mirror_state::MirrorState;
 
 pub(crate) struct HostedView {
     /// The session's server, and its name for this view.
@@ -39,11 +26,8 @@ pub(crate) struct HostedView {
     opened_at: Moment,
     /// Whether the client held nothing when the view opened.
     is_login: bool,
-    steps_per_tick: u32,
-    /// The size of the last frame, which predicts the work of the next.
-    frame_bytes: usize,
-    /// The work of its recent frames, smoothed.
-    work: Work,
+    /// Whether it was ready for its first frame in the last step, and has not had its turn.
+    is_in_line: bool,
     is_rationed: bool,
     /// It ends after its next frame.
     leaving: Option<Departure>,
@@ -88,9 +72,7 @@ impl HostedView {
             polled: (now, 0),
             opened_at: now,
             is_login: held.objects.is_empty(),
-            steps_per_tick: 1,
-            frame_bytes: FIRST_FRAME_BYTES,
-            work: NEWCOMER_WORK,
+            is_in_line: false,
             is_rationed: false,
             leaving: None,
         }
@@ -120,6 +102,28 @@ impl HostedView {
         self.place
     }
 
+    pub fn opened_at(&self) -> Moment {
+        self.opened_at
+    }
+
+    pub fn is_login(&self) -> bool {
+        self.is_login
+    }
+
+    /// A number of 48 bits that differs from view to view, and from step to step.
+    pub fn lot(&self, now: Moment) -> u64 {
+        (self.writer.0 ^ now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 16
+    }
+
+    pub fn set_in_line(&mut self, is_in_line: bool) {
+        self.is_in_line = is_in_line;
+    }
+
+    /// Whether it lacks only the server's time for its first frame.
+    pub fn is_kept_waiting(&self) -> bool {
+        self.is_in_line
+    }
+
     /// Orders those that wait for their first frames. A set that is growing old comes before a login.
     pub fn place_in_line(&self) -> impl Ord + use<> {
         (self.is_login, self.opened_at)
@@ -143,9 +147,8 @@ impl HostedView {
         is_overloaded: bool,
     ) -> bool {
         (self.credit, self.is_rationed) = (credit, is_overloaded);
-        self.steps_per_tick = terms.steps_per_tick.clamp(1, config.steps_per_tick);
         self.viewer.set_features(terms.features);
-        self.viewer.set_steps_per_tick(self.steps_per_tick);
+        self.viewer.set_steps_per_tick(terms.steps_per_tick.clamp(1, config.steps_per_tick));
         self.viewer.set_budget(terms.budget_bytes_per_s);
         self.viewer.set_spends_budget(terms.spends_budget || config.spends_budgets);
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
@@ -173,11 +176,6 @@ impl HostedView {
         now - self.polled.0 > timing::VIEW_ABANDONED_AFTER
     }
 
-    /// What its next frame is likely to cost, in bytes.
-    pub fn next_frame_work(&self) -> usize {
-        WRITE_WORK_BYTES + self.frame_bytes
-    }
-
     /// Looks where the avatar is now.
     pub fn footing(&mut self, MirrorState { view, coverage, .. }: &MirrorState) -> Footing {
         let place = view.place_of(&self.viewer);
@@ -193,17 +191,15 @@ impl HostedView {
 
     /// Writes the next frames in `out`, and has each sent. There is seldom more than one, and none
     /// if there is nothing to say. The mirror has shown nothing above `horizon`.
-    ///
-    /// Returns how many objects they name.
     pub fn write_frames(
         &mut self,
         (view, horizon): (&View, Stamp),
         (scratch, out): (&mut Scratch, &mut Vec<u8>),
         mut send: impl FnMut(FrameHeader, &[u8]),
-    ) -> usize {
+    ) {
         out.clear();
-        let written = view.write_frame(&mut self.viewer, scratch, out);
-        self.frame_bytes = written.bytes;
+        self.is_in_line = false;
+        view.write_frame(&mut self.viewer, scratch, out);
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
@@ -211,46 +207,11 @@ impl HostedView {
             send(FrameHeader { number, floor, digest, is_throttled, has_layers }, &out[frame]);
             self.frames += 1;
         }
-        written.enters + written.updates + written.leaves
     }
 
-    /// Counts its work, and has it leave if it belongs elsewhere. A move costs both servers its
-    /// whole set, so it takes that many of the `spare_objects`.
-    pub fn review(
-        &mut self,
-        conditions: &Conditions,
-        balancer: &mut Balancer,
-        state: &mut MirrorState,
-        spare_objects: &mut usize,
-    ) {
-        let Conditions { now, config, .. } = *conditions;
-        let frames_a_tick =
-            |work: Work| work * Work::from(config.steps_per_tick) / Work::from(self.steps_per_tick);
-        let mut work = frames_a_tick(
-            (WRITE_WORK_BYTES + MAX_STEADY_FRAME_BYTES.min(self.frame_bytes)) as Work,
-        );
-        if self.is_rationed {
-            // Lighter frames must not make an overloaded server look like one with room to spare.
-            work = work.max(self.work);
-        }
-        self.work = (7 * self.work + work) / 8;
-        let lot = (self.writer.0 ^ now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 16;
-        let verdict = balancer.judge(self.place, lot);
-        let may_go = !self.is_leaving() && *spare_objects > 0;
-        let to = if let Verdict::Belongs(region) = verdict {
-            balancer.count(Some(region), self.work);
-            let may_go = may_go && now - self.opened_at > timing::SETTLING_IN;
-            may_go.then(|| balancer.shed_viewer(region, self.work, lot)).flatten()
-        } else {
-            state.coverage.keep(now, self.place);
-            let Verdict::Elsewhere(server) = verdict else { return };
-            may_go.then_some(server)
-        };
-        if to.is_some() {
-            let least = if self.frames > 0 { LEAST_MOVED_OBJECTS } else { 0 };
-            *spare_objects = spare_objects.saturating_sub(self.viewer.set_size().max(least));
-        }
-        self.leaving = self.leaving.or(to.map(|server| Departure { to: Some(server) }));
+    /// Has it end after its next frame, and advise its session to open the next view on `server`.
+    pub fn leave_for(&mut self, server: ServerId) {
+        self.leaving.get_or_insert(Departure { to: Some(server) });
     }
 
     /// What the session needs to open the next view. Its advice on where holds only if the avatar

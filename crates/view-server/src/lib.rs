@@ -6,16 +6,14 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod arrivals;
 mod coverage;
 mod frames;
 mod hosted_view;
 mod lookups;
 mod mirror_state;
+mod review;
 mod server;
-mod threading;
 mod view_table;
 
-pub use frames::FrameSink;
+pub use review::Review;
 pub use server::{Conditions, ViewCounters, ViewServer};
-pub use threading::Threading;

@@ -7,6 +7,7 @@ use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World, timing}
 
 use crate::{
     coverage::Coverage,
+    hosted_view::HostedView,
     lookups::{Lookup, Lookups},
 };
 
@@ -46,10 +47,6 @@ impl MirrorState {
         self.deliveries.push((from, delivery));
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        self.deliveries.iter().map(|(_, delivery)| delivery.bytes()).sum()
-    }
-
     pub fn take_feeds(&mut self, now: Moment) {
         for (from, delivery) in self.deliveries.drain(..) {
             self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
@@ -82,6 +79,11 @@ impl MirrorState {
     /// Returns whether that changed what is mirrored.
     pub fn assign(&mut self, now: Moment, regions: impl Iterator<Item = RegionId>) -> bool {
         self.coverage.assign((now, self.view.steps()), regions, |it| self.mirror.set_interest(it))
+    }
+
+    /// Whether every feed has delivered what is seen from a view's place, given the `delivered` revision.
+    pub fn is_fed(&self, view: &HostedView, delivered: Option<u64>) -> bool {
+        view.viewer().has_arrived() || self.coverage.revision_covering(view.place()) <= delivered
     }
 
     /// Asks for the mirror's orphans, and for objects that viewers hold and the mirror lacks.

@@ -1,20 +1,21 @@
 //! The views of one server, from their opening to their end.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
-use meridian_balancer::Balancer;
-use meridian_feed::{Delivery, Mirror, ToPublisher};
-use meridian_gateway::ConnectionId;
+use meridian_feed::{Delivery, Mirror, Move, ToPublisher};
 use meridian_mesh::Health;
 use meridian_region::{Found, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, limits, timing};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, timing};
 
 use crate::{
-    FrameSink, Threading,
-    arrivals::Arrivals,
-    frames::{Due, FrameWriter},
+    Review,
+    frames::{Due, FrameWriter, Letter, Written, neighbours},
     hosted_view::{Footing, HostedView},
     mirror_state::MirrorState,
     view_table::{Name, ViewTable, name_of},
@@ -22,6 +23,10 @@ use crate::{
 
 /// So many views are fetched at a time.
 const LOOKAHEAD: usize = 16;
+/// No step has time for more first frames. So no more are got ready, and no login joins a longer line.
+const LONGEST_LINE: usize = 256;
+/// A longer wait would take up half of the second that a login has.
+const LONGEST_LOGIN_WAIT: Duration = Duration::from_millis(500);
 
 /// How the server stands just now.
 #[derive(Clone, Copy)]
@@ -41,6 +46,8 @@ pub struct ViewCounters {
     pub opened: u64,
     /// Views that a session's new connection took over.
     pub adopted: u64,
+    /// Views sent to another of their region's servers that had more room.
+    pub shed: u64,
     /// Times that a region's objects were held back from a viewer, for the sake of order.
     pub holdbacks: u64,
     /// Objects read by id, since no feed could account for them.
@@ -65,10 +72,17 @@ pub struct ViewServer {
     state: MirrorState,
     views: ViewTable,
     writer: FrameWriter,
-    arrivals: Arrivals,
+    /// The slots of the views that may have their first frames in this step, in order.
+    line: Vec<usize>,
+    /// About how many views have yet to write a frame, and since when a login has lacked only time for it.
+    unserved: usize,
+    oldest_login: Option<Moment>,
+    /// How many views are here for each region: as last counted, and being counted.
+    counts: BTreeMap<RegionId, usize>,
+    tally: BTreeMap<RegionId, usize>,
     /// Whether any view may have lost its footing since the last step.
     has_coverage_changed: bool,
-    outbox: VecDeque<((ServerId, ViewId), FromView)>,
+    outbox: VecDeque<Letter>,
     counters: ViewCounters,
 }
 
@@ -88,7 +102,11 @@ impl ViewServer {
             state,
             views: ViewTable::default(),
             writer: FrameWriter::default(),
-            arrivals: Arrivals::default(),
+            line: Vec::new(),
+            unserved: 0,
+            oldest_login: None,
+            counts: BTreeMap::new(),
+            tally: BTreeMap::new(),
             has_coverage_changed: false,
             outbox: VecDeque::new(),
             counters: ViewCounters::default(),
@@ -133,7 +151,8 @@ impl ViewServer {
         opening: &Opening,
     ) -> Option<FromView> {
         let Conditions { now, config, is_overloaded, .. } = *conditions;
-        if !self.state.coverage.covers(opening.place, None) {
+        let is_turned_away = opening.held.objects.is_empty() && self.unserved >= LONGEST_LINE;
+        if is_turned_away || !self.state.coverage.covers(opening.place, None) {
             let ending = Ending { frames: 0, held: None, avatar: None, next: None };
             return Some(FromView::Ended(Box::new(ending)));
         }
@@ -144,6 +163,7 @@ impl ViewServer {
             .into_iter()
             .for_each(|old| self.state.view.remove_viewer(old.into_viewer()));
         self.counters.opened += 1;
+        self.unserved += 1;
         None
     }
 
@@ -180,102 +200,143 @@ impl ViewServer {
         self.outbox.pop_front()
     }
 
-    /// Has the balancer decide again what is mirrored, and follows it.
-    pub fn reassign(&mut self, now: Moment, balancer: &mut Balancer) {
-        let (delivered, coverage) = (self.state.mirror.delivered_revision(), &self.state.coverage);
-        balancer.review(now, |it| {
-            coverage.revision_of(it).is_some_and(|first| Some(first) <= delivered)
-        });
-        self.has_coverage_changed |= self.state.assign(now, balancer.mirrored_regions());
+    /// Mirrors all that is seen from these regions.
+    pub fn assign(&mut self, now: Moment, regions: &[RegionId]) {
+        self.has_coverage_changed |= self.state.assign(now, regions.iter().copied());
     }
 
-    /// Weighs one in every `of` views, a different share for each `turn`, and moves those on that
-    /// belong elsewhere.
-    pub fn review(
-        &mut self,
-        conditions: &Conditions,
-        balancer: &mut Balancer,
-        (turn, of): (usize, usize),
-    ) {
-        let (mut spare_objects, mut abandoned) = (limits::MOVED_OBJECTS_PER_STEP, Vec::new());
-        for view in self.views.share(turn, of) {
+    /// The regions from which all that is seen has been delivered.
+    pub fn mirrored_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.state.coverage.delivered(self.state.mirror.delivered_revision())
+    }
+
+    /// Looks at some of the views, a different share for each `turn`, and moves on those that should go.
+    pub fn review(&mut self, now: Moment, mut review: Review, turn: usize) {
+        if turn.is_multiple_of(review.one_in) {
+            self.counts = mem::take(&mut self.tally);
+        }
+        let mut abandoned = Vec::new();
+        for view in self.views.share(turn, review.one_in) {
             let (server, _) = view.session();
-            if view.is_abandoned(conditions.now)
-                || balancer.presence_of(server).is_none() && !view.has_credit()
-            {
+            if view.is_abandoned(now) || !review.routes.reaches(server) && !view.has_credit() {
                 abandoned.push(name_of(view.session()));
-            } else {
-                view.review(conditions, balancer, &mut self.state, &mut spare_objects);
+            } else if let Some(to) =
+                review.judge(now, view, &mut self.state.coverage, &mut self.tally)
+            {
+                self.counters.shed += u64::from(review.routes.covers(self.me, view.place()));
+                view.leave_for(to);
             }
         }
         abandoned.into_iter().for_each(|name| self.close(name));
     }
 
-    /// Writes the frames that are due, and ends the views that can't or shouldn't go on.
-    ///
-    /// `sink_of` gives a session on this server, unless its client is too far behind for a frame.
-    pub fn write_frames<S: FrameSink>(
-        &mut self,
-        threading: &Threading,
-        workers: &impl Workers,
-        mut sink_of: impl FnMut(ConnectionId) -> Option<S>,
-    ) {
+    /// How many views are here on account of each region.
+    pub fn counts(&self) -> &BTreeMap<RegionId, usize> {
+        &self.counts
+    }
+
+    /// Takes a step: writes the frames of the running views that are due, and ends the views that can't
+    /// or shouldn't go on. New views wait for [`Self::admit`], and logins wait unless it `takes_logins`.
+    pub fn write_frames(&mut self, workers: &impl Workers, takes_logins: bool) {
         let state = &mut self.state;
         let checks_all =
-            state.view.take_has_an_avatar_jumped() | std::mem::take(&mut self.has_coverage_changed);
-        let delivered = state.mirror.delivered_revision();
-        let is_concerned = |view: &&mut HostedView| checks_all || state.view.is_due(view.viewer());
+            state.view.take_has_an_avatar_jumped() | mem::take(&mut self.has_coverage_changed);
+        let is_concerned =
+            |(_, view): &(_, &mut HostedView)| checks_all || state.view.is_due(view.viewer());
         let mut concerned: Vec<_> = self.views.iter_mut().filter(is_concerned).collect();
+        self.unserved = concerned.iter().filter(|(_, view)| view.frames() == 0).count();
         let (mut due, mut new, mut ending) = (Vec::new(), Vec::new(), Vec::new());
+        let mut logins = Vec::new();
+        let delivered = state.mirror.delivered_revision();
         for views in concerned.chunks_mut(LOOKAHEAD) {
-            views.iter().for_each(|view| state.view.expect_place_of(view.viewer()));
-            for view in views {
-                let (footing, (server, id)) = (view.footing(state), view.session());
-                let is_due = state.view.is_due(view.viewer());
-                if footing == Footing::Lost
+            views.iter().for_each(|(_, view)| state.view.expect_place_of(view.viewer()));
+            for (slot, view) in views {
+                let (footing, is_due) = (view.footing(state), state.view.is_due(view.viewer()));
+                let ends = footing == Footing::Lost
                     || is_due && view.is_leaving()
-                    || state.view.is_overdue(view.viewer())
-                {
-                    ending.push(((server, id.number), footing));
-                }
-                if !(is_due && footing == Footing::Firm && view.has_credit()) {
-                    continue;
-                }
-                let sink = (server == self.me).then(|| sink_of(id.connection));
-                if !matches!(sink, Some(None)) {
-                    let is_fed = view.viewer().has_arrived()
-                        || state.coverage.revision_covering(view.place()) <= delivered;
-                    let line = if view.frames() == 0 { &mut new } else { &mut due };
-                    line.push(Due { view, sink: sink.flatten(), is_fed });
+                    || state.view.is_overdue(view.viewer());
+                ending.extend(ends.then(|| (name_of(view.session()), footing)));
+                let is_ready = is_due && footing == Footing::Firm && view.has_credit();
+                let was_passed_over = view.is_kept_waiting();
+                view.set_in_line(is_ready && view.frames() == 0 && !ends);
+                if view.is_kept_waiting() {
+                    logins.extend((was_passed_over && view.is_login()).then(|| view.opened_at()));
+                    new.push((*slot, &mut **view));
+                } else if is_ready && view.frames() > 0 {
+                    due.push(Due { is_fed: state.is_fed(view, delivered), view });
                 }
             }
         }
-        self.arrivals.admit(&mut new, |due| due.view.place_in_line());
-        due.append(&mut new);
+        self.oldest_login = logins.into_iter().min();
+        new.retain(|(_, view)| takes_logins || !view.is_login());
+        new.sort_unstable_by_key(|(slot, view)| (view.place_in_line(), *slot));
+        new.truncate(LONGEST_LINE);
+        self.line = new.iter().map(|(slot, _)| *slot).collect();
+        let running = due.iter_mut().map(|due| due.view.viewer_mut());
+        let arriving = new.iter_mut().map(|(_, view)| view.viewer_mut());
+        state.view.step(&mut Vec::from_iter(running.chain(arriving)));
+        due.sort_by_cached_key(|due| due.view.viewer().neighbourhood());
         self.counters.turns += due.len() as u64;
-        let written = self.writer.write(state, &mut due, threading, workers);
-        self.arrivals.note_sets(written.first_sets.into_iter());
-        drop(due);
-        for (session, header, frame) in written.relayed {
-            self.counters.relayed_frame_bytes += frame.len() as u64;
-            self.outbox.push_back((session, FromView::Frame(header, frame)));
+        let written = self.writer.write(state, &mut due, workers, neighbours);
+        self.send(written);
+        self.end(ending, workers);
+    }
+
+    /// Writes the first frames of new views for as long as there is time. It must come straight after
+    /// [`Self::write_frames`].
+    ///
+    /// A first frame costs as much as dozens of others. So views that begin only in spare time can't
+    /// delay those that are running, and come ever more slowly as the server fills up.
+    pub fn admit(&mut self, workers: &impl Workers, has_time: impl Fn() -> bool + Sync) {
+        if !self.line.is_empty() {
+            let delivered = self.state.mirror.delivered_revision();
+            let line = self.views.at(&mem::take(&mut self.line)).into_iter();
+            let mut due = Vec::from_iter(
+                line.map(|view| Due { is_fed: self.state.is_fed(view, delivered), view }),
+            );
+            let written =
+                self.writer.write(&mut self.state, &mut due, workers, |_| has_time().into());
+            self.counters.turns +=
+                due.iter().filter(|it| !it.view.is_kept_waiting()).count() as u64;
+            self.send(written);
         }
-        ending.into_iter().for_each(|(name, footing)| self.end(name, footing));
-        self.counters.frame_bytes += written.bytes;
-        self.counters.holdbacks += written.holdbacks;
     }
 
-    fn end(&mut self, name: Name, footing: Footing) {
-        let Some(view) = self.views.remove(name) else { return };
-        let ending = view.ending(&self.state.view, footing);
-        self.outbox.push_back((view.session(), FromView::Ended(Box::new(ending))));
-        self.state.view.remove_viewer(view.into_viewer());
+    /// Whether so many views wait for their first frames, or for so long, that no login should join them.
+    pub fn is_line_full(&self, now: Moment) -> bool {
+        self.unserved >= LONGEST_LINE
+            || self.oldest_login.is_some_and(|then| now - then > LONGEST_LOGIN_WAIT)
     }
 
-    /// Whether new views are waiting for their first frames, and whether so many are that no
-    /// logins should join them.
-    pub fn arrival_pressure(&self) -> (bool, bool) {
-        (self.arrivals.has_line(), self.arrivals.is_full())
+    fn send(&mut self, Written { frames, holdbacks }: Written) {
+        self.counters.holdbacks += holdbacks;
+        for ((server, _), message) in &frames {
+            let FromView::Frame(_, frame) = message else { continue };
+            self.counters.frame_bytes += frame.len() as u64;
+            self.counters.relayed_frame_bytes += frame.len() as u64 * u64::from(*server != self.me);
+        }
+        self.outbox.extend(frames);
+    }
+
+    /// Hands these views' sets back to their sessions.
+    fn end(&mut self, names: Vec<(Name, Footing)>, workers: &impl Workers) {
+        let remove = |(name, footing)| Some((self.views.remove(name)?, footing, None));
+        let (mut ended, mirror) =
+            (Vec::from_iter(names.into_iter().filter_map(remove)), &self.state.view);
+        workers.share(
+            &mut ended,
+            &mut vec![(); workers.count()],
+            |_| 1,
+            |(), views| {
+                for (view, footing, ending) in views {
+                    *ending = Some(Box::new(view.ending(mirror, *footing)));
+                }
+            },
+        );
+        for (view, _, ending) in ended {
+            self.outbox.extend(ending.map(|ending| (view.session(), FromView::Ended(ending))));
+            self.state.view.remove_viewer(view.into_viewer());
+        }
     }
 
     /// What has been done so far, and how things stand.
@@ -321,11 +382,6 @@ impl ViewServer {
         self.state.queue(from, delivery);
     }
 
-    /// The size of the deliveries that are waiting.
-    pub fn queued_feed_bytes(&self) -> usize {
-        self.state.queued_bytes()
-    }
-
     /// Takes in the deliveries that are waiting.
     pub fn take_feeds(&mut self, now: Moment) {
         self.state.take_feeds(now);
@@ -339,6 +395,11 @@ impl ViewServer {
     /// Regions whose feeds have begun afresh since the last call, each with its owner.
     pub fn drain_new_owners(&mut self) -> Vec<(RegionId, ServerId)> {
         self.state.mirror.drain_new_owners().collect()
+    }
+
+    /// The objects that have come, changed region or gone since the last call, in order.
+    pub fn take_moves(&mut self) -> Vec<Move> {
+        self.state.mirror.take_moves()
     }
 
     /// Whether views are waiting for feeds that have yet to be asked.
@@ -375,8 +436,9 @@ impl ViewServer {
 #[cfg(test)]
 mod tests {
     use meridian_feed::Scene;
-    use meridian_view::Source;
-    use meridian_world::{Object, Place, Pose, Version};
+    use meridian_gateway::ConnectionId;
+    use meridian_view::{HeldSet, Source};
+    use meridian_world::{Inline, Object, Place, Pose, Version};
 
     use super::*;
 
@@ -400,5 +462,31 @@ mod tests {
         let early = feed_and_ask(avatar, 255_000, 0);
         assert!(early.is_none(), "{early:?}");
         assert!(matches!(feed_and_ask(cup, 257_000, 1), Some(FromView::Seen(_, Some(_)))));
+    }
+
+    #[test]
+    fn a_login_that_waits_for_a_feed_and_not_for_time_keeps_no_other_out() {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 0.02";
+        let (world, config) = (World::from_toml(world).unwrap(), Config::default());
+        let (me, now, avatar, place) = (ServerId(0), Moment(0), ObjectId(1), Place::new(9, 9, 0));
+        let mut server = ViewServer::new(me, &world, config, (DigestKey([1, 2]), 0), now);
+        server.assign(now, &[RegionId(0)]);
+        let (writer, version) = (WriterId::new(1, false), Version(1));
+        let held = HeldSet::claimed(Stamp(0), Default::default()).into();
+        let terms = Default::default();
+        let opening = Opening { writer, avatar, place, version, held, credit: 12, terms };
+        let conditions = Conditions { now, config: &config, is_overloaded: false };
+        let session = (me, ViewId { connection: ConnectionId::SERVER, number: 1 });
+        server.handle(&conditions, session, ToView::Open(Box::new(opening)));
+
+        let pose = Pose { place, size_mm: 1_800, ..Pose::default() };
+        let object = Object { id: avatar, version, pose, data: Default::default() };
+        server.state.view.insert(object, Source { region: Some(RegionId(0)), stamp: Stamp(1) });
+        let is_full_after_a_step_without_time = |_| {
+            server.write_frames(&Inline, true);
+            server.admit(&Inline, || false);
+            server.is_line_full(now + 2 * LONGEST_LOGIN_WAIT)
+        };
+        assert_eq!([1, 2].map(is_full_after_a_step_without_time), [false, true]);
     }
 }

@@ -50,8 +50,18 @@ impl ViewTable {
         self.views.iter().map(|(_, view)| view)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut HostedView> {
-        self.views.iter_mut().map(|(_, view)| view)
+    /// Each view, after its slot.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut HostedView)> {
+        self.views.iter_mut()
+    }
+
+    /// The views in these slots, in the same order.
+    pub fn at(&mut self, slots: &[usize]) -> Vec<&mut HostedView> {
+        let ranks = HashMap::from_iter(slots.iter().copied().zip(0..));
+        let waiting = self.views.iter_mut().filter_map(|(slot, it)| Some((*ranks.get(&slot)?, it)));
+        let mut ranked: Vec<(usize, _)> = waiting.collect();
+        ranked.sort_unstable_by_key(|(rank, _)| *rank);
+        ranked.into_iter().map(|(_, view)| view).collect()
     }
 
     /// One in every `of` views: a different share for each `turn`.

@@ -47,7 +47,7 @@ pub use time::{Moment, Stamp, TimeoutClock};
 pub use timings::Timings;
 pub use transform::{Offset, Transform};
 pub use viewpoint::{ViewSettings, Viewpoint};
-pub use workers::{Inline, Workers};
+pub use workers::{Inline, Workers, take_piece};
 
 /// A fast hash map that iterates in the same order in every run, so that a seed replays.
 #[expect(clippy::disallowed_types, reason = "its hasher is fixed")]

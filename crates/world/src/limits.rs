@@ -27,8 +27,11 @@ pub const APPLIED_BYTES_PER_TURN: usize = 512 << 10;
 
 // Between threads and servers.
 
-/// Batches that may wait between the host and the front, each way.
+/// Batches that may wait between two of a server's threads.
 pub const QUEUED_BATCHES: usize = 4096;
+/// The views wait for a front that is this far behind, which is about two steps. Frames that are
+/// written later are fresher than frames that have waited.
+pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 /// Packets for a peer that is this far behind are dropped.
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -38,9 +41,9 @@ pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
-/// The views that set out in one step, while they could stay, have about this many objects in their
-/// sets. That takes a few milliseconds: ten views in a city, and two or three in a crowd.
-pub const MOVED_OBJECTS_PER_STEP: usize = 30_000;
+/// The views that set out in one second, while they could stay, have about this many objects in their
+/// sets: five hundred views in a city, and over a hundred in a crowd.
+pub const MOVED_OBJECTS_PER_S: usize = 1_500_000;
 /// The most clients that are asked to move in one step. Each costs two servers a handshake.
 pub const REDIRECTS_PER_STEP: usize = 10;
 

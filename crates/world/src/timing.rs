@@ -40,6 +40,8 @@ pub const HEARTBEAT: Duration = ms(100);
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
 /// How long a leader may be silent before the first follower stands for election.
 pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
+/// Views wait this long for a front that has missed a whole step, and then take one step without it.
+pub const WAIT_FOR_FRONT: Duration = times(2, TICK);
 /// After a gap between steps of this length, publishers may have given the mirror up.
 pub const MIRROR_STALL: Duration = PEER_SILENCE.saturating_sub(HEARTBEAT);
 /// A server this quiet on every path is gone.
@@ -81,8 +83,7 @@ pub const LONGEST_REST_WHEN_SLOW: Duration = times(32, FIRST_REST_WHEN_SLOW);
 pub const SETTLING_AFTER_OVERLOAD: Duration = ms(3000);
 /// A helper retires only after this long without being needed, and one at a time.
 pub const HELPER_CALM: Duration = ms(3000);
-/// A writer takes this long to show in its new server's load. Half of what a server has above the
-/// mean may go in that time, or one writer.
+/// A writer that is sent to another server takes this long to leave its old one's load.
 pub const WRITER_MOVE: Duration = ms(700);
 /// A region stays mirrored this long after the last need of it. Other servers go on sending views
 /// for a heartbeat or two after it is given up.
@@ -113,6 +114,8 @@ pub const FEED_RETRY: Duration = HEARTBEAT;
 pub const FEED_ASK_AGAIN: Duration = times(3, STEP);
 /// A server that has turned a view down is asked again after about a heartbeat.
 pub const VIEW_REFUSAL_PAUSE: Duration = HEARTBEAT;
+/// A login that finds no server with room for its view looks again within this long.
+pub const LONGEST_LOGIN_PAUSE: Duration = times(4, HEARTBEAT);
 /// How often a region is asked where an avatar is that no view has found.
 pub const AVATAR_SEARCH: Duration = TICK;
 
@@ -152,6 +155,8 @@ const _: () = {
         FEED_STOPPED_AFTER,
         RECOVERY,
     ]);
+    // Views that wait for their front keep their mirror.
+    rising(&[STEP, WAIT_FOR_FRONT, MIRROR_STALL]);
     // One lost sign of life doesn't move a client.
     rising(&[TICK, times(2, SIGN_OF_LIFE), CLIENT_SILENCE]);
     // A planned change of owner ends before anything is sent twice.

@@ -7,6 +7,22 @@ pub trait Workers {
 
     /// Does `work` on each job, in any order or all at once, and returns when all are done.
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync);
+
+    /// Works through `items` from the front, on as many threads as they turn out to be worth.
+    ///
+    /// `piece` says how many of the remaining items to take next, and 0 leaves the rest undone. Each
+    /// thread that takes part has one of the `jobs` to itself, for its working memory and its results.
+    fn share<T: Send, J: Send>(
+        &self,
+        mut items: &mut [T],
+        jobs: &mut [J],
+        piece: impl Fn(&[T]) -> usize + Sync,
+        work: impl Fn(&mut J, &mut [T]) + Sync,
+    ) {
+        while let Some(taken) = take_piece(&mut items, &piece) {
+            work(&mut jobs[0], taken);
+        }
+    }
 }
 
 /// Runs jobs one after another, on the calling thread.
@@ -20,4 +36,13 @@ impl Workers for Inline {
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
         jobs.iter_mut().for_each(work);
     }
+}
+
+/// Splits the next piece off `items`, for [`Workers::share`].
+pub fn take_piece<'a, T>(
+    items: &mut &'a mut [T],
+    piece: impl Fn(&[T]) -> usize,
+) -> Option<&'a mut [T]> {
+    let count = if items.is_empty() { 0 } else { piece(items).min(items.len()) };
+    items.split_off_mut(..count).filter(|_| count > 0)
 }

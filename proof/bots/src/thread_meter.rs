@@ -12,7 +12,7 @@ use crate::meter::Sample;
 /// A large cluster has thousands of threads, so they are read less often than processes are.
 const SAMPLE_EVERY: Duration = Duration::from_secs(3);
 /// The threads that carry a change. A server's pools have many, of which the busiest stands for all.
-const ROLES: [&str; 4] = ["front", "host", "disk", "worker"];
+const ROLES: [&str; 5] = ["front", "views", "host", "disk", "worker"];
 
 /// One thread's mean CPU use.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use meridian_placement::{Member, Standing};
 use meridian_world::World;
 
 use super::*;
+use crate::Verdict;
 
 const HERE: Place = Place::new(1, 1, 0);
 const REVIEW: Duration = Duration::from_millis(100);
@@ -45,8 +46,7 @@ struct Cluster {
 
 impl Cluster {
     fn new(map: Arc<Map>) -> Self {
-        let servers =
-            map.members.keys().map(|&id| Balancer::new(id, map.clone(), 1 << 20)).collect();
+        let servers = map.members.keys().map(|&id| Balancer::new(id, map.clone())).collect();
         let mut cluster =
             Self { servers, now: Moment(0), down: vec![], stalled: vec![], starved: vec![] };
         cluster.run(2000);
@@ -70,8 +70,8 @@ impl Cluster {
                 let mirrored: Vec<_> = server.mirrored_regions().collect();
                 let is_fed = !self.starved.contains(&server.me.0);
                 server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
-                server.note_step(self.now, Load::default(), false);
-                server.review(self.now, |region| is_fed && mirrored.contains(&region));
+                server.note_step(self.now, Load::default(), Busy::default(), false);
+                server.review(self.now, if is_fed { &mirrored } else { &[] }, &BTreeMap::new());
             }
         }
     }
@@ -79,7 +79,7 @@ impl Cluster {
     /// Where the last server would open a view, and which servers mirror anything.
     fn state(&self) -> (Option<u32>, Vec<u32>) {
         let mirroring = self.servers.iter().filter(|it| it.mirrored_regions().count() > 0);
-        let chosen = self.servers.last().unwrap().server_for(HERE, 0);
+        let chosen = self.servers.last().unwrap().routes.server_for(HERE, 0);
         (chosen.map(|it| it.0), mirroring.map(|it| it.me.0).collect())
     }
 }
@@ -92,11 +92,11 @@ fn views_move_only_once_their_next_server_has_mirrored_their_region() {
     cluster.servers.iter_mut().for_each(|server| server.set_map(placed([3, 1, 2])));
     cluster.run(5000);
     assert_eq!(cluster.state(), (Some(0), vec![0, 3]));
-    assert_eq!(cluster.servers[0].judge(HERE, 0), Verdict::Belongs(RegionId(0)));
+    assert_eq!(cluster.servers[0].routes.judge(HERE, 0), Verdict::Belongs(RegionId(0)));
     cluster.starved.clear();
     cluster.run(300);
     assert_eq!(cluster.state(), (Some(3), vec![3]));
-    assert_eq!(cluster.servers[0].judge(HERE, 0), Verdict::Elsewhere(ServerId(3)));
+    assert_eq!(cluster.servers[0].routes.judge(HERE, 0), Verdict::Elsewhere(ServerId(3)));
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn however_many_peers_stall_a_server_mirrors_only_what_the_map_names_it_for() {
 #[test]
 fn servers_that_were_drained_are_not_missed() {
     for (serving, is_cut_off) in [(2, false), (5, true)] {
-        let mut balancer = Balancer::new(ServerId(0), Arc::new(map(1, serving, 5)), 1 << 20);
+        let mut balancer = Balancer::new(ServerId(0), Arc::new(map(1, serving, 5)));
         balancer.set_peers(vec![(ServerId(1), Presence::default())]);
         assert_eq!(balancer.is_cut_off(), is_cut_off);
     }

@@ -76,7 +76,7 @@ fn empty_town() -> (Town, Place, Place) {
 
 /// Whether the first server has the pebble at `place`.
 fn mirrors(town: &Town, place: Place) -> bool {
-    let mut pebbles = PEBBLES.into_iter().filter_map(|id| town.fronts[0].views().view().get(id));
+    let mut pebbles = PEBBLES.into_iter().filter_map(|id| town.views[0].server().view().get(id));
     pebbles.any(|pebble| pebble.pose.place == place)
 }
 
@@ -92,7 +92,7 @@ fn no_teleport_enlarges_the_mirror_of_a_server_that_the_player_will_not_leave() 
         town.step();
         assert!(!mirrors(&town, there));
     }
-    assert!(town.fronts[1].counters().views.relayed_frame_bytes > 0);
+    assert!(town.views[1].counters().views.relayed_frame_bytes > 0);
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn no_hello_enlarges_a_mirror() {
         town.step();
         assert!(!mirrors(&town, there));
     }
-    assert_eq!(town.fronts[1].counters().views.views, 1);
+    assert_eq!(town.views[1].counters().views.views, 1);
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn what_a_player_spends_on_one_server_is_held_against_it_on_another() {
         say(&mut town, quiet, Kind::SetBudget(wire::SetBudget::default()));
         town.step();
     }
-    assert!(!town.fronts[1].wants_input(town.now, quiet.1));
+    assert!(!town.fronts[1].wants_input(quiet.1));
 }
 
 /// What becomes of an object that a player has seen, before the player replays its Watch.
@@ -236,7 +236,7 @@ fn a_player_keeps_only_its_eight_newest_connections_and_views_in_the_whole_clust
     let (mut town, lines) = town_with_clones([6, 7]);
     let is_open = |&(server, id): &(usize, _)| town.fronts[server].outlet_mut(id).is_some();
     assert_eq!(Vec::from_iter(lines.iter().copied().filter(is_open)), lines[6..]);
-    assert_eq!(town.fronts.iter().map(|front| front.counters().views.views).sum::<usize>(), 8);
+    assert_eq!(town.views.iter().map(|views| views.counters().views.views).sum::<usize>(), 8);
 }
 
 #[test]
@@ -247,7 +247,7 @@ fn a_change_of_threshold_is_charged_for_each_view_that_it_refills() {
             let extras = ExtrasPatch { threshold: Some(threshold), ..ExtrasPatch::default() };
             submit(&mut town, lines[0], sequence, Edit::Update(extras.into()));
         }
-        assert_eq!(town.fronts[0].wants_input(town.now, lines[0].1), is_read);
+        assert_eq!(town.fronts[0].wants_input(lines[0].1), is_read);
     }
 }
 

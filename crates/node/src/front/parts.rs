@@ -1,6 +1,6 @@
 //! The parts of a front, and the ways by which they reach each other.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use meridian_balancer::{Balancer, Overload};
@@ -8,12 +8,15 @@ use meridian_gateway::{Clients, ConnectionId, Gateway, Pending, Sighting, Subjec
 use meridian_mesh::{Health, Load};
 use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
-use meridian_relay::{Body, FrameHeader, Message, Received, Relay, ToView, ViewId};
-use meridian_session::{Connection, Context, Outlet, Sessions, Signer};
-use meridian_view_server::{Conditions, FrameSink, Threading, ViewServer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, Workers, World};
+use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
+use meridian_session::{Context, Outlet, Sessions, Signer};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World};
 
-use crate::Settings;
+use super::mirror_digest::MirrorDigest;
+use crate::{Settings, letters::Request};
+
+/// So many connections are fetched at a time.
+const LOOKAHEAD: usize = 16;
 
 pub(super) struct Parts<O> {
     pub me: ServerId,
@@ -26,12 +29,11 @@ pub(super) struct Parts<O> {
     pub wall_clock: Stamp,
     pub sessions: Sessions<O>,
     pub gateway: Gateway,
-    pub views: ViewServer,
+    pub mirror: MirrorDigest,
     pub balancer: Balancer,
     pub relay: Relay,
     pub overload: Overload,
-    pub threading: Threading,
-    signer: Signer,
+    pub to_views: VecDeque<Request>,
 }
 
 impl<O: Outlet> Parts<O> {
@@ -42,7 +44,7 @@ impl<O: Outlet> Parts<O> {
         let of_sessions = meridian_session::Config {
             me,
             seed,
-            signer: signer.clone(),
+            signer,
             token_keys,
             caps,
             view: config,
@@ -59,12 +61,11 @@ impl<O: Outlet> Parts<O> {
             wall_clock: Stamp(0),
             sessions: Sessions::new(of_sessions, world),
             gateway,
-            views: ViewServer::new(me, world, config, (signer.digest_key(), seed), now),
-            balancer: Balancer::new(me, map.clone(), settings.comfortable_load_bytes),
+            mirror: MirrorDigest::default(),
+            balancer: Balancer::new(me, map.clone()),
             relay: Relay::new(me, seed, world.land),
             overload: Overload::new(config.step_length()),
-            threading: Threading::new(config.step_length()),
-            signer,
+            to_views: VecDeque::new(),
             map,
         }
     }
@@ -83,7 +84,7 @@ impl<O: Outlet> Parts<O> {
             map: &self.map,
             balancer: &mut self.balancer,
             gateway: &mut self.gateway,
-            locate: &|id| locate(&self.views, &self.map.world, id),
+            locate: &|id| self.mirror.locate(id),
             overload: self.overload.level(),
             is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
         };
@@ -96,28 +97,16 @@ impl<O: Outlet> Parts<O> {
         now: Moment,
         act: impl FnOnce(&mut Gateway, &mut Recipients<O>) -> T,
     ) -> T {
-        let (sessions, views, world) = (&mut self.sessions, &mut self.views, &self.map.world);
-        act(
-            &mut self.gateway,
-            &mut Recipients {
-                now,
-                clock: self.clock,
-                wall_clock: self.wall_clock,
-                world,
-                sessions,
-                views,
-            },
-        )
-    }
-
-    fn with_views(
-        &mut self,
-        now: Moment,
-        act: impl FnOnce(&mut ViewServer, &Conditions, &mut Balancer),
-    ) {
-        let is_overloaded = self.overload.is_overloaded();
-        let conditions = Conditions { now, config: &self.config, is_overloaded };
-        act(&mut self.views, &conditions, &mut self.balancer);
+        let mut recipients = Recipients {
+            now,
+            clock: self.clock,
+            wall_clock: self.wall_clock,
+            world: &self.map.world,
+            sessions: &mut self.sessions,
+            mirror: &self.mirror,
+            to_views: &mut self.to_views,
+        };
+        act(&mut self.gateway, &mut recipients)
     }
 
     pub fn handle_packet(&mut self, now: Moment, neighbour: ServerId, packet: Bytes) {
@@ -132,19 +121,38 @@ impl<O: Outlet> Parts<O> {
         messages
             .into_iter()
             .for_each(|Message { view, body }| self.receive(now, (from, view), body));
-        self.deliver(now);
+        self.deliver();
     }
 
-    /// Carries messages between sessions and views until there are none left.
-    pub fn deliver(&mut self, now: Moment) {
-        loop {
-            // Views first, so that a session has heard all of one before it acts again.
-            let from_view = self.views.poll_message().map(|(to, it)| (to, Body::FromView(it)));
-            let to_view = || self.sessions.poll_message().map(|(to, it)| (to, Body::ToView(it)));
-            match from_view.or_else(to_view) {
-                None => return,
-                Some((to, body)) if to.0 == self.me => self.receive(now, to, body),
-                Some(((server, view), body)) => self.relay.send(server, &Message { view, body }),
+    /// Passes on what this server's views have for sessions.
+    pub fn hear_views(&mut self, now: Moment, messages: Vec<((ServerId, ViewId), FromView)>) {
+        let is_local = |((server, _), _): &((ServerId, ViewId), FromView)| *server == self.me;
+        let local = messages.iter().filter(|it| is_local(it)).map(|((_, id), _)| id.connection);
+        let (local, mut done) = (Vec::from_iter(local), 0);
+        for ((server, view), message) in messages {
+            if server != self.me {
+                self.relay.send(server, &Message { view, body: Body::FromView(message) });
+                continue;
+            }
+            if done % LOOKAHEAD == 0 {
+                let mut coming = local[done..].chunks(LOOKAHEAD);
+                let [these, next] = [(); 2].map(|()| coming.next().unwrap_or_default());
+                self.sessions.prefetch(next);
+                self.sessions.prefetch_notices(these);
+            }
+            done += 1;
+            self.receive(now, (server, view), Body::FromView(message));
+        }
+        self.deliver();
+    }
+
+    /// Passes on what the sessions have for their views.
+    pub fn deliver(&mut self) {
+        while let Some(((server, view), message)) = self.sessions.poll_message() {
+            if server == self.me {
+                self.to_views.push_back(Request::Message((server, view), message));
+            } else {
+                self.relay.send(server, &Message { view, body: Body::ToView(message) });
             }
         }
     }
@@ -154,65 +162,24 @@ impl<O: Outlet> Parts<O> {
             Body::FromView(message) => {
                 self.with_sessions(now, |it, cx| it.handle_view(cx, from, message))
             }
-            Body::ToView(message) => {
-                if let ToView::Open(opening) = &message {
-                    self.clock = self.clock.max(opening.held.floor);
-                }
-                self.with_views(now, |views, conditions, _| {
-                    views.handle(conditions, from, message)
-                });
-            }
+            Body::ToView(message) => self.to_views.push_back(Request::Message(from, message)),
         }
     }
 
-    /// Reviews one `share` of the sessions and of the views.
+    /// Reviews one `share` of the sessions, and sends what has waited long enough for a frame.
     pub fn make_rounds(&mut self, now: Moment, share: (usize, usize), missed_steps: usize) {
         // A slow server sends all its clients away in one step, since each step is a long one.
-        let of_sessions = if self.balancer.health() == Health::Slow { (0, 1) } else { share };
-        self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, of_sessions, missed_steps));
-        self.deliver(now);
-        self.with_views(now, |views, conditions, balancer| {
-            views.review(conditions, balancer, share)
-        });
-    }
-
-    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers) {
-        let (mut lend, sender) = (self.sessions.lend(), (now, self.me, &self.signer));
-        let sink_of =
-            move |id| lend(id).filter(|it| !it.is_backed_up()).map(|it| LocalSink(it, sender));
-        self.views.write_frames(&self.threading, workers, sink_of);
-        self.deliver(now);
+        let share = if self.balancer.health() == Health::Slow { (0, 1) } else { share };
+        self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, share, missed_steps));
+        self.deliver();
         self.sessions.end_step(now);
     }
 
-    /// Has the gateway read the objects that the views need news of. Returns whether there are any.
-    pub fn look_up_missing_objects(&mut self, now: Moment) -> bool {
-        let ids = Vec::from_iter(std::iter::from_fn(|| self.views.poll_lookup()));
-        for &id in &ids {
-            let pending = Pending::new(Operation::Read(id), 0, false);
-            let seen_in = |id| locate(&self.views, &self.map.world, id);
-            self.gateway.submit(now, (ConnectionId::SERVER, Subject::Object(id)), pending, seen_in);
-        }
-        !ids.is_empty()
-    }
-}
-
-/// Where the mirror last saw an object.
-fn locate(views: &ViewServer, world: &World, id: ObjectId) -> Option<Sighting> {
-    let (object, root) = (views.view().get(id)?, views.view().root_of(id)?);
-    Some((world.land.region_at(root.pose.place), object.version))
-}
-
-/// A session whose view runs on its own server.
-struct LocalSink<'a, O>(&'a mut Connection<O>, (Moment, ServerId, &'a Signer));
-
-impl<O: Outlet> FrameSink for LocalSink<'_, O> {
-    fn prefetch(&self) {
-        self.0.prefetch();
-    }
-
-    fn send(&mut self, header: FrameHeader, frame: &[u8], buffer: &mut Vec<u8>) {
-        self.0.send_frame(self.1, (header, frame), buffer);
+    /// Has the gateway read an object that the views need news of.
+    pub fn look_up(&mut self, now: Moment, id: ObjectId) {
+        let pending = Pending::new(Operation::Read(id), 0, false);
+        let seen_in = |id| self.mirror.locate(id);
+        self.gateway.submit(now, (ConnectionId::SERVER, Subject::Object(id)), pending, seen_in);
     }
 }
 
@@ -223,7 +190,8 @@ pub(super) struct Recipients<'a, O> {
     wall_clock: Stamp,
     world: &'a World,
     sessions: &'a mut Sessions<O>,
-    views: &'a mut ViewServer,
+    mirror: &'a MirrorDigest,
+    to_views: &'a mut VecDeque<Request>,
 }
 
 impl<O: Outlet> Clients for Recipients<'_, O> {
@@ -231,9 +199,8 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
         let (ConnectionId::SERVER, &Operation::Read(id)) = (to, &pending.operation) else {
             return self.sessions.handle_answer((self.now, self.world), to, (pending, answer));
         };
-        let found =
-            if let Some(Answer::Read(found)) = &answer { Some(found.as_deref()) } else { None };
-        self.views.handle_lookup((self.now, self.clock), id, found);
+        let found = if let Some(Answer::Read(found)) = answer { Some(found) } else { None };
+        self.to_views.push_back(Request::Reading(id, found, self.clock));
         0
     }
 
@@ -242,11 +209,11 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
     }
 
     fn locate(&self, id: ObjectId) -> Option<Sighting> {
-        locate(self.views, self.world, id)
+        self.mirror.locate(id)
     }
 
     fn owner(&self, region: RegionId) -> Option<ServerId> {
-        self.views.mirror().owner(region)
+        self.mirror.owner(region)
     }
 
     fn wall_clock(&self) -> Stamp {

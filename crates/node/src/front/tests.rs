@@ -143,7 +143,7 @@ fn what_only_the_last_server_could_hear_of_is_kept_until_the_next_one_hears_too(
         assert!(town.guests[PLAYER].session.set().get(id).is_some());
         town.step();
     }
-    let mut viewers = town.fronts.iter().flat_map(|front| front.views().viewers());
+    let mut viewers = town.views.iter().flat_map(|views| views.server().viewers());
     assert!(viewers.next().is_some_and(|viewer| viewer.has_arrived()));
 }
 
@@ -173,7 +173,8 @@ fn a_scan_of_a_stopped_region_is_refused_and_never_passes_for_an_empty_one() {
 
 #[test]
 fn a_viewer_that_is_shed_and_slow_to_go_is_told_only_once() {
-    let mut town = Town::with(|settings| settings.comfortable_load_bytes = 100_000);
+    let mut town = Town::new();
+    town.time_of_a_view = Duration::from_micros(300);
     (200..260).for_each(|id| town.admit(fan(ObjectId(id), town.now)));
     run(&mut town, 500);
     for guest in &mut town.guests[2..] {

@@ -78,7 +78,7 @@ impl Replica {
     /// The placement's next choice stands first and the others later, so votes rarely split.
     fn patience(&self, cx: &Context) -> Duration {
         let lost = self.election_timer.heard.map(|(server, _)| server);
-        let standby = self.placement.iter().find(|server| Some(**server) != lost);
+        let standby = self.choices_of_leader(cx).find(|server| Some(**server) != lost);
         let deference = if standby == Some(&cx.config.me) { 0 } else { 2 };
         let wait = cx.config.election_timeout
             + cx.config.heartbeat * deference

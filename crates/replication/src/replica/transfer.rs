@@ -103,20 +103,31 @@ impl Replica {
         self.leader_state.iter_mut().for_each(|leader_state| leader_state.transfer = transfer);
     }
 
+    /// The placement's servers, in the order in which they should lead. One that has ceded the region comes last.
+    pub(super) fn choices_of_leader<'a>(
+        &'a self,
+        cx: &'a Context,
+    ) -> impl Iterator<Item = &'a ServerId> {
+        let chosen = cx.first_choices.iter().find(|(region, _)| *region == self.region);
+        let (ceding, others) =
+            self.placement.split_at(self.placement.len().min(chosen.is_some().into()));
+        chosen.map(|(_, server)| server).into_iter().chain(others).chain(ceding)
+    }
+
     /// The placement's first choice, or any of its choices if this server shouldn't or can't go on.
     fn successor(&self, cx: &Context) -> Option<ReplicaId> {
         let LeaderState { peers, wanted_at, .. } =
             self.leader_state.as_ref().filter(|_| !self.is_changing_voters())?;
         let can_stay = cx.now - *wanted_at < WAIT_FOR_FIRST_CHOICE && !cx.is_unfit_to_lead();
-        let choices = match self.placement.first() {
+        let choices = match self.choices_of_leader(cx).next() {
             Some(first) if can_stay => usize::from(!cx.unready.contains(first)),
-            _ => self.placement.len(),
+            _ => usize::MAX,
         };
         let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
         // Two slow servers must not pass a region to and fro.
         let is_better =
             |server: &&ServerId| !(cx.slow.contains(&cx.config.me) && cx.slow.contains(server));
-        self.placement.iter().take(choices).filter(is_better).find_map(|server| {
+        self.choices_of_leader(cx).take(choices).filter(is_better).find_map(|server| {
             peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
         })
     }

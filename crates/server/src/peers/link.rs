@@ -11,6 +11,8 @@ use crate::listener::give_up_after;
 
 /// Far above the snapshot of the fullest region.
 pub const MAX_PACKET_BYTES: usize = 1 << 30;
+/// No read brings so much.
+const LONG_PACKET_BYTES: usize = 256 << 10;
 
 pub struct Link {
     pub stream: Stream,
@@ -59,6 +61,15 @@ impl Link {
 
 /// Removes the whole packets from the front of `partial`.
 pub fn take_packets(partial: &mut Vec<u8>) -> Result<Vec<Bytes>, Ended> {
+    // A long packet took many reads, and is nearly all that is here. So it isn't copied again.
+    if let Some((length, body)) = partial.split_first_chunk()
+        && let length @ LONG_PACKET_BYTES..=MAX_PACKET_BYTES = u32::from_le_bytes(*length) as usize
+        && let Some(rest) = body.get(length..)
+    {
+        let rest = rest.to_vec();
+        let packet = Bytes::from(std::mem::replace(partial, rest)).slice(4..4 + length);
+        return Ok([packet].into_iter().chain(take_packets(partial)?).collect());
+    }
     let (mut packets, mut rest) = (Vec::new(), &partial[..]);
     while let Some((length, body)) = rest.split_first_chunk() {
         let length = u32::from_le_bytes(*length) as usize;

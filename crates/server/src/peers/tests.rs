@@ -72,7 +72,7 @@ impl End {
             assert_eq!(from, self.other);
             self.received.push(packet);
         });
-        self.peers.flush(self.clock.now());
+        self.peers.flush(self.clock.now(), &meridian_world::Inline);
     }
 }
 

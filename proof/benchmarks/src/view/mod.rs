@@ -1,15 +1,16 @@
 //! What view servers cost without their sockets and feeds: the index, the rationing and the frames.
 //!
-//! All the servers take turns on one thread, in virtual time. One viewer in a hundred is decoded
-//! and held to brute force.
+//! All the servers take turns, in virtual time, and share their frames among threads as a real one
+//! does. One viewer in a hundred is decoded and held to brute force.
 
 mod replay;
 mod server;
 mod witness;
 
-use std::time::Duration;
+use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use meridian_server::Pool;
 use meridian_view::Config;
 use meridian_workloads::{Kind, Recipe, Schedule, Script};
 use meridian_world::{Area, Change, Edit, HashMap, Object, ObjectId, Place, Version};
@@ -32,6 +33,19 @@ pub struct Args {
     /// Serve one viewer in so many, as each member of a crowd's team does.
     #[arg(long, value_name = "N", default_value_t = 1)]
     one_in: usize,
+    /// How many threads may write a step's frames.
+    #[arg(long, value_name = "N", default_value_t = NonZeroUsize::MIN)]
+    threads: NonZeroUsize,
+    /// Serve only the last so many avatars of the workload. In a concert those are fans.
+    #[arg(long, value_name = "N", conflicts_with = "one_in")]
+    viewers: Option<usize>,
+    /// Search for the most `--viewers` that are served on time, which means that a step and its
+    /// intake of changes fit in 20 ms. With `--viewers`, the search begins there.
+    #[arg(long, conflicts_with_all = ["one_in", "replay_to"])]
+    most_on_time: bool,
+    /// How many steps in a hundred must fit.
+    #[arg(long, value_name = "N", default_value_t = 99, value_parser = clap::value_parser!(u8).range(1..=100))]
+    percentile: u8,
     /// Then play the frames of the viewer that sees most to this shell command, which is given a URL, and
     /// measure its CPU time. It may be repeated. `scripts/decode` does so for each SDK.
     #[arg(long, value_name = "COMMAND")]
@@ -47,14 +61,51 @@ type Truth = HashMap<ObjectId, Object>;
 pub fn run(args: &Args) -> Result<()> {
     ensure!(args.replay_to.is_empty() || args.servers == 1, "--replay-to needs --servers 1");
     let script = args.recipe.generate()?;
+    let pool = Pool::around(args.threads.get())?;
+    if args.most_on_time {
+        ensure!(args.servers == 1, "--most-on-time needs --servers 1");
+        return search(args, &script, &pool);
+    }
+    play(args, &script, &pool, args.viewers).map(drop)
+}
+
+/// Doubles the viewers until steps are late, and then halves the gap until it is under a twentieth.
+fn search(args: &Args, script: &Script, pool: &Pool) -> Result<()> {
+    let avatars = script.tracks.iter().filter(|track| track.kind == Kind::Avatar).count();
+    let (mut on_time, mut late) = (0, None);
+    let mut viewers = args.viewers.unwrap_or(1000).min(avatars);
+    while viewers - on_time > (on_time / 40).max(10) {
+        let tally = play(args, script, pool, Some(viewers))?;
+        if tally.step_time(args.percentile.into()) <= Config::default().step_length() {
+            on_time = viewers;
+        } else {
+            late = Some(viewers);
+        }
+        viewers = late.map_or((2 * on_time).min(avatars), |late| on_time.midpoint(late));
+        println!();
+    }
+    match late {
+        Some(late) => println!("{on_time} viewers are served on time, and {late} are not"),
+        None => {
+            println!("{on_time} viewers are served on time, and the workload has few or no more")
+        }
+    }
+    Ok(())
+}
+
+/// Plays the script once, for so many `viewers` or else for one in `--one-in`, and reports on it.
+fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Result<Tally> {
     let config = Config::default();
-    let mut areas = divide(script.world.land.area(), &mut avatar_places(&script), args.servers);
+    let avatars = (0..script.tracks.len()).filter(|&it| script.tracks[it].kind == Kind::Avatar);
+    let first = avatars.rev().take(viewers.unwrap_or(usize::MAX)).last().unwrap_or(usize::MAX);
+    let is_served = |track: usize| track >= first && track.is_multiple_of(args.one_in);
+    let mut areas = divide(script.world.land.area(), &mut avatar_places(script), args.servers);
     if let Some(only) = args.only {
         areas = vec![*areas.get(only).context("--only must be less than --servers")?];
     }
     let mut servers: Vec<_> =
         areas.into_iter().map(|area| Server::new(&script.world, config, area)).collect();
-    let mut schedule = Schedule::new(&script, |_| true);
+    let mut schedule = Schedule::new(script, |_| true);
     let (mut truth, mut versions) = (Truth::default(), HashMap::default());
     let (mut tally, mut homeless) = (Tally::default(), Vec::new());
     let mut recordings = HashMap::<ObjectId, Recording>::default();
@@ -70,7 +121,7 @@ pub fn run(args: &Args) -> Result<()> {
             let version = versions.entry(id).or_insert(Version(0));
             *version = version.next();
             let object = apply(&mut truth, &timed.change, *version);
-            homeless.extend((is_login && track % args.one_in == 0).then_some(id));
+            homeless.extend((is_login && is_served(track)).then_some(id));
             servers.iter_mut().for_each(|server| server.hear(id, object));
         }
         for avatar in std::mem::take(&mut homeless).iter().filter_map(|id| truth.get(id)) {
@@ -81,17 +132,17 @@ pub fn run(args: &Args) -> Result<()> {
             }
         }
         for server in &mut servers {
-            server.step(&truth, &mut homeless, &mut tally, |avatar, frame| {
-                if !args.replay_to.is_empty() {
-                    recordings.entry(avatar).or_default().push(t_ms, frame);
-                }
-            })?;
+            let record =
+                |avatar, frame: &[u8]| recordings.entry(avatar).or_default().push(t_ms, frame);
+            let on_frame = (!args.replay_to.is_empty()).then_some(record);
+            server.step(&truth, &mut homeless, &mut tally, pool, on_frame)?;
         }
     }
     report(&tally, &servers, f64::from(timed_ms) / 1000.0);
     ensure!(tally.checks > 0, "no set was checked, so these figures prove nothing");
     let fullest = recordings.into_iter().max_by_key(|(_, recording)| recording.mean_set());
-    fullest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))
+    fullest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))?;
+    Ok(tally)
 }
 
 fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<&'a Object> {
@@ -140,11 +191,18 @@ fn report(tally: &Tally, servers: &[Server], seconds: f64) {
     let busiest = servers.iter().map(Server::most_bytes).max().unwrap_or(0);
     println!(
         "{:.2} cores: {:.2} taking in changes, {:.2} preparing cells, {:.2} writing frames ({:.1} µs each)",
-        cores(changing + stepping + writing),
-        cores(changing),
-        cores(stepping),
-        cores(writing),
-        writing.as_secs_f64() * 1e6 / frames as f64,
+        cores(changing.cpu + stepping.cpu + writing.cpu),
+        cores(changing.cpu),
+        cores(stepping.cpu),
+        cores(writing.cpu),
+        writing.cpu.as_secs_f64() * 1e6 / frames as f64,
+    );
+    let ms = |time: Duration| time.as_secs_f64() * 1e3;
+    let [median, p99] = [50, 99].map(|percentile| ms(tally.step_time(percentile)));
+    let [changes, cells, writes] =
+        [changing, stepping, writing].map(|it| ms(it.wall) / tally.steps.len() as f64);
+    println!(
+        "a step takes {median:.1} ms, and {p99:.1} at p99; on average {changes:.1} for changes, {cells:.1} for cells, {writes:.1} for frames"
     );
     println!(
         "millions a second: {:.2} changes mirrored, {:.2} enters, {:.1} updates, {:.2} leaves",

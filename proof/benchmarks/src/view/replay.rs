@@ -168,7 +168,10 @@ fn cpu_of_family(pid: u32) -> Duration {
             Vec::from_iter(text.split_whitespace().filter_map(|word| word.parse::<u64>().ok()))
         };
         let own = Duration::from_nanos(numbers("schedstat").first().copied().unwrap_or(0));
-        own + numbers("children").into_iter().map(|child| cpu_of_family(child as u32)).sum()
+        own + numbers("children")
+            .into_iter()
+            .map(|child| cpu_of_family(child as u32))
+            .sum::<Duration>()
     };
     threads.map(of_thread).sum()
 }

@@ -1,26 +1,51 @@
 //! One view server: an area, a mirror of what can be seen from there, and its viewers.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use cpu_time::ThreadTime;
+use cpu_time::ProcessTime;
 use meridian_feed::Scene;
-use meridian_view::{Config, DigestKey, HeldSet, Key, Observation, Scratch, Source, View, Viewer};
-use meridian_world::{Area, HashMap, Object, ObjectId, Stamp, Threshold, World};
+use meridian_view::{
+    Config, DigestKey, HeldSet, Key, Observation, Scratch, Source, View, Viewer, Written,
+};
+use meridian_world::{Area, HashMap, Object, ObjectId, Stamp, Threshold, Workers, World};
 
 use super::{Truth, witness::Witness};
 
 /// How far a viewer may stray from the area before it logs in elsewhere.
 const MARGIN_MM: u32 = 16_000;
+/// How many changes have their memory fetched together.
+const LOOKAHEAD: usize = 16;
 /// A state with no region is shown only if its stamp is above the viewer's floor, which here is 0.
 const SOURCE: Source = Source { region: None, stamp: Stamp(1) };
 
-/// Sums over all servers.
+/// The time that one part of a step has taken, over all steps.
 #[derive(Clone, Copy, Default)]
+pub struct Spent {
+    /// On all threads together.
+    pub cpu: Duration,
+    pub wall: Duration,
+}
+
+impl Spent {
+    /// Adds the time that `work` takes, and returns how long that was by the wall clock.
+    fn time(&mut self, work: impl FnOnce()) -> Duration {
+        let (cpu, began) = (ProcessTime::now(), Instant::now());
+        work();
+        let wall = began.elapsed();
+        (self.cpu, self.wall) = (self.cpu + cpu.elapsed(), self.wall + wall);
+        wall
+    }
+}
+
+/// Sums over all servers.
+#[derive(Default)]
 pub struct Tally {
-    pub changing: Duration,
-    pub stepping: Duration,
-    pub writing: Duration,
+    pub changing: Spent,
+    pub stepping: Spent,
+    pub writing: Spent,
+    /// How long each step took by the wall clock, with its intake of changes.
+    pub steps: Vec<Duration>,
     pub changes: usize,
     pub frames: usize,
     pub bytes: usize,
@@ -29,6 +54,16 @@ pub struct Tally {
     pub leaves: usize,
     pub checks: usize,
     pub most_behind: u64,
+}
+
+impl Tally {
+    /// The time that so many steps in a hundred fitted in.
+    pub fn step_time(&self, percentile: usize) -> Duration {
+        let mut steps = self.steps.clone();
+        steps.sort_unstable();
+        let rank = (steps.len() * percentile).div_ceil(100);
+        steps.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+    }
 }
 
 pub struct Server {
@@ -41,7 +76,7 @@ pub struct Server {
     viewers: Vec<Viewer>,
     bytes: HashMap<ObjectId, usize>,
     witnesses: HashMap<ObjectId, Witness>,
-    scratch: Scratch,
+    jobs: Vec<Job>,
 }
 
 impl Server {
@@ -56,7 +91,7 @@ impl Server {
             viewers: Vec::new(),
             bytes: HashMap::default(),
             witnesses: HashMap::default(),
-            scratch: Scratch::default(),
+            jobs: Vec::new(),
         }
     }
 
@@ -74,7 +109,7 @@ impl Server {
 
     pub fn add_viewer(&mut self, avatar: ObjectId) {
         self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default().into()));
-        if avatar.0.is_multiple_of(100) {
+        if self.witnesses.len() < self.viewers.len().div_ceil(100) {
             self.witnesses.insert(avatar, Witness::new(avatar, self.threshold));
         }
     }
@@ -108,45 +143,53 @@ impl Server {
         truth: &Truth,
         homeless: &mut Vec<ObjectId>,
         tally: &mut Tally,
-        mut on_frame: impl FnMut(ObjectId, &[u8]),
+        workers: &impl Workers,
+        mut on_frame: Option<impl FnMut(ObjectId, &[u8])>,
     ) -> Result<()> {
-        let start = ThreadTime::now();
-        for (key, object, has_data) in &self.news {
-            let data = has_data.then(|| object.data.clone());
-            self.view.update(*key, object.version, object.pose, data, SOURCE);
-        }
-        tally.changing += start.elapsed();
+        let changing = tally.changing.time(|| {
+            for news in self.news.chunks(LOOKAHEAD) {
+                // A real mirror fetches their memory ahead too.
+                news.iter().for_each(|(key, ..)| self.view.expect(*key));
+                for (key, object, has_data) in news {
+                    let data = has_data.then(|| object.data.clone());
+                    self.view.update(*key, object.version, object.pose, data, SOURCE);
+                }
+            }
+        });
         tally.changes += self.news.drain(..).len();
         self.evict(homeless);
 
-        let start = ThreadTime::now();
-        let mut due: Vec<_> =
-            self.viewers.iter_mut().filter(|viewer| self.view.is_due(viewer)).collect();
-        self.view.step(&mut due);
-        due.sort_by_cached_key(|viewer| viewer.neighbourhood());
-        tally.stepping += start.elapsed();
+        let mut due = Vec::new();
+        let stepping = tally.stepping.time(|| {
+            due.extend(self.viewers.iter_mut().filter(|viewer| self.view.is_due(viewer)));
+            self.view.step(&mut due);
+            due.sort_by_cached_key(|viewer| viewer.neighbourhood());
+        });
 
-        let (start, mut frame, mut witnessed) = (ThreadTime::now(), Vec::new(), Vec::new());
-        for viewer in due {
-            frame.clear();
-            let written = self.view.write_frame(viewer, &mut self.scratch, &mut frame);
-            *self.bytes.entry(viewer.avatar()).or_default() += written.bytes;
+        self.jobs.resize_with(workers.count(), Job::default);
+        let keeps_all = on_frame.is_some();
+        let is_kept = |avatar| keeps_all || self.witnesses.contains_key(&avatar);
+        let writing = tally.writing.time(|| {
+            workers.share(&mut due, &mut self.jobs, neighbours, |job, due| {
+                job.write(&self.view, due, is_kept)
+            })
+        });
+        tally.steps.push(changing + stepping + writing);
+
+        for turn in self.jobs.iter_mut().flat_map(|job| job.turns.drain(..)) {
+            let Turn { avatar, written, is_throttled, frames } = turn;
+            *self.bytes.entry(avatar).or_default() += written.bytes;
             tally.frames += 1;
             tally.bytes += written.bytes;
             tally.enters += written.enters;
             tally.updates += written.updates;
             tally.leaves += written.leaves;
-            self.scratch.frames().for_each(|(range, _)| on_frame(viewer.avatar(), &frame[range]));
-            if self.witnesses.contains_key(&viewer.avatar()) {
-                let frames = self.scratch.frames().map(|(range, _)| frame[range].to_vec());
-                witnessed.push((viewer.avatar(), viewer.is_throttled(), Vec::from_iter(frames)));
+            if let Some(on_frame) = &mut on_frame {
+                frames.iter().for_each(|frame| on_frame(avatar, frame));
             }
-        }
-        tally.writing += start.elapsed();
-
-        for (avatar, is_throttled, frames) in witnessed {
-            let witness = self.witnesses.get_mut(&avatar).expect("it was there a moment ago");
-            witness.read(&frames, is_throttled, truth, tally)?;
+            if let Some(witness) = self.witnesses.get_mut(&avatar) {
+                witness.read(&frames, is_throttled, truth, tally)?;
+            }
         }
         Ok(())
     }
@@ -161,4 +204,40 @@ impl Server {
             self.view.remove_viewer(viewer);
         }
     }
+}
+
+/// One thread's working memory, and what it has written in this step.
+#[derive(Default)]
+struct Job {
+    scratch: Scratch,
+    frame: Vec<u8>,
+    turns: Vec<Turn>,
+}
+
+struct Turn {
+    avatar: ObjectId,
+    written: Written,
+    is_throttled: bool,
+    /// Empty unless somebody will read them.
+    frames: Vec<Vec<u8>>,
+}
+
+impl Job {
+    fn write(&mut self, view: &View, due: &mut [&mut Viewer], is_kept: impl Fn(ObjectId) -> bool) {
+        for at in 0..due.len() {
+            due.get(at + 1).into_iter().for_each(|next| next.prefetch());
+            self.frame.clear();
+            let written = view.write_frame(due[at], &mut self.scratch, &mut self.frame);
+            let (avatar, is_throttled) = (due[at].avatar(), due[at].is_throttled());
+            let kept = self.scratch.frames().filter(|_| is_kept(avatar));
+            let frames = kept.map(|(range, _)| self.frame[range].to_vec()).collect();
+            self.turns.push(Turn { avatar, written, is_throttled, frames });
+        }
+    }
+}
+
+/// How many of the first viewers one thread takes together. A real view server cuts them likewise.
+fn neighbours(due: &[&mut Viewer]) -> usize {
+    let is_cut = |&at: &usize| due.get(at).is_none_or(|next| !due[at - 1].is_with(next));
+    (16..64).find(is_cut).unwrap_or(64)
 }

@@ -22,8 +22,8 @@ pub(crate) use self::{
 };
 use crate::faults::Hiccup;
 
-/// Of one server's slow steps during a miss, so many are named.
-const SLOWEST: usize = 2;
+/// Of one server's slow steps during a miss, so many are named. A pause stalls three of its threads.
+const SLOWEST: usize = 3;
 
 /// One missed deadline, explained. docs/benchmarking.md defines each key.
 #[derive(Clone, Debug, Serialize)]

@@ -42,10 +42,9 @@ pub(super) fn follow(
     let (owner, commit) = find_commit(miss, forwarded, entry, traces)?;
 
     let left = before(miss.until, miss.viewer_round_trip / 2);
-    let later_steps = &exit.steps[exit.steps.partition_point(|step| step.fed < commit.committed)..];
+    let later = &exit.feedings[exit.feedings.partition_point(|it| it.fed < commit.committed)..];
     let has_it = |&(region, stamp): &_| region == commit.region && stamp >= commit.stamp;
-    let fed =
-        later_steps.iter().find(|step| step.feeds.iter().any(has_it)).map_or(left, |it| it.fed);
+    let fed = later.iter().find(|it| it.feeds.iter().any(has_it)).map_or(left, |it| it.fed);
     // A miss also ends when a later change makes the set right, so a stage may be cut short.
     let times = [miss.change.scheduled + one_way, forwarded, commit.committed, fed, left];
     let [unread_ms, committing_ms, feed_ms, turn_ms] =

@@ -1,7 +1,7 @@
 //! A change is written at server 0, committed by 1 and shown by 2, with one delay or another.
 
 use meridian_checker::MissedChange;
-use meridian_trace::{Commit, SlowStep, Step, Task, Thread, Trace};
+use meridian_trace::{Commit, Feeding, SlowStep, Step, Task, Thread, Trace};
 use meridian_world::{RegionId, Stamp};
 
 use super::*;
@@ -18,10 +18,8 @@ fn at(ms: u64) -> Moment {
 /// The server does nothing while it is `stopped`.
 fn trace(is_owner: bool, stopped: Range<u64>, feed_ms: u64) -> Trace {
     let (times, own) = ((500..2000).filter(|ms| !stopped.contains(ms)), |ms| at(ms + LEAD_MS));
-    let step = |ms| {
-        let feeds = vec![(REGION, Stamp(ms - 5 - feed_ms))];
-        Step { began: own(ms), forwarded: own(ms + 1), fed: own(ms + 2), feeds }
-    };
+    let step = |ms| Step { began: own(ms), forwarded: own(ms + 1) };
+    let feeding = |ms| Feeding { fed: own(ms + 2), feeds: vec![(REGION, Stamp(ms - 5 - feed_ms))] };
     let commit =
         |ms| Commit { region: REGION, stamp: Stamp(ms), proposed: own(ms), committed: own(ms + 5) };
     let (due, ended, task_us) =
@@ -32,6 +30,7 @@ fn trace(is_owner: bool, stopped: Range<u64>, feed_ms: u64) -> Trace {
         now: own(2000),
         slow_steps: Vec::from_iter((!stopped.is_empty()).then_some(stall)),
         steps: times.clone().filter(|ms| ms % 20 == 0).map(step).collect(),
+        feedings: times.clone().filter(|ms| ms % 20 == 0).map(feeding).collect(),
         commits: times.filter(|ms| is_owner && ms % 10 == 4).map(commit).collect(),
     }
 }

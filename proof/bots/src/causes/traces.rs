@@ -34,24 +34,26 @@ impl Traces {
         whole.now = whole.now.max(piece.now);
         whole.slow_steps.extend(piece.slow_steps);
         whole.steps.extend(piece.steps);
+        whole.feedings.extend(piece.feedings);
         whole.commits.extend(piece.commits);
     }
 
     /// Puts all in order, on the run's clock. Pieces may have overlapped.
     pub fn finish(mut self) -> Self {
-        for Pieces { whole: Trace { slow_steps, steps, commits, .. }, lead_us, .. } in
+        for Pieces { whole: Trace { slow_steps, steps, feedings, commits, .. }, lead_us, .. } in
             self.0.values_mut()
         {
             slow_steps.sort_by_key(|it| it.due);
             slow_steps.dedup();
             steps.sort_by_key(|it| it.began);
             steps.dedup();
+            feedings.sort_by_key(|it| it.fed);
+            feedings.dedup();
             commits.sort_by_key(|it| (it.committed, it.region, it.stamp));
             commits.dedup();
             let times = (slow_steps.iter_mut().flat_map(|it| [&mut it.due, &mut it.ended]))
-                .chain(
-                    steps.iter_mut().flat_map(|it| [&mut it.began, &mut it.forwarded, &mut it.fed]),
-                )
+                .chain(steps.iter_mut().flat_map(|it| [&mut it.began, &mut it.forwarded]))
+                .chain(feedings.iter_mut().map(|it| &mut it.fed))
                 .chain(commits.iter_mut().flat_map(|it| [&mut it.proposed, &mut it.committed]));
             times.for_each(|time| time.0 = time.0.saturating_add_signed(-*lead_us));
         }

@@ -26,6 +26,11 @@ pub(crate) enum Fault {
     StalledFront {
         server: usize,
     },
+    /// Only the thread of the views takes no steps.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a story has it"))]
+    StalledViews {
+        server: usize,
+    },
     /// Nothing gets from `from` to `to`. It is lost, or else held and delivered on healing.
     Cut {
         from: Vec<usize>,
@@ -101,6 +106,7 @@ impl Fault {
             Self::Crash { is_power_loss: true, .. } => "faults: power losses",
             Self::Pause { .. } => "faults: pauses",
             Self::StalledFront { .. } => "faults: stalled fronts",
+            Self::StalledViews { .. } => "faults: stalled views",
             Self::Cut { is_both_ways: true, .. } => "faults: partitions",
             Self::Cut { is_both_ways: false, .. } => "faults: one-way partitions",
             #[cfg(test)]

@@ -50,8 +50,8 @@ pub struct Scenario {
     /// Each server's machine, which is its failure domain.
     pub(crate) machines: Vec<usize>,
     pub(crate) min_log_bytes: usize,
-    /// With a crowd, low enough that a few viewers are too many for one server.
-    pub(crate) comfortable_load_bytes: Option<u64>,
+    /// With a crowd, how much of a step each view is said to take. A few are too many for one server.
+    pub(crate) time_of_a_view: Option<Duration>,
     pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
     pub(crate) most_fsync_us: u32,
@@ -180,7 +180,7 @@ impl Scenario {
             world,
             machines,
             min_log_bytes: dice.scale(1 << 10..=1 << 17) as usize,
-            comfortable_load_bytes: None,
+            time_of_a_view: None,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             most_fsync_us: dice.scale(200..=8000),
@@ -201,7 +201,8 @@ impl Scenario {
         let quiet = self.quiet;
         if features >= FIRST_SEED_WITH_CROWDS && dice.chance(15) && self.long_stop.is_none() {
             self.roles.extend(workload::draw_crowd(dice, &self.world, OPENING..quiet));
-            self.comfortable_load_bytes = Some(dice.scale(10_000..=100_000).into());
+            // So a server is half busy with between one view and twelve.
+            self.time_of_a_view = Some(Duration::from_secs(82) / dice.scale(10_000..=100_000));
         }
         // These have dice of their own, so that all else that a seed draws stays as it was.
         let mut dice = Dice::new(!seed);
@@ -285,8 +286,8 @@ impl fmt::Display for Scenario {
                 (0..roles.len()).map(|it| self.latency(it).round_trip()).collect();
             writeln!(f, "The clients' round trips: {round_trips:?}")?;
         }
-        if let Some(bytes) = self.comfortable_load_bytes {
-            writeln!(f, "A crowd, and servers that want help above a load of {bytes} bytes")?;
+        if let Some(time) = self.time_of_a_view {
+            writeln!(f, "A crowd, whose views are each said to take {time:?} of a step")?;
         }
         if self.feed != meridian_feed::Config::default() {
             writeln!(f, "Feeds: {:?}", self.feed)?;

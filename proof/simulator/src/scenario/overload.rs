@@ -3,9 +3,8 @@
 use std::{ops::Range, time::Duration};
 
 use meridian_checker::{Excuse, Scope};
-use meridian_node::Settings;
 use meridian_workloads::{Kind, Links, Recipe, Script, Workload};
-use meridian_world::{Moment, ServerId};
+use meridian_world::Moment;
 
 use super::{
     OPENING, Scenario, Weather,
@@ -34,7 +33,10 @@ pub(crate) struct Overload {
     /// Until then, work is free.
     pub charged_from: Moment,
     /// When the servers' use of CPU is measured. Until it ends, they have all that they can use.
+    /// If it is empty, they always do.
     pub measured: Range<Moment>,
+    /// The servers on which all work takes twice as long.
+    pub half_speed: Vec<usize>,
     pub excuses: Vec<Excuse>,
 }
 
@@ -54,6 +56,7 @@ impl Scenario {
             load_percent: 60,
             charged_from,
             measured: charged_from..charged_from + MEASURING,
+            half_speed: Vec::new(),
             excuses: Vec::new(),
         };
         let faults = overload.draw_faults(&mut dice, servers);
@@ -64,7 +67,6 @@ impl Scenario {
         let seconds = Some((quiet - OPENING).as_secs() as u32);
         let recipe =
             Recipe { side: Some(side), scale, seed, seconds, ..Recipe::new(Workload::City) };
-        let comfortable_load_bytes = Settings::new(ServerId(0), 0, [0; 32]).comfortable_load_bytes;
         let script = recipe.generate().expect("the recipe is legal");
         let is_spread = seed < FIRST_SEED_WITH_FREE_SERVICES || seed.is_multiple_of(2);
         Self {
@@ -76,7 +78,7 @@ impl Scenario {
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 16,
             feed: meridian_feed::Config::default(),
-            comfortable_load_bytes: Some(comfortable_load_bytes / u64::from(overload.weight)),
+            time_of_a_view: None,
             most_latency_us: dice.scale(100..=1000),
             most_fsync_us: dice.scale(200..=4000),
             faults,
@@ -92,6 +94,11 @@ impl Scenario {
 }
 
 impl Overload {
+    /// How many times as long as its price says a piece of work takes on `server`.
+    pub fn slowness(&self, server: usize) -> u32 {
+        if self.half_speed.contains(&server) { 2 } else { 1 }
+    }
+
     fn draw_faults(&mut self, dice: &mut Dice, count: usize) -> Vec<(Range<Moment>, Fault)> {
         let start = self.measured.end + dice.millis(500..1500);
         let span = start..start + Duration::from_millis(dice.scale(1000..=30_000).into());
@@ -136,7 +143,7 @@ impl Overload {
 }
 
 /// One client for each avatar, and as many services as there are servers to drive the objects.
-fn cast(
+pub(crate) fn cast(
     dice: &mut Dice,
     script: &Script,
     (services, is_spread): (usize, bool),

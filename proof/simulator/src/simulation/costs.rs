@@ -5,7 +5,7 @@ use std::time::Duration;
 /// A thing that takes a thread's time.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Work {
-    /// The front wakes and takes a step, with nothing to do in it.
+    /// The front or the views wake and take a step, with nothing to do in it.
     Step,
     /// The host wakes and takes a turn.
     HostTurn,
@@ -23,7 +23,7 @@ pub(super) enum Work {
     Send,
     /// A region's owner puts a byte in a feed.
     PublishedByte,
-    /// The front applies a byte of a feed to its mirror.
+    /// The views apply a byte of a feed to their mirror.
     MirroredByte,
     /// A region's owner judges a change or a read.
     Request,
@@ -42,7 +42,7 @@ impl Work {
     /// and object that a simulated one stands for.
     fn price(self) -> (u64, bool) {
         match self {
-            Self::Step => (200_000, false),
+            Self::Step => (100_000, false),
             Self::HostTurn => (18_000, false),
             Self::Packet => (9_000, false),
             Self::Fsync => (235_000, false),

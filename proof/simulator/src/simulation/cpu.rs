@@ -1,4 +1,4 @@
-//! A machine's CPU, which a server's front and host share.
+//! A machine's CPU, which a server's threads share.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ const BURST: Duration = Duration::from_millis(50);
 pub(super) enum Thread {
     Front,
     Host,
+    Views,
 }
 
 /// Each thread has a core to itself while the machine is within its allowance. Beyond that, the
@@ -21,20 +22,20 @@ pub(super) struct Cpu {
     /// What has been allowed lately, and not used.
     credit_us: f64,
     /// The work that each thread has yet to do.
-    left_us: [f64; 2],
+    left_us: [f64; 3],
     used_us: f64,
     now: Moment,
 }
 
 impl Cpu {
     /// As many cores as a server's threads can use.
-    pub const UNLIMITED: f64 = 2.0;
+    pub const UNLIMITED: f64 = 3.0;
 
     pub fn new() -> Self {
         Self {
             cores: Self::UNLIMITED,
             credit_us: 0.0,
-            left_us: [0.0; 2],
+            left_us: [0.0; 3],
             used_us: 0.0,
             now: Moment(0),
         }
@@ -52,7 +53,7 @@ impl Cpu {
 
     /// The process has ended.
     pub fn drop_work(&mut self) {
-        self.left_us = [0.0; 2];
+        self.left_us = [0.0; 3];
     }
 
     pub fn is_busy(&self, thread: Thread) -> bool {

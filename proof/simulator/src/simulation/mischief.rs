@@ -193,6 +193,12 @@ impl Simulation<'_> {
         stall.max(self.host_wakes_at(server))
     }
 
+    pub(super) fn views_wake_at(&self, server: usize) -> Option<Moment> {
+        let stall = self
+            .until(|fault| matches!(fault, Fault::StalledViews { server: it } if *it == server));
+        stall.max(self.front_wakes_at(server))
+    }
+
     pub(super) fn is_disk_failing(&self, server: usize) -> bool {
         self.until(|fault| matches!(fault, Fault::FailingDisk { server: it } if *it == server))
             .is_some()

@@ -107,7 +107,9 @@ impl<'a> Simulation<'a> {
     }
 
     fn finish(mut self) -> Verdict {
-        if let Some(Overload { measured, .. }) = &self.scenario.overload {
+        if let Some(Overload { measured, .. }) = &self.scenario.overload
+            && !measured.is_empty()
+        {
             self.play_until(measured.start);
             self.begin_measuring();
             self.play_until(measured.end);

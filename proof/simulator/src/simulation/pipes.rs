@@ -10,6 +10,7 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use meridian_node::Outlet;
 use meridian_workloads::Latency;
 use meridian_world::Moment;
@@ -84,9 +85,9 @@ pub(super) struct Spout {
 }
 
 impl Outlet for Spout {
-    fn send(&mut self, message: [&[u8]; 2]) {
+    fn send(&mut self, notice: &[u8], frame: Bytes) {
         self.written
-            .send((self.pipe, message.concat()))
+            .send((self.pipe, [notice, &frame].concat()))
             .expect("the simulation outlives its fronts");
     }
 
@@ -255,9 +256,9 @@ impl Simulation<'_> {
     /// All that a front has to give out.
     pub(super) fn drain_front(&mut self, server: usize) -> Vec<Output> {
         let Some(process) = &mut self.servers[server].process else { return Vec::new() };
-        let (now, front) = (process.clock(self.agenda.now), &mut process.front);
-        let mut outputs =
-            Vec::from_iter(iter::from_fn(|| front.poll_host(now)).map(Output::ToHost));
+        let front = &mut process.front;
+        let mut outputs = Vec::from_iter(iter::from_fn(|| front.poll_host()).map(Output::ToHost));
+        outputs.extend(iter::from_fn(|| front.poll_views()).map(Output::ToViews));
         while let Some((to, packet)) = front.poll_packet() {
             outputs.push(Output::Packet(to.0 as usize, Lane::Fronts, packet));
         }

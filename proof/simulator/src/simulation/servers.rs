@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_node::{Front, Host, Inline, Settings, ToFront, ToHost};
+use meridian_node::{
+    FromViews, Front, Host, Inline, Settings, StepTimes, ToFront, ToHost, ToViews, Views,
+};
 use meridian_replication::{MemoryDisk, Write};
 use meridian_world::{Moment, ServerId, Stamp};
 
@@ -22,6 +24,8 @@ use crate::{dice::Dice, scenario::faults::Fault};
 const EPOCH_US: i64 = 1_800_000_000_000_000;
 /// A front that has let this many messages pile up loses the rest.
 const MAX_UNREAD_NEWS: usize = 64;
+/// Where work takes no time, a crowd's views are only said to take some. That never overloads a server.
+const MOST_FEIGNED_TIME: Duration = Duration::from_millis(18);
 
 pub(super) struct Server {
     pub process: Option<Process>,
@@ -42,9 +46,16 @@ pub(super) struct Process {
     pub started_at: Moment,
     pub host: Host,
     pub front: Front<Spout>,
+    pub views: Views,
+    /// What waits for the views, and what waits for the front to hear it from them.
+    pub for_views: Vec<ToViews>,
+    pub unread_feeds: Vec<ToFront>,
+    pub from_views: Vec<FromViews>,
+    /// The one look at the views on the agenda that counts.
+    views_wake_at: Option<Moment>,
     /// The one write that is on its way to the disk.
     pub saving: Option<Write>,
-    unread_news: Vec<ToFront>,
+    pub unread_news: Vec<ToFront>,
     /// The one timeout on the agenda that counts.
     pub wakes_at: Option<Moment>,
     /// Only if its work takes time. Otherwise each input is handled the moment that it comes.
@@ -60,6 +71,31 @@ impl Process {
     pub fn on_agenda(&self, own: Moment) -> Moment {
         Moment(own.0 + self.started_at.0)
     }
+
+    fn keep_news(&mut self, news: ToFront) {
+        if news.is_feed() { self.unread_feeds.push(news) } else { self.unread_news.push(news) }
+    }
+
+    pub fn hear_views(&mut self, now: Moment) {
+        self.from_views.drain(..).for_each(|news| self.front.handle_views(now, news));
+    }
+
+    pub fn hear_front(&mut self, now: Moment) {
+        self.for_views.drain(..).for_each(|request| self.views.handle_front(now, request));
+    }
+
+    pub fn step_views(&mut self, now: Moment) {
+        self.unread_feeds.drain(..).for_each(|news| self.views.handle_host(news));
+        self.views.take_feeds(now);
+        self.views.step(now, &Inline);
+        self.views.admit(&Inline, || true);
+    }
+
+    /// All that the views have to give out.
+    pub fn drain_views(&mut self) -> Vec<Output> {
+        let for_front = self.views.poll_front().map(Output::FromViews);
+        std::iter::from_fn(|| self.views.poll_host()).map(Output::ToHost).chain(for_front).collect()
+    }
 }
 
 pub(super) enum Input {
@@ -69,15 +105,21 @@ pub(super) enum Input {
     Timeout(Moment),
     Saved,
     Step,
+    /// The thread of the views wakes, as was planned for this moment.
+    Views(Moment),
+    /// The front is woken by the views.
+    FromViews,
 }
 
-/// What a front or a host gives out.
+/// What one of a process's parts gives out.
 pub(super) enum Output {
     Packet(usize, Lane, Bytes),
     /// By its pipe.
     ToClient(usize, Segment),
     ToHost(ToHost),
     ToFront(ToFront),
+    ToViews(ToViews),
+    FromViews(FromViews),
     /// The process's next write can go to the disk.
     Write,
 }
@@ -91,9 +133,6 @@ impl Simulation<'_> {
             (settings.token_keys, settings.caps) = (vec![players::token_key()], self.scenario.caps);
         }
         settings.feed = self.scenario.feed;
-        if let Some(bytes) = self.scenario.comfortable_load_bytes {
-            settings.comfortable_load_bytes = bytes;
-        }
         #[cfg(feature = "planted-bugs")]
         self.scenario.bug.into_iter().for_each(|bug| plant(bug, &mut settings));
         let mut of_host = meridian_host::Config { keeps_commits: true, ..settings.for_host() };
@@ -108,6 +147,11 @@ impl Simulation<'_> {
             started_at: self.agenda.now,
             host: Host::new(&of_host, self.map.clone(), stored, Moment(0)),
             front: Front::new(&settings, self.map.clone(), Moment(0)),
+            views: Views::new(&settings, &self.map, Moment(0)),
+            for_views: Vec::new(),
+            unread_feeds: Vec::new(),
+            from_views: Vec::new(),
+            views_wake_at: None,
             saving: None,
             unread_news: Vec::new(),
             wakes_at: None,
@@ -140,11 +184,7 @@ impl Simulation<'_> {
         if !self.servers[server].process.as_ref().is_some_and(is_meant) {
             return;
         }
-        let waits_until = match input {
-            Input::Step | Input::Packet(_, Lane::Fronts, _) => self.front_wakes_at(server),
-            _ => self.host_wakes_at(server),
-        };
-        if let Some(until) = waits_until {
+        if let Some(until) = self.waits_until(server, &input) {
             return self.agenda.at(until, Event::Server { server, incarnation, input });
         }
         if let Input::Packet(_, _, packet) = &input {
@@ -169,7 +209,7 @@ impl Simulation<'_> {
                     let write = process.saving.take().expect("a write was under way");
                     threads.tell_host(HostInput::Saved(disk.write(&[write])));
                 }
-                Input::Step => {}
+                Input::Step | Input::Views(_) | Input::FromViews => {}
             }
             return self.run_threads(server);
         }
@@ -197,19 +237,69 @@ impl Simulation<'_> {
                 process.host.handle_saved(now, disk.write(&[write]));
             }
             Input::Step => self.step_front(server),
+            Input::Views(at) if process.views_wake_at != Some(at) => return,
+            Input::Views(_) => self.wake_views(server),
+            Input::FromViews => {
+                process.hear_views(now);
+                self.flush_front(server);
+            }
         }
         self.flush_host(server);
+    }
+
+    /// When the thread that takes `input` wakes, if it is stalled.
+    fn waits_until(&self, server: usize, input: &Input) -> Option<Moment> {
+        match input {
+            Input::Step | Input::FromViews | Input::Packet(_, Lane::Fronts, _) => {
+                self.front_wakes_at(server)
+            }
+            Input::Views(_) => self.views_wake_at(server),
+            _ => self.host_wakes_at(server),
+        }
     }
 
     fn step_front(&mut self, server: usize) {
         let Some(process) = &mut self.servers[server].process else { return };
         let now = process.clock(self.agenda.now);
+        process.hear_views(now);
         process.unread_news.drain(..).for_each(|news| process.front.handle_host(now, news));
-        process.front.step(now, &Inline);
+        process.front.step(now);
         let next =
             Event::Server { server, incarnation: Some(process.incarnation), input: Input::Step };
         self.agenda.at(process.on_agenda(process.front.next_step()), next);
         self.flush_front(server);
+    }
+
+    fn wake_views(&mut self, server: usize) {
+        let Some(process) = &mut self.servers[server].process else { return };
+        let now = process.clock(self.agenda.now);
+        process.hear_front(now);
+        if now >= process.views.next_step() {
+            process.step_views(now);
+            let count = process.views.server().viewers().count() as u32;
+            let frames =
+                (self.scenario.time_of_a_view.unwrap_or_default() * count).min(MOST_FEIGNED_TIME);
+            process.views.handle_step_times(now, StepTimes { frames, ..StepTimes::default() });
+        }
+        process.views_wake_at = None;
+        let (outputs, next) = (process.drain_views(), process.on_agenda(process.views.next_step()));
+        outputs.into_iter().for_each(|output| self.deliver(server, output));
+        self.plan_views(server, next);
+    }
+
+    /// Has the views wake no later than `at`.
+    fn plan_views(&mut self, server: usize, at: Moment) {
+        let Some(process) = &mut self.servers[server].process else { return };
+        if process.views_wake_at.is_none_or(|planned| at < planned) {
+            process.views_wake_at = Some(at);
+            let incarnation = Some(process.incarnation);
+            self.agenda.at(at, Event::Server { server, incarnation, input: Input::Views(at) });
+        }
+    }
+
+    /// When a thread that is woken now runs. Meanwhile anything may happen on the other threads.
+    fn woken_at(&mut self) -> Moment {
+        self.agenda.now + Duration::from_micros(self.dice.roll(0..=400).into())
     }
 
     /// Sends one of a process's outputs on its way.
@@ -224,8 +314,24 @@ impl Simulation<'_> {
                 threads.tell_host(HostInput::Front(message))
             }
             (Output::ToHost(message), None) => process.host.handle_front(now, message),
-            (Output::ToFront(news), Some(threads)) => threads.tell_front(news),
-            (Output::ToFront(news), None) => process.unread_news.push(news),
+            (Output::ToFront(news), _) => process.keep_news(news),
+            (Output::ToViews(request), threads) => {
+                let wakes = request.is_urgent() && threads.is_none();
+                process.for_views.push(request);
+                if wakes {
+                    let at = self.woken_at();
+                    self.plan_views(server, at);
+                }
+            }
+            (Output::FromViews(news), threads) => {
+                let wakes = news.is_urgent() && threads.is_none();
+                process.from_views.push(news);
+                if wakes {
+                    let at = self.woken_at();
+                    self.agenda
+                        .at(at, Event::Server { server, incarnation, input: Input::FromViews });
+                }
+            }
             (Output::Write, _) => {
                 let fsync = self.fsync_time(server);
                 self.agenda
@@ -249,15 +355,19 @@ impl Simulation<'_> {
         let (fsync, is_front_stalled) =
             (self.fsync_time(server), self.front_wakes_at(server).is_some());
         let Some(process) = &mut self.servers[server].process else { return };
-        let event = |input| Event::Server { server, incarnation: Some(process.incarnation), input };
+        let incarnation = Some(process.incarnation);
+        let event = |input| Event::Server { server, incarnation, input };
         if process.saving.is_none() {
             process.saving = process.host.poll_write();
             process.saving.iter().for_each(|_| self.agenda.after(fsync, event(Input::Saved)));
         }
         let packets: Vec<_> = std::iter::from_fn(|| process.host.poll_packet()).collect();
-        process.unread_news.extend(std::iter::from_fn(|| process.host.poll_front()));
+        while let Some(news) = process.host.poll_front() {
+            process.keep_news(news);
+        }
         if is_front_stalled {
             process.unread_news.truncate(MAX_UNREAD_NEWS);
+            process.unread_feeds.truncate(MAX_UNREAD_NEWS);
         }
         let wakes_at = process.on_agenda(process.host.next_timeout());
         if process.wakes_at.is_none_or(|planned| wakes_at < planned) {
@@ -285,7 +395,10 @@ impl Simulation<'_> {
 
     /// Adds what a process has counted to the run's coverage.
     pub(super) fn tally(&mut self, server: usize) {
-        let Some(Process { host, front, .. }) = &self.servers[server].process else { return };
+        let Some(Process { host, front, views, .. }) = &self.servers[server].process else {
+            return;
+        };
+        let mirror = views.counters();
         let (of_replicas, host, front) =
             (host.replicas().counters().named(), host.counters(), front.counters());
         let of_node = [
@@ -301,15 +414,15 @@ impl Simulation<'_> {
             ("operations that missed their object", front.gateway.misses),
             ("clients: redirected", front.sessions.redirects),
             ("viewers: resumed on a new connection", front.sessions.resumes),
-            ("viewers: held back by their floor", front.views.holdbacks),
-            ("views: opened", front.views.opened),
-            ("views: adopted by a new connection", front.views.adopted),
+            ("viewers: held back by their floor", mirror.views.holdbacks),
+            ("views: opened", mirror.views.opened),
+            ("views: adopted by a new connection", mirror.views.adopted),
             ("views: given up", front.sessions.lost_views),
-            ("views: objects read by id", front.views.lookups),
-            ("crowds: teams joined", front.crowds.joined),
-            ("crowds: viewers shed", front.crowds.shed),
-            ("crowds: helpers retired", front.crowds.retired),
-            ("feeds restarted after a gap", front.feed_gaps),
+            ("views: objects read by id", mirror.views.lookups),
+            ("crowds: teams joined", front.teams.added),
+            ("crowds: viewers shed", mirror.views.shed),
+            ("crowds: helpers retired", front.teams.retired),
+            ("feeds restarted after a gap", mirror.feed_gaps),
         ];
         of_replicas.chain(of_node).for_each(|(path, times)| self.count(path, times));
     }

@@ -1,4 +1,4 @@
-//! A server whose work takes time, driven as crates/server/src/threads.rs drives a real one.
+//! A server whose work takes time, driven as the threads in crates/server drive a real one.
 //!
 //! A thread takes all its waiting input in one turn. The logic runs as the turn begins, and what it
 //! gives out is held back until the CPU has paid for the work.
@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_node::{Host, Inline, ToFront, ToHost};
+use meridian_node::{FromViews, Host, StepTimes, ToHost, ToViews};
 use meridian_replication::Saved;
 use meridian_world::{Moment, ServerId, Stamp, limits, timing};
 
@@ -24,10 +24,11 @@ use super::{
     servers::{Input, Output, Process, Server},
 };
 
-/// Whatever waits for a process's two threads, and what they are in the middle of.
+/// Whatever waits for a process's threads, and what they are in the middle of.
 pub(super) struct Threads {
     host: HostThread,
     front: FrontThread,
+    views: ViewsThread,
 }
 
 pub(super) enum HostInput {
@@ -42,42 +43,49 @@ struct HostThread {
     /// Packets and timeouts don't wake it before this.
     naps_until: Moment,
     bill: Bill,
-    /// What the turn under way will give out.
-    held: Option<Vec<Output>>,
+    /// When the turn under way began, and what it will give out.
+    held: Option<(Moment, Vec<Output>)>,
 }
 
 struct FrontThread {
     packets: Vec<(usize, Bytes)>,
-    news: Vec<ToFront>,
     has_new_map: bool,
     /// What each client has sent that is still unread, by its pipe.
     sockets: BTreeMap<usize, VecDeque<Segment>>,
     bill: Bill,
     held: Vec<Output>,
     stage: Stage,
-    /// What had been counted when it was last charged.
-    charged: Counts,
+    /// When its stage began, and for how long it has worked since its last step.
+    began: Moment,
+    worked: Duration,
+    charged_changes: u64,
 }
 
 #[derive(Clone, Copy)]
 enum Stage {
     Idle,
-    /// It serves other fronts and new clients, between steps.
-    AtTheDoor,
+    /// It serves its own views, other fronts and new clients.
+    BetweenSteps,
     /// The first half of a step: it reads clients, and forwards their changes.
-    Reading(StepTime),
-    /// The second half: it takes in the feeds, and writes frames.
-    Writing(StepTime),
+    Reading,
+    /// The second half: it reviews its sessions.
+    Reviewing,
 }
 
-#[derive(Clone, Copy)]
-struct StepTime {
+struct ViewsThread {
+    bill: Bill,
+    step: Option<ViewsStep>,
+    /// What had been counted when it was last charged: turns, views opened, and mirrored objects.
+    charged: [u64; 3],
+}
+
+/// A step that is under way.
+struct ViewsStep {
     began: Moment,
-    worked: Duration,
+    /// What each part of it costs. They take longer if the CPU is shared.
+    costs: StepTimes,
+    held: Vec<Output>,
 }
-
-type Counts = [u64; 4];
-const COUNTED: [Work; 4] = [Work::Change, Work::Frame, Work::View, Work::MirroredObject];
 
 impl Threads {
     pub fn new(weight: u32) -> Self {
@@ -89,15 +97,17 @@ impl Threads {
         };
         let front = FrontThread {
             packets: Vec::new(),
-            news: Vec::new(),
             has_new_map: false,
             sockets: BTreeMap::new(),
             bill: Bill::new(weight),
             held: Vec::new(),
             stage: Stage::Idle,
-            charged: Counts::default(),
+            began: Moment(0),
+            worked: Duration::ZERO,
+            charged_changes: 0,
         };
-        Self { host, front }
+        let views = ViewsThread { bill: Bill::new(weight), step: None, charged: [0; 3] };
+        Self { host, front, views }
     }
 
     pub fn tell_host(&mut self, input: HostInput) {
@@ -105,10 +115,6 @@ impl Threads {
             self.host.naps_until = Moment(0);
         }
         self.host.inbox.push(input);
-    }
-
-    pub fn tell_front(&mut self, news: ToFront) {
-        self.front.news.push(news);
     }
 
     pub fn receive_packet(&mut self, from: usize, lane: Lane, packet: Bytes) {
@@ -144,13 +150,15 @@ impl Simulation<'_> {
     pub(super) fn run_threads(&mut self, server: usize) {
         let _span = tracing::debug_span!("threads of", server).entered();
         self.servers[server].cpu.advance(self.agenda.now);
-        while self.run_front(server) | self.run_host(server) {}
+        while self.run_front(server) | self.run_views(server) | self.run_host(server) {}
 
         let Server { process: Some(process), cpu, .. } = &mut self.servers[server] else { return };
         let Some(threads) = &process.threads else { return };
         let host_due = (!cpu.is_busy(Thread::Host)).then(|| threads.host.due(&process.host));
         let step_due = (!cpu.is_busy(Thread::Front)).then(|| process.front.next_step());
-        let own = host_due.into_iter().chain(step_due).map(|due| process.on_agenda(due));
+        let views_due = (!cpu.is_busy(Thread::Views)).then(|| process.views.next_step());
+        let own =
+            [host_due, step_due, views_due].into_iter().flatten().map(|it| process.on_agenda(it));
         let next = own.chain(cpu.next_change()).min().expect("a thread is either busy or due");
         if process.wakes_at.is_none_or(|planned| next < planned) {
             process.wakes_at = Some(next);
@@ -166,7 +174,8 @@ impl Simulation<'_> {
         }
         let (process, now) = self.timed(server);
         let thread = &mut process.threads.as_mut().expect("its work takes time").host;
-        if let Some(outputs) = thread.held.take() {
+        if let Some((began, outputs)) = thread.held.take() {
+            process.host.handle_turn_time(now - began);
             outputs.into_iter().for_each(|output| self.deliver(server, output));
         } else if thread.due(&process.host) <= now {
             self.begin_host_turn(server);
@@ -219,7 +228,7 @@ impl Simulation<'_> {
         thread.bill.add(Work::HostTurn, 1);
         let has_work = host.next_timeout() <= now || host.is_hurried();
         thread.naps_until = if has_work { now } else { now.next_beat(timing::HOP, Duration::ZERO) };
-        thread.held = Some(outputs);
+        thread.held = Some((now, outputs));
         let cost = thread.bill.take();
         self.charge(server, Thread::Host, cost);
     }
@@ -233,63 +242,67 @@ impl Simulation<'_> {
         outputs.into_iter().for_each(|output| self.deliver(server, output));
         let (process, now) = self.timed(server);
         let is_step_due = now >= process.front.next_step();
-        let last = self.threads(server).front.stage;
+        let thread = &mut self.threads(server).front;
+        let (last, began) = (thread.stage, thread.began);
+        if !matches!(last, Stage::Idle | Stage::Reading) {
+            thread.worked += now - began;
+        }
         let stage = match last {
-            Stage::Reading(time) => {
+            Stage::Reading => {
                 self.hear_host(server);
-                self.take_step(server);
-                Stage::Writing(time)
+                self.timed(server).0.front.step(began);
+                self.threads(server).front.bill.add(Work::Step, 1);
+                self.threads(server).front.bill.add_instalment();
+                Stage::Reviewing
             }
-            Stage::Writing(time) => {
-                self.timed(server).0.front.handle_step_time(now - time.began, time.worked);
+            Stage::Reviewing => {
+                let worked = mem::take(&mut self.threads(server).front.worked);
+                self.timed(server).0.front.handle_step_time(now, worked);
                 Stage::Idle
             }
-            Stage::Idle if self.serve_door(server) => Stage::AtTheDoor,
-            Stage::Idle | Stage::AtTheDoor if is_step_due => {
+            Stage::Idle if self.serve_between_steps(server, is_step_due) => Stage::BetweenSteps,
+            Stage::Idle | Stage::BetweenSteps if is_step_due => {
                 self.hear_host(server);
                 self.read_sockets(server, false);
                 self.timed(server).0.front.forward(now);
-                Stage::Reading(StepTime { began: now, worked: Duration::ZERO })
+                Stage::Reading
             }
-            Stage::AtTheDoor => Stage::Idle,
+            Stage::BetweenSteps => Stage::Idle,
             Stage::Idle => return false,
         };
-        self.threads(server).front.stage = stage;
+        let thread = &mut self.threads(server).front;
+        thread.stage = stage;
+        if !matches!(stage, Stage::Reviewing) {
+            thread.began = now;
+        }
         if !matches!(stage, Stage::Idle) {
             self.charge_front(server);
         }
         true
     }
 
-    /// Takes in other fronts' packets and new clients' messages. Returns whether there were any.
-    fn serve_door(&mut self, server: usize) -> bool {
+    /// Takes in frames, other fronts' packets and new clients' messages. Returns whether there were any.
+    fn serve_between_steps(&mut self, server: usize, is_step_due: bool) -> bool {
         let packets = mem::take(&mut self.threads(server).front.packets);
         self.threads(server).front.bill.add(Work::Packet, packets.len() as u64);
         let (has_packets, (process, now)) = (!packets.is_empty(), self.timed(server));
+        let hears_views =
+            process.from_views.iter().any(|it| is_step_due || FromViews::is_urgent(it));
+        if hears_views {
+            process.hear_views(now);
+        }
         for (from, packet) in packets {
             process.front.handle_packet(now, ServerId(from as u32), packet);
         }
-        self.read_sockets(server, true) || has_packets
+        self.read_sockets(server, true) || has_packets || hears_views
     }
 
     fn hear_host(&mut self, server: usize) {
-        let map = self.map.clone();
-        let thread = &mut self.threads(server).front;
-        let (news, has_new_map) = (mem::take(&mut thread.news), mem::take(&mut thread.has_new_map));
-        for news in news {
-            // Only here can it be told how much of a publisher's packets was feed.
-            if let Some((publisher, bytes)) = news.feed_bytes()
-                && let Some(process) = &mut self.servers[publisher.0 as usize].process
-                && let Some(threads) = &mut process.threads
-            {
-                threads.host.bill.add(Work::PublishedByte, bytes as u64);
-                self.threads(server).front.bill.add(Work::MirroredByte, bytes as u64);
-            }
-            let (process, now) = self.timed(server);
-            process.front.handle_host(now, news);
-        }
+        let (map, has_new_map) =
+            (self.map.clone(), mem::take(&mut self.threads(server).front.has_new_map));
+        let (process, now) = self.timed(server);
+        process.unread_news.drain(..).for_each(|news| process.front.handle_host(now, news));
         if has_new_map {
-            let (process, now) = self.timed(server);
             process.front.handle_map(now, map);
         }
     }
@@ -302,9 +315,9 @@ impl Simulation<'_> {
         let intake = limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE / weight;
         for (pipe, mut segments) in mem::take(&mut self.threads(server).front.sockets) {
             let (id, is_avatar) = (self.pipes.at_server(pipe), self.is_avatars(pipe));
-            let (Process { front, .. }, now) = self.timed(server);
+            let (Process { front, .. }, _) = self.timed(server);
             let is_new = id.is_none_or(|id| front.sessions().is_stranger(id));
-            if (only_new_clients && !is_new) || id.is_some_and(|id| !front.wants_input(now, id)) {
+            if (only_new_clients && !is_new) || id.is_some_and(|id| !front.wants_input(id)) {
                 self.threads(server).front.sockets.insert(pipe, segments);
                 continue;
             }
@@ -325,34 +338,74 @@ impl Simulation<'_> {
         has_read
     }
 
-    fn take_step(&mut self, server: usize) {
+    /// Returns whether it did anything.
+    fn run_views(&mut self, server: usize) -> bool {
+        if self.servers[server].cpu.is_busy(Thread::Views) {
+            return false;
+        }
+        let ended = self.threads(server).views.step.take();
         let (process, now) = self.timed(server);
-        process.front.step(now, &Inline);
-        let counters = process.front.counters();
+        let outputs = if let Some(ViewsStep { began, costs, held }) = ended {
+            let slowness =
+                (now - began).div_duration_f32(costs.feeds + costs.frames + costs.arrivals);
+            let [feeds, frames, arrivals] =
+                [costs.feeds, costs.frames, costs.arrivals].map(|it| it.mul_f32(slowness));
+            process.views.handle_step_times(now, StepTimes { feeds, frames, arrivals });
+            held
+        } else if process.for_views.iter().any(ToViews::is_urgent) {
+            process.hear_front(now);
+            process.drain_views()
+        } else if now >= process.views.next_step() {
+            self.begin_views_step(server);
+            Vec::new()
+        } else {
+            return false;
+        };
+        outputs.into_iter().for_each(|output| self.deliver(server, output));
+        true
+    }
+
+    fn begin_views_step(&mut self, server: usize) {
+        let deliveries = self.timed(server).0.unread_feeds.iter().filter_map(|it| it.feed_bytes());
+        for (publisher, bytes) in Vec::from_iter(deliveries) {
+            // Only here can it be told how much of a publisher's packets was feed.
+            if let Some(process) = &mut self.servers[publisher.0 as usize].process
+                && let Some(threads) = &mut process.threads
+            {
+                threads.host.bill.add(Work::PublishedByte, bytes as u64);
+                self.threads(server).views.bill.add(Work::MirroredByte, bytes as u64);
+            }
+        }
+        let (process, now) = self.timed(server);
+        process.hear_front(now);
+        process.step_views(now);
+        let (held, front, mirror) =
+            (process.drain_views(), process.front.counters(), process.views.counters());
         tracing::trace!(
-            load = counters.load.0,
-            health = ?counters.health,
-            stretch = counters.stretch,
-            views = counters.views.views,
-            clients = counters.sessions.connections,
-            waiting = counters.gateway.waiting,
-            mirrored = counters.mirrored_objects,
+            load = front.load.0,
+            room = front.room.0,
+            health = ?front.health,
+            stretch = front.stretch,
+            views = mirror.views.views,
+            clients = front.sessions.connections,
+            waiting = front.gateway.waiting,
+            mirrored = mirror.mirrored_objects,
             regions = process.host.owned_regions().count(),
             "steps"
         );
-        let counts = [
-            counters.sessions.changes,
-            counters.views.turns,
-            counters.views.opened,
-            counters.mirrored_objects as u64,
-        ];
-        let thread = &mut self.threads(server).front;
-        let before = mem::replace(&mut thread.charged, counts);
-        for (index, work) in COUNTED.into_iter().enumerate() {
-            thread.bill.add(work, counts[index].saturating_sub(before[index]));
+        let counts = [mirror.views.turns, mirror.views.opened, mirror.mirrored_objects as u64];
+        let ViewsThread { bill, step, charged } = &mut self.threads(server).views;
+        let (feeds, before) = (bill.take(), mem::replace(charged, counts));
+        for (index, work) in [Work::Frame, Work::View, Work::MirroredObject].into_iter().enumerate()
+        {
+            bill.add(work, counts[index].saturating_sub(before[index]));
         }
-        thread.bill.add(Work::Step, 1);
-        thread.bill.add_instalment();
+        bill.add(Work::Step, 1);
+        let frames = bill.take();
+        bill.add_instalment();
+        let arrivals = bill.take();
+        *step = Some(ViewsStep { began: now, costs: StepTimes { feeds, frames, arrivals }, held });
+        self.charge(server, Thread::Views, feeds + frames + arrivals);
     }
 
     /// Holds back what the front has given out, and sets the CPU to work on all that it has done.
@@ -366,20 +419,21 @@ impl Simulation<'_> {
                 _ => {}
             }
         }
+        let changes = self.timed(server).0.front.counters().sessions.changes;
         let thread = &mut self.threads(server).front;
         thread.held = outputs;
+        thread.bill.add(Work::Change, changes - mem::replace(&mut thread.charged_changes, changes));
         thread.bill.add(Work::Packet, packets);
         thread.bill.add(Work::Send, sends);
         let cost = thread.bill.take();
-        if let Stage::Reading(time) | Stage::Writing(time) = &mut thread.stage {
-            time.worked += cost;
-        }
         self.charge(server, Thread::Front, cost);
     }
 
     fn charge(&mut self, server: usize, thread: Thread, cost: Duration) {
-        if self.scenario.overload.as_ref().is_some_and(|it| self.agenda.now >= it.charged_from) {
-            self.servers[server].cpu.give(thread, cost);
+        if let Some(overload) = &self.scenario.overload
+            && self.agenda.now >= overload.charged_from
+        {
+            self.servers[server].cpu.give(thread, cost * overload.slowness(server));
         }
     }
 }

@@ -106,7 +106,7 @@ fn progress(simulation: &Simulation, giant: ObjectId) -> Option<Progress> {
 /// How many servers have the giant in their mirrors.
 fn mirrors(simulation: &Simulation, giant: ObjectId) -> usize {
     let processes = simulation.servers.iter().filter_map(|server| server.process.as_ref());
-    processes.filter(|it| it.front.views().view().get(giant).is_some()).count()
+    processes.filter(|it| it.views.server().view().get(giant).is_some()).count()
 }
 
 /// Three moments of each step: as its message sets out, as its owner begins to commit, and just

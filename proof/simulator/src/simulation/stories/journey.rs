@@ -5,7 +5,7 @@
 
 use std::{hash::Hasher, time::Duration};
 
-use meridian_node::FrontCounters;
+use meridian_node::{FrontCounters, ViewCounters};
 use meridian_world::{Edit, MAX_SIZE_MM, Moment, ObjectId, Place, RegionId};
 use rayon::prelude::*;
 
@@ -130,6 +130,14 @@ impl Simulation<'_> {
 
     pub(super) fn counters(&self, server: usize) -> FrontCounters {
         self.servers[server].process.as_ref().unwrap().front.counters()
+    }
+
+    pub(super) fn views_of(&self, region: RegionId) -> ViewCounters {
+        self.views(self.server_of(region))
+    }
+
+    pub(super) fn views(&self, server: usize) -> ViewCounters {
+        self.servers[server].process.as_ref().unwrap().views.counters().views
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod avatars;
 mod bystanders;
+mod crowds;
 mod distance;
 mod drafts;
 mod forwarders;
@@ -58,7 +59,7 @@ impl Scenario {
             world,
             machines: (0..servers).collect(),
             min_log_bytes: 1 << 14,
-            comfortable_load_bytes: None,
+            time_of_a_view: None,
             feed: meridian_feed::Config::default(),
             most_latency_us: 2000,
             most_fsync_us: 8000,

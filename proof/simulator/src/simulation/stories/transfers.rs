@@ -14,7 +14,7 @@ const STEPS: [Step; 6] = [
     ("the Redirect is sent", |it| it.counters_of(ORIGIN).sessions.redirects > 0),
     ("the new connection is greeted", |it| it.counters_of(DESTINATION).sessions.connections > 0),
     ("the Hello is sent", |it| it.pipes.is_sending(TRAVELLER, it.server_of(DESTINATION))),
-    ("the view is adopted", |it| it.counters_of(DESTINATION).views.adopted > 0),
+    ("the view is adopted", |it| it.views_of(DESTINATION).adopted > 0),
     ("`moved` is sent", |it| it.counters_of(ORIGIN).sessions.relayed == 0),
     ("the client switches", |it| it.clients.is_reading(TRAVELLER, it.server_of(DESTINATION))),
 ];
@@ -103,7 +103,7 @@ fn and_its_new_server_can_carry_on_the_frames_if_the_views_server_then_dies() {
         }
         let at = rehearsal.agenda.now + Duration::from_millis(100);
         rehearsal.play_until(at);
-        let has_view = |&it: &usize| rehearsal.counters(it).views.views == 1;
+        let has_view = |&it: &usize| rehearsal.views(it).views == 1;
         let victim = (0..scenario.machines.len()).find(has_view).unwrap();
         let loses_its_socket = rehearsal.clients.is_reading(TRAVELLER, victim);
         drop(rehearsal);

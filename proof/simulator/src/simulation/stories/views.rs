@@ -13,10 +13,10 @@ use crate::{
 /// A walker's view ends of its own accord, so its move has no first step.
 const STEPS: [Step; 6] = [
     ("the session stops the old view", |it| it.counters_of(ENTRANCE).sessions.changes > 1),
-    ("the old view hands the set back", |it| it.counters_of(ORIGIN).views.views == 0),
+    ("the old view hands the set back", |it| it.views_of(ORIGIN).views == 0),
     ("the session asks for a new view", |it| it.counters_of(ENTRANCE).sessions.unplaced == 1),
-    ("the new view opens", |it| it.counters_of(DESTINATION).views.views == 1),
-    ("it writes its first frame", |it| it.counters_of(DESTINATION).views.frame_bytes > 0),
+    ("the new view opens", |it| it.views_of(DESTINATION).views == 1),
+    ("it writes its first frame", |it| it.views_of(DESTINATION).frame_bytes > 0),
     ("the session passes that on", |it| it.counters_of(ENTRANCE).sessions.unplaced == 0),
 ];
 
@@ -97,6 +97,20 @@ fn nor_does_the_failure_of_its_views_server() {
         let victim = scenario.server_of(ORIGIN);
         scenario.strike(blow, &[victim], after_opening(SETS_OUT_MS), fault_length(luck));
         assert_served_on_one_connection(&scenario.assert_kept(), 2);
+    });
+}
+
+/// The session's server goes on answering its client, so the client can't tell by itself.
+#[test]
+fn a_viewer_is_served_again_in_time_if_only_the_thread_of_its_view_stalls() {
+    let cases = [ENTRANCE, ORIGIN].into_iter().flat_map(|it| LINKS.map(|links| (it, links)));
+    with_luck(Vec::from_iter(cases), |luck, (entrance, links)| {
+        let mut scenario = Scenario::before_journey(links, luck);
+        scenario.roles[TRAVELLER].entrance = Some(scenario.server_of(entrance));
+        let (begins, server) = (after_opening(SETS_OUT_MS), scenario.server_of(ORIGIN));
+        scenario.healed = begins + Duration::from_secs(8);
+        scenario.faults.push((begins..scenario.healed, Fault::StalledViews { server }));
+        scenario.assert_kept();
     });
 }
 

@@ -1,0 +1,73 @@
+//! How much room a server has, given how busy its threads are. Time is the only measure, so a slow
+//! machine offers less than a fast one without being told that it is slow.
+
+use meridian_mesh::{Load, Room};
+
+/// A server aims to have no thread busier than this, in percent. The other half is slack: for a rush
+/// of logins, for the viewers of a server that fails, and for the time that a new helper needs.
+pub(crate) const TARGET: i16 = 50;
+/// What a helper can be expected to take on, once it has paid for its mirror.
+pub(crate) const HELPERS_ROOM: i16 = TARGET / 2;
+/// Measures of time differ by about this much from moment to moment, so less is no reason to act.
+pub(crate) const NOISE: i16 = 5;
+
+/// The shares of their time that a server's threads spend on their work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Busy {
+    /// The thread that has the regions.
+    pub host: Load,
+    /// The thread that has the sockets and sessions.
+    pub front: Load,
+    /// The thread that has the views, as it takes in the feeds.
+    pub feeds: Load,
+    /// The same thread, as it serves the views that it has.
+    pub frames: Load,
+    /// The same thread, as it fills the sets of new views.
+    pub arrivals: Load,
+}
+
+impl Busy {
+    /// The room that a server at this `load` has for new views.
+    pub(crate) fn room(self, load: Load) -> Room {
+        Self { frames: self.on_views(), ..self }.steady_room(load)
+    }
+
+    /// The room that it would have if no new views came.
+    pub(crate) fn steady_room(self, load: Load) -> Room {
+        let [host, front, feeds, frames, full] =
+            [self.host, self.front, self.feeds, self.frames, Load::FULL].map(|it| it.0 as i16);
+        // The feeds cost the same however few views there are, so they can't use up all the room.
+        let target = (feeds + HELPERS_ROOM).clamp(TARGET, full - 2 * NOISE);
+        // A thread that is kept from its CPU may do little, and still be behind.
+        let others = if load >= Load::FULL { full } else { host.max(front) };
+        Room((TARGET - others).min(target - feeds - frames))
+    }
+
+    /// The share of its time that a server is sure to spend on its views. The front has other work too,
+    /// so it is left out.
+    pub(crate) fn on_views(self) -> Load {
+        Load(self.frames.0 + self.arrivals.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn room([host, front, feeds, frames]: [u16; 4], load: u16) -> i16 {
+        let [host, front, feeds, frames] = [host, front, feeds, frames].map(Load);
+        Busy { host, front, feeds, frames, ..Busy::default() }.room(Load(load)).0
+    }
+
+    #[test]
+    fn the_busiest_thread_decides() {
+        let rooms = [[40, 5, 5, 5], [5, 70, 5, 5], [5, 5, 10, 20]].map(|it| room(it, 0));
+        assert_eq!(rooms, [10, -20, 20]);
+        assert_eq!(room([5, 5, 5, 5], 300), -50);
+    }
+
+    #[test]
+    fn a_heavy_feed_leaves_room_for_some_views_until_it_nearly_fills_its_thread() {
+        assert_eq!([30, 60, 80, 95].map(|feeds| room([0, 0, feeds, 0], 0)), [25, 25, 10, -5]);
+    }
+}

@@ -1,0 +1,103 @@
+//! Server 0 decides on the team of the only region, and the others say how busy they are.
+
+use std::time::Duration;
+
+use super::*;
+
+const REGION: RegionId = RegionId(0);
+const DECIDER: ServerId = ServerId(0);
+
+struct Stage {
+    teams: Teams,
+    heard: Heard,
+    now: Moment,
+}
+
+impl Stage {
+    /// The decider has this `room`, and nine idle servers have all theirs.
+    fn new(room: i16) -> Self {
+        let idle = Presence { health: Health::Healthy, room: Room(50), ..Presence::default() };
+        let mut heard = Heard::from_iter((0..10).map(|id| (ServerId(id), idle.clone())));
+        heard.entry(DECIDER).and_modify(|it| it.room = Room(room));
+        Self { teams: Teams::default(), heard, now: Moment(0) }
+    }
+
+    /// Returns the helpers after so many reviews.
+    fn review(&mut self, count: usize) -> Vec<ServerId> {
+        for _ in 0..count {
+            self.now = self.now + Duration::from_millis(100);
+            let own = BTreeMap::from([(REGION, Load(60))]);
+            self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &own, &self.heard);
+        }
+        self.teams.iter().flat_map(|(_, helpers)| helpers.to_vec()).collect()
+    }
+
+    /// Every helper is ready, spends this `share` of its time on the region, and has this `room`.
+    fn help(&mut self, share: u16, room: i16) {
+        for helper in self.review(0) {
+            let said = self.heard.get_mut(&helper).unwrap();
+            (said.helping, said.room) = (vec![(REGION, Load(share))], Room(room));
+        }
+    }
+}
+
+#[test]
+fn a_server_with_room_gets_no_help_and_one_without_gets_only_what_it_lacks() {
+    assert_eq!([-10, -20, -50].map(|room| Stage::new(room).review(20).len()), [0, 1, 2]);
+}
+
+#[test]
+fn a_team_that_is_swamped_more_than_doubles() {
+    let mut stage = Stage::new(-50);
+    stage.review(1);
+    stage.help(90, -50);
+    assert_eq!(stage.review(1).len(), 8);
+}
+
+#[test]
+fn servers_that_are_no_better_off_are_not_asked_however_many_are_needed() {
+    let mut stage = Stage::new(-50);
+    stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.room = Room(-40));
+    assert_eq!(stage.review(20), [ServerId(9)]);
+}
+
+#[test]
+fn a_helper_that_fails_is_replaced() {
+    let mut stage = Stage::new(-20);
+    let failed = stage.review(1)[0];
+    stage.heard.remove(&failed);
+    assert!(matches!(stage.review(1)[..], [new] if new != failed));
+}
+
+#[test]
+fn helpers_retire_one_at_a_time_and_only_while_the_others_have_room_for_their_viewers() {
+    let mut stage = Stage::new(-50);
+    stage.review(1);
+    stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(10));
+    stage.help(30, 20);
+    assert_eq!(stage.review(100).len(), 2);
+    stage.help(5, 45);
+    assert_eq!([30, 1, 100].map(|reviews| stage.review(reviews).len()), [2, 1, 1]);
+}
+
+#[test]
+fn the_last_list_holds_while_no_decider_is_healthy_and_a_new_process_learns_it_from_a_helper() {
+    let (mut heard, helper) = (Stage::new(0).heard, ServerId(3));
+    let list = vec![(REGION, vec![helper])];
+    heard.entry(DECIDER).and_modify(|it| it.teams = list.clone());
+    let (mut helpers, mut restarted) = (Teams::default(), Teams::default());
+    helpers.follow(helper, &[Some(DECIDER)], &heard);
+
+    heard.insert(DECIDER, Presence { health: Health::OnProbation, ..Presence::default() });
+    heard.entry(helper).and_modify(|it| it.teams = list);
+    for usual in [None, Some(DECIDER)] {
+        helpers.follow(helper, &[usual], &heard);
+        assert_eq!(helpers.helped_by(helper).count(), 1);
+    }
+    restarted.follow(DECIDER, &[Some(DECIDER)], &heard);
+    assert_eq!(restarted.helped_by(helper).count(), 1);
+
+    heard.entry(DECIDER).and_modify(|it| it.health = Health::Healthy);
+    helpers.follow(helper, &[Some(DECIDER)], &heard);
+    assert_eq!(helpers.helped_by(helper).count(), 0);
+}

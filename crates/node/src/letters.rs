@@ -1,0 +1,103 @@
+//! What a server's front and its views tell each other. Nothing is lost between them, or reordered.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meridian_balancer::{Busy, Routes};
+use meridian_feed::Move;
+use meridian_mesh::{Health, Load};
+use meridian_region::Found;
+use meridian_relay::{FromView, ToView, ViewId};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp};
+
+/// From the front to the views.
+#[derive(Debug)]
+pub struct ToViews(pub(crate) Request);
+
+#[derive(Debug)]
+pub(crate) enum Request {
+    /// From a session, on this server or another.
+    Message((ServerId, ViewId), ToView),
+    Cue(Cue),
+    /// The regions from which all that is seen is to be mirrored.
+    Assign(Vec<RegionId>),
+    /// All the servers that can be reached, this one included, and how many the cluster has.
+    Peers {
+        servers: Vec<ServerId>,
+        members: usize,
+    },
+    /// The answer to a read by id, or `None` if the object's region has stopped. The read was served
+    /// no later than this stamp.
+    Reading(ObjectId, Option<Option<Box<Found>>>, Stamp),
+}
+
+/// The front has taken its step, so the views can take theirs.
+#[derive(Clone, Debug)]
+pub(crate) struct Cue {
+    /// When the front's step began, by the steady clock.
+    pub began: Moment,
+    pub clock: Stamp,
+    pub health: Health,
+    /// That of the front or of the views, whichever is higher.
+    pub load: Load,
+    pub is_overloaded: bool,
+    /// How many times as long as usual timeouts take.
+    pub stretch: f32,
+    /// The share of its views that this server should pass on in each second.
+    pub excess_share: f32,
+    pub routes: Arc<Routes>,
+}
+
+impl ToViews {
+    /// Whether the views should be woken for it. Otherwise it can wait for their next step.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self.0, Request::Message(_, ToView::Poll { .. } | ToView::Close))
+    }
+}
+
+impl Request {
+    /// Whether it is said again and again, so that views which have stalled can do without it.
+    pub fn is_repeated(&self) -> bool {
+        use ToView::{Poll, Sees, Stop};
+        !matches!(self, Self::Reading(..) | Self::Message(..))
+            || matches!(self, Self::Message(_, Poll { .. } | Sees { .. } | Stop))
+    }
+}
+
+/// All that the views have to tell the front at one time.
+#[derive(Debug, Default)]
+pub struct FromViews {
+    pub(crate) clock: Stamp,
+    /// For sessions, on this server or others.
+    pub(crate) messages: Vec<((ServerId, ViewId), FromView)>,
+    /// Objects to read by id.
+    pub(crate) lookups: Vec<ObjectId>,
+    pub(crate) moves: Vec<Move>,
+    /// Regions whose feeds have begun afresh, each with its owner.
+    pub(crate) new_owners: Vec<(RegionId, ServerId)>,
+    pub(crate) report: Option<Report>,
+}
+
+impl FromViews {
+    /// Whether the front should be woken for it. Otherwise it can wait for the front's next step.
+    pub fn is_urgent(&self) -> bool {
+        !(self.messages.is_empty() && self.lookups.is_empty() && self.new_owners.is_empty())
+    }
+}
+
+/// How the views stand, after one of their steps.
+#[derive(Debug, Default)]
+pub(crate) struct Report {
+    pub load: Load,
+    /// Only the parts that are about the views' own thread.
+    pub busy: Busy,
+    /// Whether a login has waited so long for its first frame that no more should join it.
+    pub is_line_full: bool,
+    /// The regions from which all that is seen has been delivered.
+    pub mirrored: Vec<RegionId>,
+    /// Whether that is all that is to be mirrored.
+    pub is_complete: bool,
+    /// How many views are here on account of each region.
+    pub counts: BTreeMap<RegionId, usize>,
+    /// Each region's owner, if it has one that can be reached.
+    pub owners: Vec<Option<ServerId>>,
+}

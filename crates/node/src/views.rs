@@ -1,0 +1,371 @@
+//! The part of a server that keeps the mirror and writes frames. It has no client of its own.
+
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+
+use meridian_balancer::{Busy, Routes};
+use meridian_feed::ToPublisher;
+use meridian_host::{ForFront, ForHost, Instruction, News, ToFront, ToHost};
+use meridian_mesh::{BusyMeter, Health, Load, LoadMeter, beat_interval};
+use meridian_placement::Map;
+use meridian_relay::ToView;
+use meridian_session::Signer;
+use meridian_view::Config;
+use meridian_view_server::{Conditions, Review, ViewCounters, ViewServer};
+use meridian_world::{Land, Moment, ServerId, Stamp, TimeoutClock, Timings, Workers, timing};
+
+use crate::{
+    FromViews, STEPS_PER_REVIEW, Settings, ToViews,
+    letters::{Cue, Report, Request},
+};
+
+/// One server's mirror and views.
+///
+/// A shell takes each step in three parts, and carries the output away after each:
+/// [`Views::take_feeds`], [`Views::step`] and [`Views::admit`].
+pub struct Views {
+    server: ViewServer,
+    land: Land,
+    config: Config,
+    timeouts: TimeoutClock,
+    /// The highest stamp heard of.
+    clock: Stamp,
+    wall_clock: Stamp,
+    /// The front's last word.
+    cue: Cue,
+    /// Whether that has come since the last step, and whether that step had no cue of its own.
+    is_cued: bool,
+    is_ahead: bool,
+    peers: Vec<ServerId>,
+    members: usize,
+    steps: usize,
+    /// When the last step began, how long after the one before, and when the next one should.
+    began: Moment,
+    stride: Duration,
+    beat: Moment,
+    /// How late the last step was, unless it waited for the front.
+    lateness: Duration,
+    meters: Meters,
+    feed_lag: Timings,
+    report: Option<Report>,
+    to_host: VecDeque<ToHost>,
+}
+
+/// How long the parts of one step took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StepTimes {
+    /// All calls of [`Views::take_feeds`] since the step before.
+    pub feeds: Duration,
+    /// [`Views::step`], and all input since the step before.
+    pub frames: Duration,
+    /// [`Views::admit`].
+    pub arrivals: Duration,
+}
+
+struct Meters {
+    load: LoadMeter,
+    feeds: BusyMeter,
+    frames: BusyMeter,
+    arrivals: BusyMeter,
+}
+
+/// What a server's views have done since it started, and how they stand.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ViewsCounters {
+    /// Of the views themselves.
+    pub views: ViewCounters,
+    /// Objects mirrored now.
+    pub mirrored_objects: usize,
+    /// Feeds that lost something, and started again.
+    pub feed_gaps: u64,
+    /// From a feed's delivery leaving its publisher until the mirror has it.
+    pub feed_lag: Timings,
+}
+
+impl Views {
+    /// No views, and nothing mirrored yet.
+    pub fn new(settings: &Settings, map: &Map, now: Moment) -> Self {
+        let Settings { me, incarnation, view: config, .. } = *settings;
+        let digest_key = Signer::new(&settings.secret, map.cluster).digest_key();
+        let (step, idle) = (config.step_length(), BusyMeter::new(now));
+        Self {
+            server: ViewServer::new(me, &map.world, config, (digest_key, incarnation), now),
+            land: map.world.land,
+            config,
+            timeouts: TimeoutClock::new(now),
+            clock: Stamp(0),
+            wall_clock: Stamp(0),
+            cue: Cue {
+                began: now,
+                clock: Stamp(0),
+                health: Health::Unavailable,
+                load: Load(0),
+                is_overloaded: false,
+                stretch: 1.0,
+                excess_share: 0.0,
+                routes: Arc::new(Routes::none(me, map)),
+            },
+            is_cued: false,
+            is_ahead: false,
+            peers: Vec::new(),
+            members: map.members.len(),
+            steps: 0,
+            began: now,
+            stride: step,
+            beat: now.next_beat(step, Duration::ZERO),
+            lateness: Duration::ZERO,
+            meters: Meters {
+                load: LoadMeter::new(step),
+                feeds: idle,
+                frames: idle,
+                arrivals: idle,
+            },
+            feed_lag: Timings::default(),
+            report: None,
+            to_host: VecDeque::new(),
+        }
+    }
+
+    /// What the wall clock reads, which matters only to a metric.
+    pub fn handle_wall_clock(&mut self, wall_clock: Stamp) {
+        self.wall_clock = wall_clock;
+    }
+
+    /// This server's host has a delivery of a feed. It is kept for [`Views::take_feeds`].
+    pub fn handle_host(&mut self, ToFront { clock, news }: ToFront) {
+        self.clock = self.clock.max(clock);
+        if let News::Message(from, sent, ForFront::Feed(delivery)) = news {
+            let lag_us = self.clock.max(self.wall_clock).0.saturating_sub(sent.0);
+            self.feed_lag.record(Duration::from_micros(lag_us));
+            self.server.handle_delivery(from, delivery);
+        }
+    }
+
+    /// This server's front has something to say.
+    pub fn handle_front(&mut self, now: Moment, ToViews(request): ToViews) {
+        let now = self.timeouts.advance(now);
+        match request {
+            Request::Message(session, message) => {
+                if let ToView::Open(opening) = &message {
+                    self.clock = self.clock.max(opening.held.floor);
+                }
+                let (config, is_overloaded) = (&self.config, self.cue.is_overloaded);
+                self.server.handle(&Conditions { now, config, is_overloaded }, session, message);
+            }
+            Request::Cue(cue) => {
+                self.timeouts.set_stretch(cue.stretch);
+                (self.clock, self.cue, self.is_cued) = (self.clock.max(cue.clock), cue, true);
+            }
+            Request::Assign(regions) => self.server.assign(now, &regions),
+            Request::Peers { servers, members } => {
+                self.members = members;
+                self.handle_peers(now, servers);
+            }
+            Request::Reading(id, found, clock) => {
+                self.clock = self.clock.max(clock);
+                self.server.handle_lookup((now, clock), id, found.as_ref().map(Option::as_deref));
+            }
+        }
+    }
+
+    fn handle_peers(&mut self, now: Moment, servers: Vec<ServerId>) {
+        let is_fed_by_all = self.land.regions().all(|it| self.server.mirror().owner(it).is_some());
+        self.server.set_publishers(now, &servers);
+        // Both make more work, which a server that is behind can't afford.
+        if self.cue.load < Load::FULL {
+            if self.peers.iter().any(|old| !servers.contains(old)) {
+                self.server.view_mut().expect_late_changes();
+            }
+            if !is_fed_by_all && !self.cue.is_overloaded {
+                self.server.view_mut().note_outage();
+            }
+        }
+        self.peers = servers;
+    }
+
+    /// When to take the next step. That is as soon as the front has passed on what its clients sent,
+    /// so that a teleport loses no step. A front that is a little late is not waited for.
+    ///
+    /// One that has missed a whole step is. It has to send every frame, so frames that were written
+    /// meanwhile would only grow old, and make its next step longer still.
+    pub fn next_step(&self) -> Moment {
+        if self.is_ahead && !self.is_cued {
+            self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
+        } else if self.cue.began >= self.beat {
+            self.beat
+        } else {
+            self.beat + timing::SLOT_PHASE
+        }
+    }
+
+    /// When to begin on the feeds, so as to have taken most of them in by the next step.
+    pub fn next_feeding(&self) -> Moment {
+        let lead = self.config.step_length() * self.meters.feeds.busy().0.into() / 100;
+        Moment(self.beat.0.saturating_sub(lead.as_micros() as u64))
+    }
+
+    /// Takes in the deliveries that have come. It may be called at any time between two steps too.
+    pub fn take_feeds(&mut self, now: Moment) {
+        let now = self.timeouts.advance(now);
+        self.server.take_feeds(now);
+    }
+
+    /// Writes the frames that are due to the views that are running.
+    pub fn step(&mut self, real_now: Moment, workers: &impl Workers) {
+        let now = self.timeouts.advance(real_now);
+        let Cue { health, load, is_overloaded, excess_share, .. } = self.cue;
+        self.server.view_mut().set_overload(is_overloaded.then_some(f32::from(load.0) / 100.0));
+        self.server.note_step(now, self.clock, health);
+        let grants = Vec::from_iter(self.server.mirror().grants());
+        self.tell_feeds(grants);
+        self.keep_time(real_now);
+        let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, self.stride, excess_share);
+        self.server.review(now, review, self.steps);
+        self.server.write_frames(workers, load < Load::FULL);
+        self.report = Some(self.make_report());
+    }
+
+    /// Writes the first frames of new views, for as long as the step `has_time`.
+    pub fn admit(&mut self, workers: &impl Workers, has_time: impl Fn() -> bool + Sync) {
+        self.server.admit(workers, has_time);
+        self.ask_feeds();
+    }
+
+    /// Plans the next step.
+    ///
+    /// Steps are the view's clock. After a hiccup, all the viewers who were due meanwhile are served
+    /// at once. A server that is a whole tick late lets the time go, but for half a tick that it
+    /// makes up next if it can. So however short of CPU it is, its steps stay small.
+    fn keep_time(&mut self, now: Moment) {
+        let (step, steps_per_tick) = (self.config.step_length(), self.config.steps_per_tick);
+        let missed = ((now - self.beat).as_micros() / step.as_micros()) as u32;
+        let (made_up, put_off) =
+            if missed >= steps_per_tick { (0, 1 + steps_per_tick / 2) } else { (missed, 0) };
+        self.beat = self.beat + step * (1 + missed - put_off);
+        (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
+        (self.stride, self.began, self.steps) = (now - self.began, now, self.steps + 1);
+        let has_waited = mem::replace(&mut self.is_ahead, !mem::take(&mut self.is_cued));
+        self.lateness = if has_waited { Duration::ZERO } else { self.stride.saturating_sub(step) };
+    }
+
+    /// A step has ended, and its parts took so long.
+    pub fn handle_step_times(&mut self, now: Moment, times: StepTimes) {
+        let StepTimes { feeds, frames, arrivals } = times;
+        let meters = &mut self.meters;
+        // A thread that is starved while it sleeps has short steps that begin late.
+        meters.load.record(self.stride, self.lateness.max(feeds + frames));
+        meters.feeds.record(now, feeds);
+        meters.frames.record(now, frames);
+        meters.arrivals.record(now, arrivals);
+    }
+
+    fn make_report(&self) -> Report {
+        let (Meters { load, feeds, frames, arrivals }, mirror) =
+            (&self.meters, self.server.mirror());
+        let [feeds, frames, arrivals] = [feeds, frames, arrivals].map(BusyMeter::busy);
+        Report {
+            load: load.load(),
+            busy: Busy { feeds, frames, arrivals, ..Busy::default() },
+            is_line_full: self.server.is_line_full(self.timeouts.now()),
+            mirrored: self.server.mirrored_regions().collect(),
+            is_complete: mirror.is_complete(),
+            counts: self.server.counts().clone(),
+            owners: self.land.regions().map(|region| mirror.owner(region)).collect(),
+        }
+    }
+
+    fn ask_feeds(&mut self) {
+        let requests =
+            self.server.poll_requests(self.timeouts.now(), 3 * beat_interval(self.members));
+        self.tell_feeds(requests);
+    }
+
+    fn tell_feeds(&mut self, requests: Vec<(ServerId, ToPublisher)>) {
+        for (server, request) in requests {
+            let instruction = Instruction::Send(server, ForHost::Feed(request));
+            self.to_host.push_back(ToHost { clock: self.clock, instruction });
+        }
+    }
+
+    /// The next thing to tell this server's host.
+    pub fn poll_host(&mut self) -> Option<ToHost> {
+        // A view that has opened since the last step has its feeds ready a step sooner for this.
+        if self.server.has_questions() {
+            self.ask_feeds();
+        }
+        self.to_host.pop_front()
+    }
+
+    /// All that there is to tell this server's front.
+    pub fn poll_front(&mut self) -> Option<FromViews> {
+        let mut news = FromViews {
+            clock: self.clock,
+            messages: std::iter::from_fn(|| self.server.poll_message()).collect(),
+            lookups: std::iter::from_fn(|| self.server.poll_lookup()).collect(),
+            report: self.report.take(),
+            ..FromViews::default()
+        };
+        // The gateway must hear of a new owner together with the list that has it.
+        if news.report.is_some() {
+            (news.moves, news.new_owners) =
+                (self.server.take_moves(), self.server.drain_new_owners());
+        }
+        (news.is_urgent() || news.report.is_some()).then_some(news)
+    }
+
+    /// The mirror and the views, for an operator to look at.
+    pub fn server(&self) -> &ViewServer {
+        &self.server
+    }
+
+    /// What has been done so far, and how things stand.
+    pub fn counters(&self) -> ViewsCounters {
+        let mirror = self.server.mirror();
+        ViewsCounters {
+            views: self.server.counters(),
+            mirrored_objects: mirror.object_count(),
+            feed_gaps: mirror.gaps(),
+            feed_lag: self.feed_lag,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use meridian_placement::{Member, Standing};
+    use meridian_world::{Inline, World};
+
+    use super::*;
+    use crate::town::WORLD;
+
+    /// How many steps the views take in two seconds, and their load then, if the front steps so seldom.
+    fn beside_a_front(stride_ms: u64) -> (usize, Load) {
+        let [peer_address, client_url, domain] = [(); 3].map(|()| "here".to_owned());
+        let member = Member { peer_address, client_url, domain, standing: Standing::Serving };
+        let world = World::from_toml(WORLD).unwrap();
+        let map = Map::found(7, world, [(ServerId(0), member)].into(), BTreeMap::new());
+        let mut views = Views::new(&Settings::new(ServerId(0), 0, [7; 32]), &map, Moment(0));
+        for ms in 1..=2000 {
+            let now = Moment(1000 * ms);
+            if ms % stride_ms == 0 {
+                let cue = Cue { began: now, ..views.cue.clone() };
+                views.handle_front(now, ToViews(Request::Cue(cue)));
+            }
+            if now >= views.next_step() {
+                views.step(now, &Inline);
+                views.handle_step_times(now, StepTimes::default());
+            }
+        }
+        (views.steps, views.meters.load.load())
+    }
+
+    #[test]
+    fn views_write_no_faster_than_a_slow_front_can_send_and_do_not_count_its_slowness_as_theirs() {
+        assert_eq!(beside_a_front(20), (100, Load(0)));
+        let (steps, load) = beside_a_front(200);
+        assert!(steps <= 20 && load < Load::FULL, "{steps} steps at {load:?}");
+        let (steps, load) = beside_a_front(10_000);
+        assert!((5..=20).contains(&steps) && load < Load::FULL, "{steps} steps at {load:?}");
+    }
+}

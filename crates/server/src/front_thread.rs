@@ -1,0 +1,128 @@
+//! The loop of the thread that has the clients' sockets and sessions.
+
+use std::{
+    iter, mem,
+    sync::{
+        Arc,
+        atomic::Ordering::Relaxed,
+        mpsc::{Receiver, Sender, SyncSender},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use meridian_node::{FromViews, Front, ToFront, ToHost, ToViews};
+use meridian_placement::Map;
+use meridian_trace::{Task, Thread};
+use meridian_world::{Moment, limits};
+
+use crate::{
+    clients::{Client, Clients},
+    clock::wall_clock,
+    peers::Peers,
+    pool::Pool,
+    threads::{Call, Shared, offer},
+    tracer::Stopwatch,
+};
+
+pub struct FrontThread {
+    pub front: Front<Client>,
+    pub clients: Clients,
+    /// The links to other servers' fronts.
+    pub peers: Peers,
+    pub threads: usize,
+    pub to_host: SyncSender<Vec<ToHost>>,
+    pub from_host: Receiver<Vec<ToFront>>,
+    /// It needs no bound of its own, since the front tells views that have stalled next to nothing.
+    pub to_views: Sender<Vec<ToViews>>,
+    pub from_views: Receiver<FromViews>,
+    pub views_thread: thread::Thread,
+    pub calls: Receiver<Call<Front<Client>>>,
+}
+
+impl FrontThread {
+    pub fn run(mut self, shared: &Shared, mut map: Arc<Map>) -> Result<()> {
+        let (pool, mut worked) = (Pool::around(self.threads)?, Duration::ZERO);
+        let mut stopwatch = Stopwatch::new(&shared.tracer, Thread::Front);
+        while !shared.is_stopping.load(Relaxed) {
+            let idle = self.front.next_step() - shared.clock.now();
+            let events =
+                self.clients.wait(if self.peers.has_unread() { Duration::ZERO } else { idle })?;
+            events.iter().for_each(|event| self.peers.handle_event(event));
+            let woke = shared.clock.now();
+            self.serve_between_steps(shared, &pool)?;
+            let now = shared.clock.now();
+            if now >= self.front.next_step() {
+                stopwatch.start(self.front.next_step(), now);
+                if shared.refresh(&mut map) {
+                    self.peers.handle_map(&map);
+                    self.front.handle_map(now, map.clone());
+                }
+                self.step(shared, &pool, &mut stopwatch)?;
+                shared.end_round(now, |rounds| &mut rounds.step);
+                self.calls.try_iter().for_each(|call| call(&mut self.front));
+                stopwatch.stop(Task::Sending);
+                let ended = shared.clock.now();
+                self.front.handle_step_time(ended, mem::take(&mut worked) + (ended - woke));
+            } else {
+                worked += now - woke;
+            }
+        }
+        Ok(())
+    }
+
+    /// Frames are passed on as they come, since they have waited for one step already. This does only
+    /// a little of each thing, so that a step is never kept waiting for long.
+    fn serve_between_steps(&mut self, shared: &Shared, pool: &Pool) -> Result<()> {
+        self.front.handle_wall_clock(wall_clock());
+        let now = shared.clock.now();
+        let news = self.from_views.try_iter().take(limits::QUEUED_BATCHES_OF_FRAMES);
+        news.for_each(|news| self.front.handle_views(now, news));
+        self.peers.receive(now, |from, packet| self.front.handle_packet(now, from, packet));
+        self.clients.serve_arrivals(shared.clock.now(), &mut self.front, pool);
+        self.give_output(shared, pool)
+    }
+
+    fn step(&mut self, shared: &Shared, pool: &Pool, stopwatch: &mut Stopwatch) -> Result<()> {
+        let began = shared.clock.now();
+        self.hear_host(began);
+        self.clients.serve_batch(began, &mut self.front, pool)?;
+        let now = stopwatch.lap(Task::Reading);
+        self.hear_host(now);
+        self.front.forward(now);
+        self.tell_host(shared)?;
+        shared.tracer.add_step(began, stopwatch.lap(Task::Forwarding));
+        self.front.step(began);
+        shared.is_ready.store(self.front.is_ready(), Relaxed);
+        stopwatch.lap(Task::Reviewing);
+        self.give_output(shared, pool)
+    }
+
+    fn hear_host(&mut self, now: Moment) {
+        self.from_host.try_iter().flatten().for_each(|news| self.front.handle_host(now, news));
+    }
+
+    fn tell_host(&mut self, shared: &Shared) -> Result<()> {
+        if offer(&self.to_host, iter::from_fn(|| self.front.poll_host()).collect()) {
+            shared.wake_host()?;
+        }
+        Ok(())
+    }
+
+    fn give_output(&mut self, shared: &Shared, pool: &Pool) -> Result<()> {
+        self.tell_host(shared)?;
+        let requests = Vec::from_iter(iter::from_fn(|| self.front.poll_views()));
+        let is_urgent = requests.iter().any(ToViews::is_urgent);
+        if !requests.is_empty() && self.to_views.send(requests).is_ok() && is_urgent {
+            self.views_thread.unpark();
+        }
+        let now = shared.clock.now();
+        while let Some((to, packet)) = self.front.poll_packet() {
+            self.peers.send(now, to, &packet);
+        }
+        self.peers.flush(now, pool);
+        self.clients.flush(now, &mut self.front, pool);
+        Ok(())
+    }
+}

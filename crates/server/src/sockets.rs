@@ -1,0 +1,174 @@
+//! Reading from many clients' sockets and writing to them, on as many threads as that is worth.
+//!
+//! This is where the system calls, TLS and WebSocket's framing are paid for. None of it needs a
+//! session, so the front's own thread is left with only the sessions' logic.
+
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use meridian_socket::{Ended, Inbox, Socket};
+use meridian_world::{Workers, limits};
+
+/// Room for a Watch that lists 250,000 objects.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+const SOCKETS_AT_A_TIME: usize = 8;
+
+/// The open sockets, by key.
+#[derive(Default)]
+pub struct Sockets {
+    all: Vec<Option<Socket>>,
+    readers: Vec<Reader>,
+    pub outbox: Outbox,
+}
+
+/// Messages that wait for [`Sockets::flush`]. Each session has a handle to the same one.
+#[derive(Clone, Default)]
+pub struct Outbox(Arc<Mutex<Unsent>>);
+
+#[derive(Default)]
+struct Unsent {
+    notices: Vec<u8>,
+    messages: Vec<Outgoing>,
+}
+
+struct Outgoing {
+    key: usize,
+    notice: Range<usize>,
+    frame: Bytes,
+}
+
+/// What one thread has read.
+#[derive(Default)]
+struct Reader {
+    inbox: Inbox,
+    reads: Reads,
+}
+
+/// What reading some sockets once has brought.
+#[derive(Default)]
+pub struct Reads {
+    pub all: Vec<Read>,
+    bytes: Vec<u8>,
+    messages: Vec<Range<usize>>,
+}
+
+pub struct Read {
+    pub key: usize,
+    /// Whether its WebSocket has opened, or has brought a message.
+    pub has_news: bool,
+    /// The work of all else that came, counted in messages.
+    pub overhead: usize,
+    pub ended: Option<Ended>,
+    messages: Range<usize>,
+}
+
+impl Reads {
+    pub fn messages(&self, read: &Read) -> impl Iterator<Item = &[u8]> {
+        self.messages[read.messages.clone()].iter().map(|range| &self.bytes[range.clone()])
+    }
+}
+
+impl Outbox {
+    pub fn push(&self, key: usize, notice: &[u8], frame: Bytes) {
+        let Unsent { notices, messages } = &mut *self.0.lock().expect("no holder panics");
+        messages.push(Outgoing { key, notice: append(notices, notice), frame });
+    }
+}
+
+impl Sockets {
+    pub fn insert(&mut self, key: usize, socket: Socket) {
+        self.all.resize_with(self.all.len().max(key + 1), || None);
+        self.all[key] = Some(socket);
+    }
+
+    pub fn remove(&mut self, key: usize) {
+        self.all[key].take().iter_mut().for_each(Socket::close);
+    }
+
+    pub fn get_mut(&mut self, key: usize) -> Option<&mut Socket> {
+        self.all.get_mut(key)?.as_mut()
+    }
+
+    /// Reads once from each socket. The `keys` must rise.
+    pub fn read(&mut self, keys: &[usize], workers: &impl Workers) -> Vec<Reads> {
+        self.readers.resize_with(workers.count(), Reader::default);
+        let mut sockets = pick(&mut self.all, keys.iter().map(|&key| (key, key)));
+        workers.share(
+            &mut sockets,
+            &mut self.readers,
+            |_| SOCKETS_AT_A_TIME,
+            |reader, sockets| {
+                sockets.iter_mut().for_each(|(socket, key)| reader.read(*key, socket));
+            },
+        );
+        let busy = self.readers.iter_mut().filter(|it| !it.reads.all.is_empty());
+        busy.map(|it| mem::take(&mut it.reads)).collect()
+    }
+
+    /// Sends all that is in the outbox, and returns the keys of the sockets that it went to.
+    pub fn flush(&mut self, workers: &impl Workers) -> Vec<usize> {
+        let Unsent { notices, mut messages } =
+            mem::take(&mut *self.outbox.0.lock().expect("no holder panics"));
+        messages.sort_by_key(|it| it.key);
+        let runs = || messages.chunk_by(|one, next| one.key == next.key);
+        let mut sockets = pick(&mut self.all, runs().map(|run| (run[0].key, run)));
+        workers.share(
+            &mut sockets,
+            &mut vec![(); workers.count()],
+            |_| SOCKETS_AT_A_TIME,
+            |(), sockets| {
+                for (socket, run) in sockets {
+                    run.iter()
+                        .for_each(|it| send(socket, [&notices[it.notice.clone()], &it.frame]));
+                }
+            },
+        );
+        runs().map(|run| run[0].key).collect()
+    }
+}
+
+impl Reader {
+    fn read(&mut self, key: usize, socket: &mut Socket) {
+        let (Reads { all, bytes, messages }, was_open) = (&mut self.reads, socket.is_open());
+        let (ended, first) = (socket.receive(&mut self.inbox).err(), messages.len());
+        messages.extend(self.inbox.messages().map(|message| append(bytes, message)));
+        let (messages, overhead) = (first..messages.len(), self.inbox.overhead());
+        let has_news = socket.is_open() && !was_open || !messages.is_empty();
+        all.push(Read { key, has_news, overhead, ended, messages });
+    }
+}
+
+fn append(buffer: &mut Vec<u8>, bytes: &[u8]) -> Range<usize> {
+    buffer.extend_from_slice(bytes);
+    buffer.len() - bytes.len()..buffer.len()
+}
+
+/// The sockets of some keys, which must rise, each with the work that came with its key.
+fn pick<T>(
+    all: &mut [Option<Socket>],
+    work: impl Iterator<Item = (usize, T)>,
+) -> Vec<(&mut Socket, T)> {
+    let (mut rest, mut next) = (all.iter_mut(), 0);
+    let take = |(key, work)| {
+        let skipped = key - mem::replace(&mut next, key + 1);
+        Some((rest.nth(skipped)?.as_mut()?, work))
+    };
+    work.filter_map(take).collect()
+}
+
+fn send(socket: &mut Socket, message: [&[u8]; 2]) {
+    let length = message[0].len() + message[1].len();
+    if length <= limits::SEND_BUFFER_BYTES {
+        return socket.send_parts(message);
+    }
+    // A crowd's first frames would otherwise trickle out over many steps, a buffer at a time.
+    // Those before this one are still in the buffer, so it needs room for them too.
+    // If the kernel won't make room, that is all that happens.
+    _ = socket.set_send_buffer((2 * length).min(MAX_MESSAGE_BYTES));
+    socket.send_parts(message);
+    _ = socket.set_send_buffer(limits::SEND_BUFFER_BYTES);
+}

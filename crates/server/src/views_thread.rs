@@ -1,0 +1,115 @@
+//! The loop of the thread that has the mirror and the views.
+
+use std::{
+    iter, mem,
+    sync::{
+        atomic::Ordering::Relaxed,
+        mpsc::{Receiver, SyncSender},
+    },
+    thread,
+};
+
+use anyhow::Result;
+use meridian_node::{FromViews, StepTimes, ToFront, ToHost, ToViews, Views};
+use meridian_trace::{Task, Thread};
+use meridian_world::{Moment, timing};
+use mio::Waker;
+
+use crate::{
+    clock::wall_clock,
+    pool::Pool,
+    threads::{Call, Shared, offer},
+    tracer::Stopwatch,
+};
+
+/// Even a step that has no time to spare gives new views this part of what it took. In an overload
+/// of all servers, a viewer that must move would otherwise get no frame until it ends.
+const STEP_TIME_OVER_ARRIVALS: u32 = 4;
+
+pub struct ViewsThread {
+    pub views: Views,
+    pub threads: usize,
+    pub to_host: SyncSender<Vec<ToHost>>,
+    pub from_host: Receiver<Vec<ToFront>>,
+    /// No frame may be lost on this way, so a full queue is waited for.
+    pub to_front: SyncSender<FromViews>,
+    pub front_waker: Waker,
+    pub from_front: Receiver<Vec<ToViews>>,
+    pub calls: Receiver<Call<Views>>,
+    /// What it has spent since its last step.
+    pub times: StepTimes,
+}
+
+impl ViewsThread {
+    pub fn run(mut self, shared: &Shared) -> Result<()> {
+        let pool = Pool::around(self.threads)?;
+        let mut stopwatch = Stopwatch::new(&shared.tracer, Thread::Views);
+        let mut feeding = None;
+        while !shared.is_stopping.load(Relaxed) {
+            thread::park_timeout(feeding.unwrap_or(self.views.next_step()) - shared.clock.now());
+            let woke = shared.clock.now();
+            self.from_front.try_iter().flatten().for_each(|it| self.views.handle_front(woke, it));
+            self.give_output(shared)?;
+            let now = shared.clock.now();
+            self.times.frames += now - woke;
+            if now >= self.views.next_step() {
+                stopwatch.start(self.views.next_step(), now);
+                self.step(shared, &pool, &mut stopwatch)?;
+                shared.end_round(now, |rounds| &mut rounds.views_step);
+                self.calls.try_iter().for_each(|call| call(&mut self.views));
+                stopwatch.stop(Task::Arrivals);
+                // Light feeds are not worth waking for.
+                let is_early =
+                    |&at: &Moment| at + timing::HOP + timing::SLOT_PHASE < self.views.next_step();
+                feeding = Some(self.views.next_feeding()).filter(is_early);
+            } else if feeding.take_if(|at| now >= *at).is_some() {
+                self.take_feeds(shared);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_feeds(&mut self, shared: &Shared) {
+        let (began, mut stamps) = (shared.clock.now(), Vec::new());
+        self.views.handle_wall_clock(wall_clock());
+        for news in self.from_host.try_iter().flatten() {
+            stamps.extend(news.feed_stamps().into_iter().flatten());
+            self.views.handle_host(news);
+        }
+        self.views.take_feeds(began);
+        shared.tracer.add_feeding(stamps);
+        self.times.feeds += shared.clock.now() - began;
+    }
+
+    fn step(&mut self, shared: &Shared, pool: &Pool, stopwatch: &mut Stopwatch) -> Result<()> {
+        let began = shared.clock.now();
+        self.take_feeds(shared);
+        let fed = stopwatch.lap(Task::Feeds);
+        self.views.step(began, pool);
+        self.give_output(shared)?;
+        let written = stopwatch.lap(Task::Frames);
+        self.times.frames += written - fed;
+
+        let least = (self.times.feeds + self.times.frames) / STEP_TIME_OVER_ARRIVALS;
+        let until = self.views.next_feeding().max(written + least);
+        self.views.admit(pool, || shared.clock.now() < until);
+        self.give_output(shared)?;
+        let ended = shared.clock.now();
+        self.times.arrivals = ended - written;
+        self.views.handle_step_times(ended, mem::take(&mut self.times));
+        Ok(())
+    }
+
+    fn give_output(&mut self, shared: &Shared) -> Result<()> {
+        if let Some(news) = self.views.poll_front() {
+            let is_urgent = news.is_urgent();
+            if self.to_front.send(news).is_ok() && is_urgent {
+                self.front_waker.wake()?;
+            }
+        }
+        if offer(&self.to_host, iter::from_fn(|| self.views.poll_host()).collect()) {
+            shared.wake_host()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! Whether each view should stay on this server.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_balancer::{Routes, Verdict};
+use meridian_world::{Moment, RegionId, ServerId, limits, timing};
+
+use crate::{coverage::Coverage, hosted_view::HostedView};
+
+/// A view costs as much to move as this many objects do, however small its set.
+const LEAST_MOVED_OBJECTS: usize = 3_000;
+/// The share of its views that a crowd's owner passes on in each second, once it is to have none.
+/// All at once, they would swamp the others before those could say that they have no more room.
+const SPARED_SHARE: f32 = 0.25;
+
+/// One step's look at some of the views.
+///
+/// Its budgets are for each second, and not for each step. So a server whose steps have grown long
+/// still gets rid of its views as fast.
+pub struct Review<'a> {
+    pub(crate) routes: &'a Routes,
+    /// One in so many views is looked at.
+    pub(crate) one_in: usize,
+    /// The time between two looks at one view, in seconds.
+    period_s: f32,
+    /// The share of the views that belong here that should go to roomier servers in each second.
+    excess_share: f32,
+    /// A move costs both servers the view's whole set. Views that could stay a little longer may take
+    /// so many objects with them.
+    spare_objects: usize,
+}
+
+impl<'a> Review<'a> {
+    /// For a step that began a `stride` after the last, on a server that should pass on this
+    /// `excess_share` of its views in each second.
+    pub fn new(routes: &'a Routes, one_in: usize, stride: Duration, excess_share: f32) -> Self {
+        let seconds = stride.as_secs_f32();
+        let spare_objects = (limits::MOVED_OBJECTS_PER_S as f32 * seconds) as usize;
+        Self { routes, one_in, period_s: seconds * one_in as f32, excess_share, spare_objects }
+    }
+
+    /// Returns the server that `view` should move to, if any. One that belongs here is counted in `tally`.
+    pub(crate) fn judge(
+        &mut self,
+        now: Moment,
+        view: &HostedView,
+        coverage: &mut Coverage,
+        tally: &mut BTreeMap<RegionId, usize>,
+    ) -> Option<ServerId> {
+        let lot = view.lot(now);
+        let is_drawn = |share: f32| {
+            f32::from((lot >> 32) as u16) < share * self.period_s * f32::from(u16::MAX)
+        };
+        let to = match self.routes.judge(view.place(), lot) {
+            Verdict::Belongs(region) => {
+                *tally.entry(region).or_default() += 1;
+                let is_shed =
+                    is_drawn(self.excess_share) && now - view.opened_at() > timing::SETTLING_IN;
+                self.routes.roomier(region, lot).filter(|_| is_shed || view.is_kept_waiting())
+            }
+            verdict => {
+                coverage.keep(now, view.place());
+                let Verdict::Elsewhere(server) = verdict else { return None };
+                (!self.routes.is_spared(view.place()) || is_drawn(SPARED_SHARE)).then_some(server)
+            }
+        };
+        let to = to.filter(|_| !view.is_leaving() && self.spare_objects > 0)?;
+        let cost = view.viewer().set_size().max(LEAST_MOVED_OBJECTS);
+        self.spare_objects = self.spare_objects.saturating_sub(cost);
+        Some(to)
+    }
+}

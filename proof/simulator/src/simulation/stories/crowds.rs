@@ -1,0 +1,138 @@
+//! A crowd that needs several servers logs in to one region, while work takes time.
+//!
+//! It is a thinned-out `concert --uneven`: every third server runs at half speed.
+//! Of three lucks in a row, one makes the arena's owner a slow one.
+
+use std::time::Duration;
+
+use meridian_workloads::{Kind, Recipe, Workload};
+use meridian_world::{Moment, RegionId, timing};
+use rayon::prelude::*;
+
+use super::{Simulation, after_opening, assert_kept};
+use crate::{
+    Scenario, Weather,
+    dice::Dice,
+    scenario::{
+        OPENING,
+        overload::{Overload, cast},
+    },
+    simulation::costs::{Bill, Work},
+};
+
+const ARENA: RegionId = RegionId(5);
+/// How many real clients and objects each simulated one stands for.
+const WEIGHT: u32 = 100;
+const LOGINS_A_SECOND: u32 = 1000;
+/// By then the city and the stage are in place.
+const DOORS_OPEN_MS: u64 = 2000;
+/// How long the concert goes on after the last login.
+const SHOW: Duration = Duration::from_secs(6);
+const GLANCE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+struct Crowd {
+    servers: usize,
+    real_fans: u32,
+    /// Whether the arena has the concert's 50,000 moving objects too.
+    has_stage: bool,
+}
+
+/// So many that the slow servers must help.
+const FANS_ALONE: Crowd = Crowd { servers: 9, real_fans: 15_000, has_stage: false };
+const CONCERT: Crowd = Crowd { servers: 12, real_fans: 10_000, has_stage: true };
+
+fn script(Crowd { servers, real_fans, has_stage }: Crowd, luck: u64) -> Scenario {
+    let (doors_open, fans) = (after_opening(DOORS_OPEN_MS), real_fans / WEIGHT);
+    let wait = |fan: u32| Duration::from_secs(1) * fan * WEIGHT / LOGINS_A_SECOND;
+    let quiet = doors_open + wait(fans) + SHOW;
+    let recipe = Recipe {
+        scale: 1.0 / f64::from(WEIGHT),
+        fans: Some(fans),
+        seed: luck,
+        seconds: Some((quiet - OPENING).as_secs() as u32),
+        ..Recipe::new(Workload::Concert)
+    };
+    let mut script = recipe.generate().unwrap();
+    if !has_stage {
+        let land = script.world.land;
+        let is_in_arena = |place| land.region_at(place) == ARENA;
+        script.tracks.retain(|it| it.kind == Kind::Avatar || !is_in_arena(it.keys[0].place));
+    }
+    let mut roles = cast(&mut Dice::new(luck), &script, (servers, true), quiet);
+    // The fans come last in the script.
+    for (fan, role) in (0..fans).zip(roles.iter_mut().rev()) {
+        let delay = doors_open + wait(fan) - role.cues[0].0;
+        role.cues.iter_mut().for_each(|(at, _)| *at = *at + delay);
+        role.cues.retain(|(at, _)| *at < quiet);
+    }
+    let overload = Overload {
+        weight: WEIGHT,
+        load_percent: 100,
+        charged_from: after_opening(DOORS_OPEN_MS - 500),
+        measured: Moment(0)..Moment(0),
+        half_speed: (luck as usize % 3..servers).step_by(3).collect(),
+        excuses: Vec::new(),
+    };
+    // A snapshot must take as many steps as a real one would.
+    let mut feed = meridian_feed::Config::default();
+    feed.slice_bytes /= WEIGHT as usize;
+    Scenario {
+        feed,
+        weather: Weather::Calm,
+        world: script.world,
+        min_log_bytes: 1 << 16,
+        most_latency_us: 500,
+        most_fsync_us: 2000,
+        roles,
+        quiet,
+        overload: Some(overload),
+        ..Scenario::strip(1, servers, luck)
+    }
+}
+
+/// How many views a server of full speed could serve if it did nothing but write their frames.
+fn most_views() -> usize {
+    let mut bill = Bill::new(WEIGHT);
+    bill.add(Work::Frame, 1);
+    timing::TICK.div_duration_f64(bill.take()) as usize
+}
+
+fn check(crowd: Crowd, luck: u64) {
+    let (scenario, servers) = (script(crowd, luck), crowd.servers);
+    let story = format!("luck {luck}: {scenario}");
+    let slowness = |server| scenario.overload.as_ref().unwrap().slowness(server) as usize;
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    let mut views = Vec::new();
+    while simulation.agenda.now < scenario.quiet {
+        simulation.play_until(simulation.agenda.now + GLANCE);
+        let processes = simulation.servers.iter().map(|it| it.process.as_ref().unwrap());
+        views = processes.map(|it| it.views.server().viewers().count()).collect();
+        let can_serve = |server| views[server] * slowness(server) <= most_views();
+        let now = simulation.agenda.now;
+        assert!((0..servers).all(can_serve), "too many views at {now:?}: {views:?}, {story}");
+    }
+    let viewers = scenario.roles.iter().filter(|role| role.avatar.is_some()).count();
+    assert!(viewers > most_views(), "one server would do: {story}");
+    // A few may be between two servers.
+    assert!(views.iter().sum::<usize>() + 5 >= viewers, "views are missing: {views:?}, {story}");
+    let [fast, slow] = [1, 2].map(|kind| {
+        (0..servers).filter(|&it| slowness(it) == kind).map(|it| views[it]).max().unwrap()
+    });
+    assert!(3 * slow <= 2 * fast, "a slow server has too large a share: {views:?}, {story}");
+
+    let verdict = simulation.finish();
+    assert_kept(&verdict.history.unwrap(), &verdict.complaints, &story);
+}
+
+#[test]
+fn a_crowd_is_spread_over_servers_by_how_fast_each_one_is() {
+    (0..3).into_par_iter().for_each(|luck| check(FANS_ALONE, luck));
+}
+
+#[test]
+#[ignore = "a known failure: the stage's feed makes some states late"]
+fn and_so_is_a_whole_concert() {
+    (0..3).into_par_iter().for_each(|luck| check(CONCERT, luck));
+}
