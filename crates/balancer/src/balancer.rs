@@ -13,7 +13,6 @@ use crate::{
     Busy, Routes, TeamCounters,
     assignment::Assignment,
     availability::{Availability, serves},
-    busy::NOISE,
     routes::Heard,
     teams::Teams,
     writers::Writers,
@@ -27,8 +26,6 @@ pub struct Balancer {
     me: ServerId,
     map: Arc<Map>,
     heard: Heard,
-    /// Each region's owner, if that is known.
-    owners: Vec<Option<ServerId>>,
     busy: Busy,
     availability: Availability,
     assignment: Assignment,
@@ -45,7 +42,6 @@ impl Balancer {
         Self {
             me,
             heard: Heard::from([(me, Presence::default())]),
-            owners: Vec::new(),
             busy: Busy::default(),
             availability,
             assignment: Assignment::new(me),
@@ -72,13 +68,7 @@ impl Balancer {
 
     fn refresh(&mut self) {
         self.availability.count_domains(&self.map, |server| self.heard.contains_key(&server));
-        self.routes =
-            Arc::new(Routes::new(self.me, &self.map, &self.heard, &self.owners, &mut self.teams));
-    }
-
-    /// These own the regions, in order, as far as this server can tell.
-    pub fn set_owners(&mut self, owners: &[Option<ServerId>]) {
-        owners.clone_into(&mut self.owners);
+        self.routes = Arc::new(Routes::new(self.me, &self.map, &self.heard, &mut self.teams));
     }
 
     /// Whether this server has been found to be far slower than its peers.
@@ -100,7 +90,7 @@ impl Balancer {
     }
 
     /// Decides again what to mirror, and who helps. The mirror has the regions in `mirrored` in full,
-    /// and `views` counts the views that run here for each region.
+    /// and `views` weighs the views that run here for each region.
     pub fn review(
         &mut self,
         now: Moment,
@@ -236,8 +226,7 @@ impl Balancer {
 
     /// The share of its views that this server should pass to roomier ones in each second.
     pub fn excess_share(&self) -> f32 {
-        let room = self.busy.steady_room(self.presence().load).0;
-        if room < -NOISE { f32::from(-room) / 100.0 } else { 0.0 }
+        self.busy.excess_share(self.presence().load)
     }
 
     /// Counts the changes that one client has lately brought. Call it once between two reviews.

@@ -8,10 +8,18 @@ use meridian_mesh::{Load, Room};
 pub(crate) const TARGET: i16 = 50;
 /// What a helper can be expected to take on, once it has paid for its mirror.
 pub(crate) const HELPERS_ROOM: i16 = TARGET / 2;
+/// Moving a view is work, so a server keeps the views that it has until it is this much over its target.
+const TOLERANCE: i16 = 20;
 /// Measures of time differ by about this much from moment to moment, so less is no reason to act.
 pub(crate) const NOISE: i16 = 5;
 
-/// The shares of their time that a server's threads spend on their work.
+/// A view that opens brings about so many times the work of its first frames within a few seconds:
+/// those have to be sent and often relayed, and then the view has to be served. So a rush shows as a want
+/// of room while there is still time for helpers to load their mirrors.
+const WORK_AFTER_ARRIVAL: u16 = 4;
+
+/// The shares of their time that a server's threads need for their work. The front and the views
+/// are each taken to have half of the machine's cores for whatever they can share out.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Busy {
     /// The thread that has the regions.
@@ -27,26 +35,28 @@ pub struct Busy {
 }
 
 impl Busy {
-    /// The room that a server at this `load` has for new views.
-    pub(crate) fn room(self, load: Load) -> Room {
-        Self { frames: self.on_views(), ..self }.steady_room(load)
+    /// The share of its views that a server at this `load` should pass to roomier ones in each second.
+    /// A rush of new views passes by itself, and the host has no part in serving them, so neither counts.
+    pub(crate) fn excess_share(self, load: Load) -> f32 {
+        let Room(room) = Self { host: Load(0), arrivals: Load(0), ..self }.room(load);
+        if room < -TOLERANCE { f32::from(-room) / 100.0 } else { 0.0 }
     }
 
-    /// The room that it would have if no new views came.
-    pub(crate) fn steady_room(self, load: Load) -> Room {
-        let [host, front, feeds, frames, full] =
-            [self.host, self.front, self.feeds, self.frames, Load::FULL].map(|it| it.0 as i16);
+    /// The room that it has for new views.
+    pub(crate) fn room(self, load: Load) -> Room {
+        let [host, front, feeds, views, full] =
+            [self.host, self.front, self.feeds, self.on_views(), Load::FULL].map(|it| it.0 as i16);
         // The feeds cost the same however few views there are, so they can't use up all the room.
-        let target = (feeds + HELPERS_ROOM).clamp(TARGET, full - 2 * NOISE);
+        let target = (feeds + HELPERS_ROOM).clamp(TARGET, full - TOLERANCE - NOISE);
         // A thread that is kept from its CPU may do little, and still be behind.
         let others = if load >= Load::FULL { full } else { host.max(front) };
-        Room((TARGET - others).min(target - feeds - frames))
+        Room((TARGET - others).min(target - feeds - views))
     }
 
-    /// The share of its time that a server is sure to spend on its views. The front has other work too,
+    /// The share of its time that a server is about to need for its views. The front has other work too,
     /// so it is left out.
     pub(crate) fn on_views(self) -> Load {
-        Load(self.frames.0 + self.arrivals.0)
+        Load(self.frames.0 + WORK_AFTER_ARRIVAL * self.arrivals.0)
     }
 }
 
@@ -68,6 +78,6 @@ mod tests {
 
     #[test]
     fn a_heavy_feed_leaves_room_for_some_views_until_it_nearly_fills_its_thread() {
-        assert_eq!([30, 60, 80, 95].map(|feeds| room([0, 0, feeds, 0], 0)), [25, 25, 10, -5]);
+        assert_eq!([30, 60, 80, 95].map(|feeds| room([0, 0, feeds, 0], 0)), [25, 15, -5, -20]);
     }
 }

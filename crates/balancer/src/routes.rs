@@ -9,13 +9,12 @@ use smallvec::SmallVec;
 
 use crate::{
     Margins,
-    busy::{HELPERS_ROOM, NOISE},
+    busy::{HELPERS_ROOM, NOISE, TARGET},
     teams::Teams,
 };
 
-/// Every viewer of a region waits for its owner's commits. So once so many servers share its viewers,
-/// the owner's machine is left to its host.
-const SERVERS_OF_A_CROWD: usize = 4;
+/// The weight of the member that has the most room. One that has a whole target's less has none.
+const BEST_WEIGHT: u64 = (TARGET as u64).pow(2);
 
 /// What each server that can be reached last said, this one included.
 pub(crate) type Heard = BTreeMap<ServerId, Presence>;
@@ -30,7 +29,7 @@ pub struct Routes {
     usual: Vec<Option<ServerId>>,
     /// Every server that lists the region, helpers included.
     offers: Vec<SmallVec<[ServerId; 2]>>,
-    /// For each crowded region, its usual server and those of its helpers that are ready, less its owner.
+    /// For each crowded region, its usual server and those of its helpers that are ready.
     crowds: BTreeMap<RegionId, Vec<Member>>,
     reachable: Vec<ServerId>,
 }
@@ -40,6 +39,8 @@ struct Member {
     server: ServerId,
     room: Room,
     is_behind: bool,
+    /// Its chance of being drawn for a view, against the others'.
+    weight: u64,
 }
 
 /// Whether a view should stay on this server.
@@ -56,19 +57,13 @@ pub enum Verdict {
 impl Routes {
     /// Those of a server that has heard from nobody yet.
     pub fn none(me: ServerId, map: &Map) -> Self {
-        Self::new(me, map, &Heard::new(), &[], &mut Teams::default())
+        Self::new(me, map, &Heard::new(), &mut Teams::default())
     }
 
     /// Works out the routes from what was `heard`, and brings `teams` up to date with that too.
     ///
     /// A region's usual server is the healthiest, then one that is ready, and then the earliest in the map.
-    pub(crate) fn new(
-        me: ServerId,
-        map: &Map,
-        heard: &Heard,
-        owners: &[Option<ServerId>],
-        teams: &mut Teams,
-    ) -> Self {
+    pub(crate) fn new(me: ServerId, map: &Map, heard: &Heard, teams: &mut Teams) -> Self {
         let land = map.world.land;
         let count = land.region_count();
         let (mut best, mut offers) = (vec![None; count], vec![SmallVec::new(); count]);
@@ -85,22 +80,9 @@ impl Routes {
         }
         let usual = Vec::from_iter(best.into_iter().map(|it| it.map(|(.., Reverse(id))| id)));
         teams.follow(me, &usual, heard);
-        let members = |region: RegionId, helpers: &[ServerId]| {
-            let usual = usual[region.index()];
-            let servers = helpers.iter().copied().filter(|&it| Some(it) != usual).chain(usual);
-            let member = |server| {
-                let said = heard.get(&server).filter(|it| it.health >= Health::OnProbation)?;
-                let (room, is_behind) = (said.room, said.load >= Load::FULL || said.refuses_logins);
-                let is_ready = Some(server) == usual || said.help_with(region).is_some();
-                is_ready.then_some(Member { server, room, is_behind })
-            };
-            let mut members = Vec::from_iter(servers.filter_map(member));
-            if members.len() >= SERVERS_OF_A_CROWD {
-                members.retain(|it| owners.get(region.index()) != Some(&Some(it.server)));
-            }
-            members
-        };
-        let crowds = teams.iter().map(|(region, helpers)| (region, members(region, helpers)));
+        let crowds = teams.iter().map(|(region, helpers)| {
+            (region, members(region, usual[region.index()], helpers, heard))
+        });
         let crowds = crowds.filter(|(_, members)| !members.is_empty()).collect();
         let (margins, reachable) = (Margins::new(land), heard.keys().copied().collect());
         Self { me, land, margins, usual, offers, crowds, reachable }
@@ -116,8 +98,8 @@ impl Routes {
         let region = self.land.region_at(place);
         let Some(members) = self.crowds.get(&region) else { return self.usual[region.index()] };
         // A view that runs beside its session saves the client a move of its connection.
-        let here = self.own_part(region).filter(|it| it.room > Room(0));
-        Some(here.unwrap_or_else(|| draw(members, lot)).server)
+        let is_drawn = |it: &Member| (lot >> 24) % BEST_WEIGHT < it.weight;
+        Some(self.own_part(region).filter(is_drawn).unwrap_or_else(|| draw(members, lot)).server)
     }
 
     /// Whether one of this server's views, at `place`, should stay.
@@ -138,18 +120,9 @@ impl Routes {
     pub fn roomier(&self, region: RegionId, lot: u64) -> Option<ServerId> {
         let (own, other) = (self.own_part(region)?, draw(self.crowds.get(&region)?, lot));
         // Moving a view is work for both. If servers that have no room passed views among themselves,
-        // that work would keep them full. So only one that is behind settles for a little less.
-        let least = if own.is_behind { -HELPERS_ROOM / 2 } else { NOISE };
-        let least = least.max(own.room.0.saturating_add(3 * NOISE));
+        // that work would keep them full. So the less room the other has, the greater the gap must be.
+        let least = own.room.0.max(own.room.0.max(-TARGET) / 2) + 2 * NOISE;
         (other.room.0 > least && !other.is_behind).then_some(other.server)
-    }
-
-    /// Whether this server still offers the crowded region at `place`, but is to take none of its views.
-    pub fn is_spared(&self, place: Place) -> bool {
-        let region = self.land.region_at(place);
-        self.crowds.contains_key(&region)
-            && self.own_part(region).is_none()
-            && self.offers[region.index()].contains(&self.me)
     }
 
     fn own_part(&self, region: RegionId) -> Option<Member> {
@@ -167,10 +140,39 @@ impl Routes {
     }
 }
 
-/// The roomier of two members that are drawn by `lot`. All servers choose from the same old news, so
-/// always choosing the roomiest would swamp it.
+/// Those of a crowded region's servers that can take views now.
+fn members(
+    region: RegionId,
+    usual: Option<ServerId>,
+    helpers: &[ServerId],
+    heard: &Heard,
+) -> Vec<Member> {
+    let member = |server| {
+        let said = heard.get(&server).filter(|it| it.health >= Health::OnProbation)?;
+        let (room, is_behind) = (said.room, said.load >= Load::FULL || said.refuses_logins);
+        let is_ready = Some(server) == usual || said.help_with(region).is_some();
+        is_ready.then_some(Member { server, room, is_behind, weight: 0 })
+    };
+    let servers = helpers.iter().copied().filter(|&it| Some(it) != usual).chain(usual);
+    let mut members = Vec::from_iter(servers.filter_map(member));
+    // The usual server is also the owner, so it keeps its time for the changes that all the views wait for.
+    let offer =
+        |it: &Member| it.room.0.saturating_sub(i16::from(Some(it.server) == usual) * HELPERS_ROOM);
+    let best = members.iter().map(offer).max().unwrap_or(0);
+    for member in &mut members {
+        let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);
+        member.weight = (closeness as u64).pow(2);
+    }
+    members
+}
+
+/// One of the members, by `lot`. All servers choose from the same old news, so always choosing the
+/// roomiest would swamp it.
 fn draw(members: &[Member], lot: u64) -> Member {
-    let count = members.len() as u64;
-    let [one, other] = [lot, lot / count].map(|lot| members[(lot % count) as usize]);
-    if other.room > one.room { other } else { one }
+    let (drawn, mut sum) = (lot % members.iter().map(|it| it.weight).sum::<u64>(), 0);
+    let is_drawn = |it: &&Member| {
+        sum += it.weight;
+        drawn < sum
+    };
+    *members.iter().find(is_drawn).expect("the weights add up to more than is drawn")
 }

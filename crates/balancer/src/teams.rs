@@ -88,10 +88,15 @@ impl Teams {
             let own_share = own.get(&region).copied().unwrap_or_default();
             let room = room_for_team(heard[&me].room, own_share)
                 + helpers.iter().map(room_of).sum::<i32>();
-            let spare = helpers.iter().copied().min_by_key(room_of).filter(|it| {
-                let share = heard[it].help_with(region).unwrap_or_default();
+            let share_of = |helper: &ServerId| {
+                i32::from(heard[helper].help_with(region).unwrap_or_default().0)
+            };
+            let work = i32::from(own_share.0) + helpers.iter().map(share_of).sum::<i32>();
+            // Moving views is work too, so a team shrinks only once its members have little to do.
+            let is_idle = work < (1 + helpers.len() as i32) * i32::from(HELPERS_ROOM / 2);
+            let spare = helpers.iter().copied().min_by_key(share_of).filter(|it| {
                 // Sending the frames takes about twice as long as writing them.
-                room - room_of(it) > 2 * (i32::from(share.0) + i32::from(NOISE))
+                is_idle && room - room_of(it) > 2 * (share_of(it) + i32::from(NOISE))
             });
             // A helper must mirror the whole region, which isn't worth it for less than half of its room.
             let wanted = (i32::from(HELPERS_ROOM / 2) - room) / i32::from(HELPERS_ROOM);
@@ -113,7 +118,11 @@ impl Teams {
             if let Some(retired) = self.retire(now, region, spare) {
                 helpers.retain(|it| *it != retired);
             }
-            self.helpers.extend((!helpers.is_empty()).then_some((region, helpers)));
+            if !helpers.is_empty() {
+                // A standby lists itself, so that it keeps its views when the primary is back.
+                helpers.push(me);
+                self.helpers.insert(region, helpers);
+            }
         }
     }
 

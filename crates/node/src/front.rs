@@ -192,10 +192,11 @@ impl<O: Outlet> Front<O> {
         outlet
     }
 
-    /// A step has ended. Its thread has `worked` for so long since the one before it ended.
-    pub fn handle_step_time(&mut self, now: Moment, worked: Duration) {
-        self.parts.overload.note_step_time(worked);
-        self.busy.record(now, worked);
+    /// A step has ended. Its thread's work `took` so long since the one before it ended. The `cost` is
+    /// how long that would have been with all the threads that the front can count on.
+    pub fn handle_step_time(&mut self, now: Moment, took: Duration, cost: Duration) {
+        self.parts.overload.note_step_time(took);
+        self.busy.record(now, cost);
     }
 
     /// When to call [`Front::step`] next.
@@ -250,8 +251,7 @@ impl<O: Outlet> Front<O> {
         let is_review_due =
             self.steps % STEPS_PER_REVIEW == 1 || balancer.health() < balancer.presence().health;
         if is_review_due {
-            balancer.set_owners(&mirror.report.owners);
-            balancer.review(now, &mirror.report.mirrored, &mirror.report.counts);
+            balancer.review(now, &mirror.report.mirrored, &mirror.report.weights);
             to_views.push_back(Request::Assign(balancer.mirrored_regions().collect()));
         }
         let mut instructions = Vec::new();

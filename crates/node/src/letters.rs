@@ -96,8 +96,8 @@ pub(crate) struct Report {
     pub mirrored: Vec<RegionId>,
     /// Whether that is all that is to be mirrored.
     pub is_complete: bool,
-    /// How many views are here on account of each region.
-    pub counts: BTreeMap<RegionId, usize>,
+    /// The weight of the views that are here on account of each region.
+    pub weights: BTreeMap<RegionId, usize>,
     /// Each region's owner, if it has one that can be reached.
     pub owners: Vec<Option<ServerId>>,
 }

@@ -1,6 +1,6 @@
 //! The part of a server that keeps the mirror and writes frames. It has no client of its own.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use meridian_balancer::{Busy, Routes};
 use meridian_feed::ToPublisher;
@@ -32,9 +32,6 @@ pub struct Views {
     wall_clock: Stamp,
     /// The front's last word.
     cue: Cue,
-    /// Whether that has come since the last step, and whether that step had no cue of its own.
-    is_cued: bool,
-    is_ahead: bool,
     peers: Vec<ServerId>,
     members: usize,
     steps: usize,
@@ -42,15 +39,13 @@ pub struct Views {
     began: Moment,
     stride: Duration,
     beat: Moment,
-    /// How late the last step was, unless it waited for the front.
-    lateness: Duration,
     meters: Meters,
     feed_lag: Timings,
     report: Option<Report>,
     to_host: VecDeque<ToHost>,
 }
 
-/// How long the parts of one step took.
+/// How long the parts of one step would take with all the threads that the views can count on.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StepTimes {
     /// All calls of [`Views::take_feeds`] since the step before.
@@ -104,15 +99,12 @@ impl Views {
                 excess_share: 0.0,
                 routes: Arc::new(Routes::none(me, map)),
             },
-            is_cued: false,
-            is_ahead: false,
             peers: Vec::new(),
             members: map.members.len(),
             steps: 0,
             began: now,
             stride: step,
             beat: now.next_beat(step, Duration::ZERO),
-            lateness: Duration::ZERO,
             meters: Meters {
                 load: LoadMeter::new(step),
                 feeds: idle,
@@ -153,7 +145,7 @@ impl Views {
             }
             Request::Cue(cue) => {
                 self.timeouts.set_stretch(cue.stretch);
-                (self.clock, self.cue, self.is_cued) = (self.clock.max(cue.clock), cue, true);
+                (self.clock, self.cue) = (self.clock.max(cue.clock), cue);
             }
             Request::Assign(regions) => self.server.assign(now, &regions),
             Request::Peers { servers, members } => {
@@ -183,17 +175,15 @@ impl Views {
     }
 
     /// When to take the next step. That is as soon as the front has passed on what its clients sent,
-    /// so that a teleport loses no step. A front that is a little late is not waited for.
+    /// so that a teleport loses no step.
     ///
-    /// One that has missed a whole step is. It has to send every frame, so frames that were written
-    /// meanwhile would only grow old, and make its next step longer still.
+    /// A late front is waited for. It has to send every frame, so frames that were written meanwhile
+    /// would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_step(&self) -> Moment {
-        if self.is_ahead && !self.is_cued {
-            self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
-        } else if self.cue.began >= self.beat {
+        if self.cue.began >= self.beat {
             self.beat
         } else {
-            self.beat + timing::SLOT_PHASE
+            self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
         }
     }
 
@@ -243,16 +233,12 @@ impl Views {
         self.beat = self.beat + step * (1 + missed - put_off);
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
         (self.stride, self.began, self.steps) = (now - self.began, now, self.steps + 1);
-        let has_waited = mem::replace(&mut self.is_ahead, !mem::take(&mut self.is_cued));
-        self.lateness = if has_waited { Duration::ZERO } else { self.stride.saturating_sub(step) };
     }
 
-    /// A step has ended, and its parts took so long.
-    pub fn handle_step_times(&mut self, now: Moment, times: StepTimes) {
-        let StepTimes { feeds, frames, arrivals } = times;
-        let meters = &mut self.meters;
-        // A thread that is starved while it sleeps has short steps that begin late.
-        meters.load.record(self.stride, self.lateness.max(feeds + frames));
+    /// A step has ended. It `took` so long without its arrivals, which only fill spare time.
+    pub fn handle_step_times(&mut self, now: Moment, took: Duration, costs: StepTimes) {
+        let (StepTimes { feeds, frames, arrivals }, meters) = (costs, &mut self.meters);
+        meters.load.record(self.stride, took);
         meters.feeds.record(now, feeds);
         meters.frames.record(now, frames);
         meters.arrivals.record(now, arrivals);
@@ -268,7 +254,7 @@ impl Views {
             is_line_full: self.server.is_line_full(self.timeouts.now()),
             mirrored: self.server.mirrored_regions().collect(),
             is_complete: mirror.is_complete(),
-            counts: self.server.counts().clone(),
+            weights: self.server.weights().clone(),
             owners: self.land.regions().map(|region| mirror.owner(region)).collect(),
         }
     }
@@ -354,7 +340,7 @@ mod tests {
             }
             if now >= views.next_step() {
                 views.step(now, &Inline);
-                views.handle_step_times(now, StepTimes::default());
+                views.handle_step_times(now, Duration::ZERO, StepTimes::default());
             }
         }
         (views.steps, views.meters.load.load())

@@ -64,7 +64,8 @@ impl FrontThread {
                 self.calls.try_iter().for_each(|call| call(&mut self.front));
                 stopwatch.stop(Task::Sending);
                 let ended = shared.clock.now();
-                self.front.handle_step_time(ended, mem::take(&mut worked) + (ended - woke));
+                let took = mem::take(&mut worked) + (ended - woke);
+                self.front.handle_step_time(ended, took, pool.cost_of(took));
             } else {
                 worked += now - woke;
             }

@@ -1,6 +1,7 @@
 //! Extra threads for a step or a snapshot that one thread would not finish in time.
 
 use std::{
+    cell::Cell,
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -18,18 +19,39 @@ const SLICE: Duration = Duration::from_millis(3);
 const SAMPLE: Duration = Duration::from_micros(750);
 
 /// A server's worker threads.
-pub struct Pool(ThreadPool);
+pub struct Pool {
+    threads: ThreadPool,
+    /// What [`Workers::share`] has taken since the last call of [`Self::cost_of`], and what it has cost.
+    shared: Cell<(Duration, Duration)>,
+}
 
 impl Pool {
     /// A pool that any thread may use. With 0 `threads`, as many as there are cores and work for.
     pub fn beside(threads: usize) -> anyhow::Result<Self> {
-        Ok(Self(builder(threads).build()?))
+        Ok(Self { threads: builder(threads).build()?, shared: Cell::default() })
     }
 
     /// A pool that the calling thread is one of. That thread can then take back a job that no other
     /// has begun, and needn't wait for a busy machine to run them all.
     pub fn around(threads: usize) -> anyhow::Result<Self> {
-        Ok(Self(builder(threads).use_current_thread().build()?))
+        let threads = builder(threads).use_current_thread().build()?;
+        Ok(Self { threads, shared: Cell::default() })
+    }
+
+    /// The caller's work since the last call `took` so long. This says how long it would have taken
+    /// with every batch shared among half of the cores, which is what a front or its views can count on.
+    ///
+    /// Only that says how much more would fit. The time itself hardly grows with the work, since
+    /// more threads are woken as it does.
+    pub fn cost_of(&self, took: Duration) -> Duration {
+        let (shared, cost) = self.shared.take();
+        took.saturating_sub(shared) + cost
+    }
+
+    /// The calling thread did one in `parts` of a batch in its `own` time, and the batch `took` so long.
+    fn count_batch(&self, own: Duration, parts: f32, took: Duration) {
+        let cost = own.mul_f32(parts / (self.count() / 2).max(1) as f32) + (took - own);
+        self.shared.update(|sums| (sums.0 + took, sums.1 + cost));
     }
 }
 
@@ -41,13 +63,13 @@ fn builder(threads: usize) -> ThreadPoolBuilder {
 
 impl Workers for Pool {
     fn count(&self) -> usize {
-        self.0.current_num_threads()
+        self.threads.current_num_threads()
     }
 
     /// The calling thread takes the first job, so a single job wakes nobody.
     fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
         let Some((first, rest)) = jobs.split_first_mut() else { return };
-        self.0.in_place_scope(|scope| {
+        self.threads.in_place_scope(|scope| {
             rest.iter_mut().for_each(|job| scope.spawn(|_| work(job)));
             work(first);
         });
@@ -65,12 +87,12 @@ impl Workers for Pool {
         let Some((own, others)) = jobs.split_first_mut().filter(|_| !items.is_empty()) else {
             return;
         };
-        let (began, pile) = (Instant::now(), Mutex::new(items));
+        let (began, count, pile) = (Instant::now(), items.len(), Mutex::new(items));
         let draw = || {
             let mut pile = pile.lock().ok()?;
             take_piece(&mut pile, &piece).map(|taken| (taken, pile.len()))
         };
-        self.0.in_place_scope(|scope| {
+        let (own_time, own_count) = self.threads.in_place_scope(|scope| {
             let (mut others, mut threads, mut done) = (others.iter_mut(), 1, 0);
             while let Some((taken, left)) = draw() {
                 let spent = began.elapsed();
@@ -90,6 +112,9 @@ impl Workers for Pool {
                 done += taken.len();
                 work(own, taken);
             }
+            (began.elapsed(), done)
         });
+        let all_done = count - pile.lock().map_or(0, |left| left.len());
+        self.count_batch(own_time, all_done as f32 / own_count.max(1) as f32, began.elapsed());
     }
 }

@@ -12,7 +12,6 @@ use std::{
 use anyhow::Result;
 use meridian_node::{FromViews, StepTimes, ToFront, ToHost, ToViews, Views};
 use meridian_trace::{Task, Thread};
-use meridian_world::{Moment, timing};
 use mio::Waker;
 
 use crate::{
@@ -58,10 +57,7 @@ impl ViewsThread {
                 shared.end_round(now, |rounds| &mut rounds.views_step);
                 self.calls.try_iter().for_each(|call| call(&mut self.views));
                 stopwatch.stop(Task::Arrivals);
-                // Light feeds are not worth waking for.
-                let is_early =
-                    |&at: &Moment| at + timing::HOP + timing::SLOT_PHASE < self.views.next_step();
-                feeding = Some(self.views.next_feeding()).filter(is_early);
+                feeding = Some(self.views.next_feeding());
             } else if feeding.take_if(|at| now >= *at).is_some() {
                 self.take_feeds(shared);
             }
@@ -88,15 +84,16 @@ impl ViewsThread {
         self.views.step(began, pool);
         self.give_output(shared)?;
         let written = stopwatch.lap(Task::Frames);
-        self.times.frames += written - fed;
+        let frames = self.times.frames + (written - fed);
+        let (took, frames) = (self.times.feeds + frames, pool.cost_of(frames));
 
-        let least = (self.times.feeds + self.times.frames) / STEP_TIME_OVER_ARRIVALS;
-        let until = self.views.next_feeding().max(written + least);
+        let until = self.views.next_feeding().max(written + took / STEP_TIME_OVER_ARRIVALS);
         self.views.admit(pool, || shared.clock.now() < until);
         self.give_output(shared)?;
         let ended = shared.clock.now();
-        self.times.arrivals = ended - written;
-        self.views.handle_step_times(ended, mem::take(&mut self.times));
+        let arrivals = pool.cost_of(ended - written);
+        let costs = StepTimes { frames, arrivals, ..mem::take(&mut self.times) };
+        self.views.handle_step_times(ended, took, costs);
         Ok(())
     }
 

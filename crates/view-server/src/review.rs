@@ -7,11 +7,9 @@ use meridian_world::{Moment, RegionId, ServerId, limits, timing};
 
 use crate::{coverage::Coverage, hosted_view::HostedView};
 
-/// A view costs as much to move as this many objects do, however small its set.
-const LEAST_MOVED_OBJECTS: usize = 3_000;
-/// The share of its views that a crowd's owner passes on in each second, once it is to have none.
-/// All at once, they would swamp the others before those could say that they have no more room.
-const SPARED_SHARE: f32 = 0.25;
+/// A view weighs as much as its set has objects. But it costs as much as this many to serve or to move,
+/// however small its set.
+const LEAST_WEIGHT: usize = 3_000;
 
 /// One step's look at some of the views.
 ///
@@ -39,7 +37,7 @@ impl<'a> Review<'a> {
         Self { routes, one_in, period_s: seconds * one_in as f32, excess_share, spare_objects }
     }
 
-    /// Returns the server that `view` should move to, if any. One that belongs here is counted in `tally`.
+    /// Returns the server that `view` should move to, if any. One that belongs here is weighed in `tally`.
     pub(crate) fn judge(
         &mut self,
         now: Moment,
@@ -47,13 +45,13 @@ impl<'a> Review<'a> {
         coverage: &mut Coverage,
         tally: &mut BTreeMap<RegionId, usize>,
     ) -> Option<ServerId> {
-        let lot = view.lot(now);
+        let (lot, weight) = (view.lot(now), view.viewer().set_size().max(LEAST_WEIGHT));
         let is_drawn = |share: f32| {
             f32::from((lot >> 32) as u16) < share * self.period_s * f32::from(u16::MAX)
         };
         let to = match self.routes.judge(view.place(), lot) {
             Verdict::Belongs(region) => {
-                *tally.entry(region).or_default() += 1;
+                *tally.entry(region).or_default() += weight;
                 let is_shed =
                     is_drawn(self.excess_share) && now - view.opened_at() > timing::SETTLING_IN;
                 self.routes.roomier(region, lot).filter(|_| is_shed || view.is_kept_waiting())
@@ -61,12 +59,11 @@ impl<'a> Review<'a> {
             verdict => {
                 coverage.keep(now, view.place());
                 let Verdict::Elsewhere(server) = verdict else { return None };
-                (!self.routes.is_spared(view.place()) || is_drawn(SPARED_SHARE)).then_some(server)
+                Some(server)
             }
         };
         let to = to.filter(|_| !view.is_leaving() && self.spare_objects > 0)?;
-        let cost = view.viewer().set_size().max(LEAST_MOVED_OBJECTS);
-        self.spare_objects = self.spare_objects.saturating_sub(cost);
+        self.spare_objects = self.spare_objects.saturating_sub(weight);
         Some(to)
     }
 }

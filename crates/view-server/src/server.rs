@@ -77,8 +77,8 @@ pub struct ViewServer {
     /// About how many views have yet to write a frame, and since when a login has lacked only time for it.
     unserved: usize,
     oldest_login: Option<Moment>,
-    /// How many views are here for each region: as last counted, and being counted.
-    counts: BTreeMap<RegionId, usize>,
+    /// The weight of the views that are here for each region: as last counted, and being counted.
+    weights: BTreeMap<RegionId, usize>,
     tally: BTreeMap<RegionId, usize>,
     /// Whether any view may have lost its footing since the last step.
     has_coverage_changed: bool,
@@ -105,7 +105,7 @@ impl ViewServer {
             line: Vec::new(),
             unserved: 0,
             oldest_login: None,
-            counts: BTreeMap::new(),
+            weights: BTreeMap::new(),
             tally: BTreeMap::new(),
             has_coverage_changed: false,
             outbox: VecDeque::new(),
@@ -213,7 +213,7 @@ impl ViewServer {
     /// Looks at some of the views, a different share for each `turn`, and moves on those that should go.
     pub fn review(&mut self, now: Moment, mut review: Review, turn: usize) {
         if turn.is_multiple_of(review.one_in) {
-            self.counts = mem::take(&mut self.tally);
+            self.weights = mem::take(&mut self.tally);
         }
         let mut abandoned = Vec::new();
         for view in self.views.share(turn, review.one_in) {
@@ -230,9 +230,9 @@ impl ViewServer {
         abandoned.into_iter().for_each(|name| self.close(name));
     }
 
-    /// How many views are here on account of each region.
-    pub fn counts(&self) -> &BTreeMap<RegionId, usize> {
-        &self.counts
+    /// The weight of the views that are here on account of each region.
+    pub fn weights(&self) -> &BTreeMap<RegionId, usize> {
+        &self.weights
     }
 
     /// Takes a step: writes the frames of the running views that are due, and ends the views that can't

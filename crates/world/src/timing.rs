@@ -40,7 +40,7 @@ pub const HEARTBEAT: Duration = ms(100);
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
 /// How long a leader may be silent before the first follower stands for election.
 pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
-/// Views wait this long for a front that has missed a whole step, and then take one step without it.
+/// Views wait this long for a late front, and then take one step without it.
 pub const WAIT_FOR_FRONT: Duration = times(2, TICK);
 /// After a gap between steps of this length, publishers may have given the mirror up.
 pub const MIRROR_STALL: Duration = PEER_SILENCE.saturating_sub(HEARTBEAT);

@@ -29,7 +29,11 @@ impl Stage {
             let own = BTreeMap::from([(REGION, Load(60))]);
             self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &own, &self.heard);
         }
-        self.teams.iter().flat_map(|(_, helpers)| helpers.to_vec()).collect()
+        self.teams
+            .iter()
+            .flat_map(|(_, helpers)| helpers.to_vec())
+            .filter(|it| *it != DECIDER)
+            .collect()
     }
 
     /// Every helper is ready, spends this `share` of its time on the region, and has this `room`.

@@ -279,7 +279,11 @@ impl Simulation<'_> {
             let count = process.views.server().viewers().count() as u32;
             let frames =
                 (self.scenario.time_of_a_view.unwrap_or_default() * count).min(MOST_FEIGNED_TIME);
-            process.views.handle_step_times(now, StepTimes { frames, ..StepTimes::default() });
+            process.views.handle_step_times(
+                now,
+                frames,
+                StepTimes { frames, ..StepTimes::default() },
+            );
         }
         process.views_wake_at = None;
         let (outputs, next) = (process.drain_views(), process.on_agenda(process.views.next_step()));

@@ -257,7 +257,7 @@ impl Simulation<'_> {
             }
             Stage::Reviewing => {
                 let worked = mem::take(&mut self.threads(server).front.worked);
-                self.timed(server).0.front.handle_step_time(now, worked);
+                self.timed(server).0.front.handle_step_time(now, worked, worked);
                 Stage::Idle
             }
             Stage::Idle if self.serve_between_steps(server, is_step_due) => Stage::BetweenSteps,
@@ -350,7 +350,11 @@ impl Simulation<'_> {
                 (now - began).div_duration_f32(costs.feeds + costs.frames + costs.arrivals);
             let [feeds, frames, arrivals] =
                 [costs.feeds, costs.frames, costs.arrivals].map(|it| it.mul_f32(slowness));
-            process.views.handle_step_times(now, StepTimes { feeds, frames, arrivals });
+            process.views.handle_step_times(
+                now,
+                feeds + frames,
+                StepTimes { feeds, frames, arrivals },
+            );
             held
         } else if process.for_views.iter().any(ToViews::is_urgent) {
             process.hear_front(now);
