@@ -10,8 +10,9 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 19] = [
+const BUILT_IN: [(&str, &str); 20] = [
     ("kill", include_str!("../../plans/kill.toml")),
+    ("kill-any", include_str!("../../plans/kill-any.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
     ("wipe", include_str!("../../plans/wipe.toml")),

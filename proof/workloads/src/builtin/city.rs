@@ -145,15 +145,24 @@ pub fn add_shuttles(site: &mut Site) {
         (Kind::Avatar, 62.5, AVATAR_SIZE_M),
     ] {
         for _ in 0..site.per_region(a_region) {
-            let (middle, leg_s) = (site.on_border(0.1), site.between(0.5..4.0));
-            let reach_m = [(); 2].map(|()| site.between(0.2..5.0) * site.one_of(&[-leg_s, leg_s]));
-            let (height_m, size_m) = (site.between(0.0..4.0), site.between(size_m.clone()));
-            let ends = [-1.0, 1.0].map(|way| {
-                let spot = site.land.reflect([0, 1].map(|axis| middle[axis] + way * reach_m[axis]));
-                Body { spot, height_m, size_m }
-            });
-            let path = Path::shuttling(site, ends, leg_s);
-            site.add(kind, path);
+            add_shuttle(site, kind, size_m.clone());
         }
     }
+}
+
+/// Adds two such things of 500 m for each region, whatever the scale. Every server mirrors them all.
+pub fn add_giants(site: &mut Site) {
+    (0..2 * site.side.pow(2)).for_each(|_| add_shuttle(site, Kind::Object, 499.0..500.0));
+}
+
+fn add_shuttle(site: &mut Site, kind: Kind, size_m: Range<f64>) {
+    let (middle, leg_s) = (site.on_border(0.1), site.between(0.5..4.0));
+    let reach_m = [(); 2].map(|()| site.between(0.2..5.0) * site.one_of(&[-leg_s, leg_s]));
+    let (height_m, size_m) = (site.between(0.0..4.0), site.between(size_m));
+    let ends = [-1.0, 1.0].map(|way| {
+        let spot = site.land.reflect([0, 1].map(|axis| middle[axis] + way * reach_m[axis]));
+        Body { spot, height_m, size_m }
+    });
+    let path = Path::shuttling(site, ends, leg_s);
+    site.add(kind, path);
 }

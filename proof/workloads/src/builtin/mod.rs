@@ -35,6 +35,8 @@ pub enum Workload {
     Storm,
     /// The city, and traffic that shuttles over borders and through corners.
     Border,
+    /// The city, and objects of 500 m that shuttle over borders.
+    Giants,
     /// The city, and 20,000 fans and 50,000 objects in one region.
     Concert,
     /// The city, and every awkward thing that clients may do.
@@ -64,7 +66,7 @@ pub enum Workload {
 impl Workload {
     fn has_fans(self) -> bool {
         use Workload::*;
-        !matches!(self, City | Storm | Border | Churn | Fleet | FleetLoose | Surge)
+        !matches!(self, City | Storm | Border | Giants | Churn | Fleet | FleetLoose | Surge)
     }
 }
 
@@ -183,6 +185,7 @@ impl Recipe {
         match self.workload {
             Workload::City | Workload::Storm | Workload::Surge => {}
             Workload::Border => city::add_shuttles(site),
+            Workload::Giants => city::add_giants(site),
             Workload::Churn => churn::add(site),
             Workload::Fleet => fleet::add(site, self.riders, Joints::Attached),
             Workload::FleetLoose => fleet::add(site, self.riders, Joints::Loose),
