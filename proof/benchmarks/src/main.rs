@@ -2,6 +2,7 @@
 
 mod floor;
 mod index;
+mod intake;
 mod view;
 
 use cap::Cap;
@@ -21,6 +22,8 @@ enum Command {
     Floor(floor::Args),
     /// Measure what view servers cost without their sockets: the index, rationing and frames.
     View(view::Args),
+    /// Measure what one change costs its region's owner, a follower and a mirror.
+    Intake(intake::Args),
     /// One process of the floor's clients.
     #[command(hide = true)]
     FloorClients(floor::clients::Args),
@@ -31,6 +34,7 @@ fn main() -> anyhow::Result<()> {
         Command::Index(args) => index::run(&args),
         Command::Floor(args) => floor::run(&args),
         Command::View(args) => view::run(&args),
+        Command::Intake(args) => intake::run(&args),
         Command::FloorClients(args) => floor::clients::run(&args),
     }
 }

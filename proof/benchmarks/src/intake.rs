@@ -1,0 +1,210 @@
+//! What one change costs the threads that must take every change of a crowd: its region's owner, a
+//! follower, and a mirror.
+//!
+//! The whole land is one region, so there are no handoffs, and there are no sockets or disks. A real
+//! thread sleeps between steps and wakes on any core, so the caches are emptied before each turn.
+
+use std::{
+    hint::black_box,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use meridian_feed::{Edition, Interest, Mirror, Publisher, ToPublisher};
+use meridian_region::{
+    Admission, Answer, Batch, Command, Effects, Entry, Operation, Region, Request, Submission,
+    Transition, Unheard, WriterId,
+};
+use meridian_view::{Config, DigestKey, HeldSet, Key, Scratch, View, Viewer};
+use meridian_workloads::{Kind, Recipe, Schedule, Script};
+use meridian_world::{Bounds, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    recipe: Recipe,
+    /// How many viewers the mirror serves. Their frames aren't timed, but decide what it must encode.
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    viewers: usize,
+}
+
+const OWNER: ServerId = ServerId(0);
+const HELPER: ServerId = ServerId(1);
+const REGION: RegionId = RegionId(0);
+/// Long enough for a fleet to be put together and to set off.
+const WARMUP_MS: u32 = 7_000;
+/// As many as a busy gateway puts in one batch.
+const BATCH_REQUESTS: usize = 2_048;
+/// Several times what a core keeps in its own caches.
+const SWEPT_BYTES: usize = 16 << 20;
+
+/// Each part's time for a change, in each step. The median leaves out the steps that were interrupted.
+#[derive(Default)]
+struct Times([Vec<f64>; 4]);
+
+impl Times {
+    const PARTS: [&str; 4] = ["checking", "the owner", "a follower", "a mirror"];
+
+    fn report(mut self) {
+        for (part, times_ns) in Self::PARTS.iter().zip(&mut self.0) {
+            times_ns.sort_by(f64::total_cmp);
+            let mean_ns = times_ns.iter().sum::<f64>() / times_ns.len() as f64;
+            println!(
+                "{:6.0} ns a change, mean {mean_ns:6.0}: {part}",
+                times_ns[times_ns.len() / 2]
+            );
+        }
+    }
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let script = args.recipe.generate()?;
+    let region_side_mm = script.world.land.area().max.into_iter().max().unwrap_or(0) + 1;
+    let land = Land { columns: 1, rows: 1, region_side_mm };
+    let world = World { land, ..script.world.clone() };
+    let (mut owner, mut follower) = (Region::new(REGION, land), Region::new(REGION, land));
+    let mut publisher = Publisher::new(&world, meridian_feed::Config::default(), 0);
+    let mut helper = Helper::new(&world, &mut publisher, &owner);
+    let mut writers = Writers::new(&script);
+    let (mut times, mut swept) = (Times::default(), vec![0; SWEPT_BYTES]);
+    let (mut changes, mut feed_bytes, mut frame_bytes) = (0, 0, 0);
+    let end_ms = WARMUP_MS + script.duration_ms - script.warmup_ms;
+    for t_ms in (0..end_ms).step_by(Config::default().step_ms as usize) {
+        let now = Moment(u64::from(t_ms) * 1000);
+        let (commands, count) = writers.commands(t_ms, &land);
+        let entry = Entry::encode(Stamp(now.0 + 1), &commands);
+        let (mut is_sound, mut deliveries) = (false, Vec::new());
+        let spent = [
+            time_cold(&mut swept, || is_sound = Command::is_sound(&commands, &land)),
+            time_cold(&mut swept, || {
+                let mut published = Published(publisher.edition(REGION));
+                owner.apply(&entry, &mut published);
+                let reached = published.0.finish();
+                publisher.publish(&owner, reached);
+                publisher.handle_tick(|_| Some(&owner));
+                deliveries.extend(std::iter::from_fn(|| Some(publisher.poll_delivery()?.1)));
+            }),
+            time_cold(&mut swept, || follower.apply(&entry, &mut Unheard)),
+            time_cold(&mut swept, || {
+                let Helper { mirror, view, .. } = &mut helper;
+                deliveries.iter().for_each(|it| mirror.handle_delivery(now, OWNER, it, view));
+            }),
+        ];
+        ensure!(is_sound && helper.mirror.gaps() == 0, "a batch or a delivery was garbled");
+        if t_ms == WARMUP_MS / 2 / 100 * 100 {
+            let avatars = script.tracks.iter().rev().filter(|track| track.kind == Kind::Avatar);
+            avatars.take(args.viewers).for_each(|track| helper.add_viewer(track.id));
+        }
+        frame_bytes += helper.write_frames();
+        if t_ms >= WARMUP_MS && count > 0 {
+            for (times_ns, spent) in times.0.iter_mut().zip(spent) {
+                times_ns.push(spent.as_secs_f64() * 1e9 / count as f64);
+            }
+            changes += count;
+            feed_bytes += deliveries.iter().map(|it| it.bytes()).sum::<usize>();
+        }
+    }
+    ensure!(changes > 0, "nothing changed");
+    println!(
+        "{} objects, {} changes a second, {:.1} bytes a change in the feed, {frame_bytes} bytes of frames",
+        helper.mirror.object_count(),
+        changes * 1000 / (end_ms - WARMUP_MS) as usize,
+        feed_bytes as f64 / changes as f64,
+    );
+    times.report();
+    Ok(())
+}
+
+fn time_cold(swept: &mut [u8], work: impl FnOnce()) -> Duration {
+    black_box(swept).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
+    let began = Instant::now();
+    work();
+    began.elapsed()
+}
+
+/// One service makes all the changes, and has always read the answers to its earlier ones.
+struct Writers {
+    schedule: Schedule,
+    sequence: u64,
+}
+
+impl Writers {
+    fn new(script: &Script) -> Self {
+        Self { schedule: Schedule::new(script, |_| true), sequence: 0 }
+    }
+
+    /// The commands that are due, and how many changes they hold.
+    fn commands(&mut self, t_ms: u32, land: &Land) -> (Vec<u8>, usize) {
+        let due = std::iter::from_fn(|| self.schedule.pop_due(t_ms));
+        // That leaves out cameras whose areas are made for smaller regions.
+        let valid = due.filter(|(_, timed)| timed.change.validate(land).is_ok());
+        let requests = Vec::from_iter(valid.map(|(_, timed)| {
+            self.sequence += 1;
+            let submission = Submission::new(timed.change, self.sequence);
+            Request::new(WriterId::new(2, false), Operation::Change(submission))
+        }));
+        let sent = Stamp(u64::from(t_ms) * 1000);
+        let batches = requests.chunks(BATCH_REQUESTS).map(|requests| {
+            Command::Serve(Batch { gateway: HELPER, number: 0, sent, requests: requests.to_vec() })
+        });
+        (batches.flat_map(|it| it.encode()).collect(), requests.len())
+    }
+}
+
+struct Published<'a>(Edition<'a>);
+
+impl Effects for Published<'_> {
+    fn changed(&mut self, transition: Transition<'_>) {
+        self.0.add(&transition);
+    }
+
+    fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
+        self.0.has_other_audience(before, after)
+    }
+
+    fn answered(&mut self, _: ServerId, _: u64, answers: Vec<Answer>) {
+        black_box(answers);
+    }
+
+    fn received(&mut self, _: RegionId, _: Admission) {}
+}
+
+/// A server that mirrors all the land.
+struct Helper {
+    mirror: Mirror<Key>,
+    view: View,
+    viewers: Vec<Viewer>,
+    scratch: Scratch,
+}
+
+impl Helper {
+    fn new(world: &World, publisher: &mut Publisher, region: &Region) -> Self {
+        let mut mirror = Mirror::new(world, 0);
+        mirror.set_interest(Interest::new([world.land.area()]));
+        mirror.set_publishers(Moment(0), &[OWNER]);
+        for (_, request) in mirror.poll_requests(Moment(0), Duration::ZERO) {
+            if let ToPublisher::Subscribe { subscription, revision, interest } = request {
+                publisher.subscribe(
+                    HELPER,
+                    (subscription, revision, interest),
+                    [region].into_iter(),
+                );
+            }
+        }
+        let view = View::new(world, Config::default(), DigestKey::default());
+        Self { mirror, view, viewers: Vec::new(), scratch: Scratch::default() }
+    }
+
+    fn add_viewer(&mut self, avatar: ObjectId) {
+        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default().into()));
+    }
+
+    /// Returns their size.
+    fn write_frames(&mut self) -> usize {
+        self.mirror.take_moves();
+        let mut due = Vec::from_iter(self.viewers.iter_mut().filter(|it| self.view.is_due(it)));
+        self.view.step(&mut due);
+        let write = |it| self.view.write_frame(it, &mut self.scratch, &mut Vec::new()).bytes;
+        due.into_iter().map(write).sum()
+    }
+}
