@@ -14,13 +14,17 @@
 mod backfill;
 mod config;
 mod edition;
+#[cfg(test)]
+mod fuzz;
 mod history;
+mod id_table;
 mod interest;
 mod large_objects;
 mod merge;
 mod message;
 mod mirror;
 mod observation;
+mod plain_move;
 mod publisher;
 mod snapshots;
 mod stream;

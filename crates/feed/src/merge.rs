@@ -10,7 +10,6 @@
 //! it, or until it has been read by id.
 
 use std::{
-    borrow::Cow,
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
@@ -23,9 +22,10 @@ use meridian_world::{
 
 use crate::{
     Ask, Interest, Observation,
+    id_table::IdTable,
     interest::Ruler,
     message::{Event, Page, PageKind},
-    withheld::{Wait, Withheld},
+    withheld::{Newcomer, Wait, Withheld},
 };
 
 /// Long enough that a healthy feed is never below the floor.
@@ -35,8 +35,10 @@ const SPARE_GRAVES: usize = 1024;
 /// A handoff that takes longer is asked about.
 const HANDOFF_PATIENCE: Duration = Duration::from_millis(100);
 
-/// Each object is cold, and looking several up in a row lets their cache misses overlap.
-const LOOKAHEAD: usize = 16;
+/// So many events are decoded at a time, while their objects' entries are on their way to the cache.
+const DECODED_AT_ONCE: usize = 128;
+/// The scene is warned of each update this many events ahead.
+const LOOKAHEAD: usize = 8;
 
 /// Where a mirror puts what it learns.
 pub trait Scene {
@@ -48,7 +50,14 @@ pub trait Scene {
     /// A hint that it is about to be updated.
     fn expect(&self, _key: Self::Key) {}
     /// It has the same version or a newer one. Without `data`, that is unchanged.
-    fn update(&mut self, key: Self::Key, to: Version, pose: Pose, data: Option<Data>, from: Source);
+    fn update(
+        &mut self,
+        key: Self::Key,
+        to: Version,
+        pose: &Pose,
+        data: Option<Data>,
+        from: Source,
+    );
     /// The version just given has a parent, and its root was on this layer at that moment.
     fn set_group_layer(&mut self, _key: Self::Key, _layer: Layer) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
@@ -98,7 +107,7 @@ pub(crate) struct Merge<K> {
     ruler: Ruler,
     /// The newest interest. A page may have been made for an older one.
     pub interest: Interest,
-    objects: HashMap<ObjectId, Mirrored<K>>,
+    objects: IdTable<Mirrored<K>>,
     regions: Vec<Progress>,
     orphans: BTreeSet<ObjectId>,
     graves: HashMap<ObjectId, Grave>,
@@ -114,6 +123,7 @@ pub(crate) struct Merge<K> {
     pub moves: Vec<Move>,
 }
 
+/// With its id and a key of 32 bits, this takes half a cache line.
 #[derive(Debug)]
 struct Mirrored<K> {
     /// `None` while it is withheld.
@@ -122,23 +132,23 @@ struct Mirrored<K> {
     teller: RegionId,
     stamp: Stamp,
     /// Which of the teller's snapshots it is known to belong to.
-    snapshot: u32,
-    group_layer: Option<Layer>,
+    snapshot: u16,
     is_departing: bool,
     is_orphan: bool,
 }
 
 impl<K: Copy> Mirrored<K> {
-    fn show(&mut self, object: Object, source: Source, scene: &mut impl Scene<Key = K>) {
-        let key = *self.key.insert(scene.insert(object, source));
-        self.group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
+    fn show(&mut self, newcomer: Newcomer, source: Source, scene: &mut impl Scene<Key = K>) {
+        let key = *self.key.insert(scene.insert(newcomer.object, source));
+        newcomer.group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
     }
 }
 
 #[derive(Clone, Debug, Default)]
 struct Progress {
     passed: Stamp,
-    snapshots: u32,
+    /// How many have begun. It may wrap.
+    snapshots: u16,
     /// Whether some of the newest snapshot is still to come.
     is_in_snapshot: bool,
     /// The objects whose teller it is, so that a snapshot costs its own size and not the mirror's.
@@ -153,7 +163,7 @@ impl<K: Copy> Merge<K> {
             land,
             ruler: Ruler::new(world.threshold),
             interest: Interest::default(),
-            objects: HashMap::default(),
+            objects: IdTable::default(),
             regions,
             orphans: BTreeSet::new(),
             graves: HashMap::default(),
@@ -190,23 +200,11 @@ impl<K: Copy> Merge<K> {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = page.kind == PageKind::Snapshot;
         let progress = &mut self.regions[page.region.index()];
-        progress.snapshots += u32::from(is_snapshot);
+        progress.snapshots = progress.snapshots.wrapping_add(is_snapshot.into());
         let is_of_snapshot = is_snapshot || progress.is_in_snapshot;
         progress.is_in_snapshot = is_of_snapshot && page.is_partial;
-        let mut unread = page.events(self.land).peekable();
-        let mut events = Vec::with_capacity(LOOKAHEAD);
-        while unread.peek().is_some() {
-            for event in unread.by_ref().take(LOOKAHEAD) {
-                let Some(event) = event else { return false };
-                events.push(event);
-            }
-            for event in &events {
-                self.objects
-                    .get(&event.id())
-                    .and_then(|known| known.key)
-                    .inspect(|&key| scene.expect(key));
-            }
-            events.drain(..).for_each(|event| self.take_event(now, page, event, scene));
+        if !self.take_events(now, page, scene) {
+            return false;
         }
         if is_of_snapshot && !page.is_partial {
             self.orphan(self.left_out(page.region), page.stamp, scene);
@@ -221,18 +219,39 @@ impl<K: Copy> Merge<K> {
         true
     }
 
-    fn take_event(&mut self, now: Moment, page: &Page, e: Event, scene: &mut impl Scene<Key = K>) {
-        let (id, version, pose, data, departure, group_layer) = match e {
+    /// Each object is cold. So its memory is sent for in stages, while other events are worked on.
+    fn take_events(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
+        let (mut reader, mut events) = (page.reader(self.land), Vec::new());
+        while reader.read(DECODED_AT_ONCE, &mut events, |id| self.objects.prefetch(id)) {
+            if events.is_empty() {
+                return true;
+            }
+            events.iter().take(LOOKAHEAD).for_each(|event| self.expect(event, scene));
+            for (at, event) in events.iter().enumerate() {
+                events.get(at + LOOKAHEAD).into_iter().for_each(|next| self.expect(next, scene));
+                self.take_event(now, page, event, scene);
+            }
+            events.clear();
+        }
+        false
+    }
+
+    #[inline]
+    fn expect(&self, event: &Event, scene: &impl Scene<Key = K>) {
+        let key = self.objects.get(event.id()).and_then(|known| known.key);
+        key.into_iter().for_each(|key| scene.expect(key));
+    }
+
+    fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
+        let (id, version, pose, data, departure, group_layer) = match *e {
             Event::Gone(id, last, bounds) => {
                 return self.take_gone(now, (id, last, bounds), page.stamp, scene);
             }
-            Event::Emitted(id, event) => return scene.hear(id, event.into_owned(), false),
-            Event::Repeated(_, event) if event.has_expired(page.stamp) => return,
-            Event::Repeated(id, event) => {
-                return scene.hear(id, event.into_owned(), true);
-            }
-            Event::Present { id, version, pose, data, departure, group_layer } => {
-                (id, version, pose, data.map(Cow::into_owned), departure, group_layer)
+            Event::Emitted(id, ref event) => return scene.hear(id, Emitted::clone(event), false),
+            Event::Repeated(_, ref event) if event.has_expired(page.stamp) => return,
+            Event::Repeated(id, ref event) => return scene.hear(id, Emitted::clone(event), true),
+            Event::Present { id, version, ref pose, ref data, ref departure, group_layer } => {
+                (id, version, pose, data.as_deref(), departure.as_ref(), group_layer)
             }
         };
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
@@ -244,22 +263,23 @@ impl<K: Copy> Merge<K> {
             teller: page.region,
             stamp,
             snapshot: self.regions[page.region.index()].snapshots,
-            group_layer,
             is_departing: departure.is_some(),
             is_orphan: false,
         };
+        let newcomer =
+            |data| Newcomer { object: Object { id, version, pose: *pose, data }, group_layer };
         let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
-        if let Some(known) = self.objects.get_mut(&id) {
+        if let Some(known) = self.objects.get_mut(id) {
             // An event without data builds on an earlier one of its feed, which must have counted.
             if stamp < known.stamp || (data.is_none() && known.teller != page.region) {
                 return;
             }
             if let Some(key) = known.key {
-                scene.update(key, version, pose, data, source);
+                scene.update(key, version, pose, data.cloned(), source);
                 group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
             } else if let Some((old, Wait { floor, .. })) = self.withheld.remove(id) {
-                let object = Object { id, version, pose, data: data.unwrap_or(old.data) };
-                self.withheld.insert(object, wait(floor));
+                let data = data.cloned().unwrap_or(old.object.data);
+                self.withheld.insert(newcomer(data), wait(floor));
             }
             if known.is_departing {
                 self.handoffs.remove(&id);
@@ -271,8 +291,9 @@ impl<K: Copy> Merge<K> {
                 self.regions[known.teller.index()].told.remove(&id);
                 self.regions[page.region.index()].told.insert(id);
             }
-            let has_moved = known.teller != page.region || known.is_departing || told.is_departing;
-            self.moves.extend(has_moved.then_some(arrival));
+            if known.teller != page.region || known.is_departing || told.is_departing {
+                self.moves.push(arrival);
+            }
             *known = Mirrored { key: known.key, ..told };
         } else {
             let Some(data) = data else { return };
@@ -281,17 +302,18 @@ impl<K: Copy> Merge<K> {
                 Some(&Grave::By(gone)) => self.floor.max(gone),
                 _ => self.floor,
             };
-            let object = Object { id, version, pose, data };
             if stamp >= floor {
-                told.show(object, source, scene);
+                told.show(newcomer(data.clone()), source, scene);
             } else {
-                self.withheld.insert(object, wait(floor));
+                self.withheld.insert(newcomer(data.clone()), wait(floor));
             }
             self.objects.insert(id, told);
             self.moves.push(arrival);
             self.regions[page.region.index()].told.insert(id);
         }
-        self.handoffs.extend(departure.map(|it| (id, (it, now))));
+        if let Some(&departure) = departure {
+            self.handoffs.insert(id, (departure, now));
+        }
     }
 
     fn take_gone(
@@ -301,7 +323,7 @@ impl<K: Copy> Merge<K> {
         stamp: Stamp,
         scene: &mut impl Scene<Key = K>,
     ) {
-        if self.objects.get(&id).is_none_or(|known| known.stamp > stamp) {
+        if self.objects.get(id).is_none_or(|known| known.stamp > stamp) {
             return;
         }
         if self.is_in_reach(bounds) {
@@ -337,7 +359,7 @@ impl<K: Copy> Merge<K> {
     fn left_out(&self, region: RegionId) -> Vec<ObjectId> {
         let Progress { snapshots, told, .. } = &self.regions[region.index()];
         let is_left_out = |it: &Mirrored<K>| it.snapshot != *snapshots && !it.is_departing;
-        told.iter().copied().filter(|id| is_left_out(&self.objects[id])).collect()
+        told.iter().copied().filter(|id| is_left_out(&self.objects[*id])).collect()
     }
 
     /// A target that has admitted an object and told nothing of it has nothing to show: the object
@@ -347,7 +369,7 @@ impl<K: Copy> Merge<K> {
             self.handoffs.iter().filter(move |(id, (departure, _))| {
                 departure.target == page.region
                     && departure.sequence < admitted
-                    && self.objects[*id].teller == source
+                    && self.objects[**id].teller == source
             })
         });
         settled.map(|(id, _)| *id).collect()
@@ -355,7 +377,7 @@ impl<K: Copy> Merge<K> {
 
     fn orphan(&mut self, ids: Vec<ObjectId>, gone_by: Stamp, scene: &mut impl Scene<Key = K>) {
         for id in ids {
-            let Some(known) = self.objects.get_mut(&id) else { continue };
+            let Some(known) = self.objects.get_mut(id) else { continue };
             if let Some(key) = known.key {
                 known.is_orphan = true;
                 scene.orphan(key);
@@ -370,7 +392,7 @@ impl<K: Copy> Merge<K> {
     }
 
     pub fn orphans(&self) -> impl Iterator<Item = Orphan> {
-        self.orphans.iter().map(|&id| Orphan { id, stamp: self.objects[&id].stamp })
+        self.orphans.iter().map(|&id| Orphan { id, stamp: self.objects[id].stamp })
     }
 
     pub fn resolve(
@@ -381,8 +403,7 @@ impl<K: Copy> Merge<K> {
         scene: &mut impl Scene<Key = K>,
     ) {
         let is_same = |known: &Mirrored<K>| known.is_orphan && known.stamp == stamp;
-        if self.objects.get(&id).is_some_and(is_same)
-            && !self.is_in_reach(found.map(|it| it.bounds))
+        if self.objects.get(id).is_some_and(is_same) && !self.is_in_reach(found.map(|it| it.bounds))
         {
             self.bury(now, (id, Observation::of_read(found)), Grave::By(clock), scene);
         }
@@ -393,7 +414,7 @@ impl<K: Copy> Merge<K> {
         self.withheld.remove(id);
         self.handoffs.remove(&id);
         self.orphans.remove(&id);
-        let known = self.objects.remove(&id)?;
+        let known = self.objects.remove(id)?;
         self.moves.push((id, None));
         self.regions[known.teller.index()].told.remove(&id);
         known.key
@@ -402,11 +423,13 @@ impl<K: Copy> Merge<K> {
     fn release(&mut self, page: &Page, scene: &mut impl Scene<Key = K>) {
         let snapshots = self.regions[page.region.index()].snapshots;
         let due = self.withheld.due(page.region, page.stamp);
-        let current: Vec<_> = due.filter(|id| self.objects[id].snapshot == snapshots).collect();
+        let current: Vec<_> = due.filter(|&id| self.objects[id].snapshot == snapshots).collect();
         for id in current {
-            let Some((object, _)) = self.withheld.remove(id) else { continue };
+            let Some((newcomer, _)) = self.withheld.remove(id) else { continue };
             let source = Source { region: Some(page.region), stamp: page.stamp };
-            self.objects.entry(id).and_modify(|known| known.show(object, source, scene));
+            if let Some(known) = self.objects.get_mut(id) {
+                known.show(newcomer, source, scene);
+            }
         }
     }
 
@@ -427,7 +450,7 @@ impl<K: Copy> Merge<K> {
     fn shrink(&mut self) {
         self.grave_order.shrink_to(2 * self.grave_order.len());
         self.graves.shrink_to(2 * self.graves.len());
-        self.objects.shrink_to(2 * self.objects.len());
+        self.objects.shrink();
         self.regions.iter_mut().for_each(|it| it.told.shrink_to(2 * it.told.len()));
     }
 
@@ -436,7 +459,7 @@ impl<K: Copy> Merge<K> {
         let floors = self.withheld.floors().map(|(it, past)| (it, Ask { past, sources: vec![] }));
         let slow = self.handoffs.iter().filter(move |(_, (_, at))| now - *at > HANDOFF_PATIENCE);
         floors.chain(slow.map(|(id, (departure, _))| {
-            (departure.target, Ask { past: Stamp(0), sources: vec![self.objects[id].teller] })
+            (departure.target, Ask { past: Stamp(0), sources: vec![self.objects[*id].teller] })
         }))
     }
 }

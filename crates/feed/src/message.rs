@@ -9,7 +9,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Interest, Observation};
+use crate::{Interest, Observation, plain_move};
 
 /// From a mirror to a publisher.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,8 +198,33 @@ impl<'a> Event<'a> {
         }
     }
 
+    #[inline]
     pub fn append_to(&self, events: &mut Vec<u8>) {
-        meridian_region::append(self, events);
+        match self {
+            Self::Present { id, version, pose, data: None, departure: None, group_layer: None } => {
+                plain_move::append(*id, *version, pose, events);
+            }
+            _ => meridian_region::append(self, events),
+        }
+    }
+
+    /// Moves the event at the start of `bytes` to `events`, unless it is garbled or can't happen on
+    /// `land`. Returns its object.
+    #[inline]
+    fn read(bytes: &mut &[u8], land: &Land, events: &mut Vec<Self>) -> Option<ObjectId> {
+        if plain_move::is_next(bytes) {
+            let (id, version, pose) = plain_move::take(bytes).filter(|it| it.2.fits(land))?;
+            let (data, departure, group_layer) = (None, None, None);
+            // `push` would build it on the stack first, and then wait to read that back.
+            let event = || Self::Present { id, version, pose, data, departure, group_layer };
+            events.extend(std::iter::once_with(event));
+            return Some(id);
+        }
+        let (event, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        let id = event.fits(land).then(|| event.id())?;
+        *bytes = rest;
+        events.push(event);
+        Some(id)
     }
 }
 
@@ -209,20 +234,45 @@ impl Page {
         Self { region, stamp, kind, revision: 0, is_partial: false, parts, admitted: Vec::new() }
     }
 
-    /// The events in order. One that is garbled, or can't happen on `land`, is `None`, and the last.
-    pub fn events(&self, land: Land) -> impl Iterator<Item = Option<Event<'_>>> {
-        let (mut parts, mut rest) = (self.parts.iter(), &[][..]);
-        std::iter::from_fn(move || {
-            while rest.is_empty() {
-                rest = parts.next()?;
+    pub fn reader(&self, land: Land) -> EventReader<'_> {
+        EventReader { land, parts: self.parts.iter(), rest: &[] }
+    }
+
+    /// The events in order, unless one is garbled or can't happen on `land`.
+    #[cfg(test)]
+    pub fn events(&self, land: Land) -> Option<Vec<Event<'_>>> {
+        let mut events = Vec::new();
+        self.reader(land).read(usize::MAX, &mut events, drop).then_some(events)
+    }
+}
+
+/// The events of a page that have yet to be decoded.
+pub(crate) struct EventReader<'a> {
+    land: Land,
+    parts: std::slice::Iter<'a, Bytes>,
+    rest: &'a [u8],
+}
+
+impl<'a> EventReader<'a> {
+    /// Appends the next events until there are `most`, and names each one's object as it goes.
+    /// Returns whether they all made sense.
+    #[inline]
+    pub fn read(
+        &mut self,
+        most: usize,
+        events: &mut Vec<Event<'a>>,
+        mut name: impl FnMut(ObjectId),
+    ) -> bool {
+        while events.len() < most {
+            if self.rest.is_empty() {
+                let Some(part) = self.parts.next() else { break };
+                self.rest = part;
+            } else if let Some(id) = Event::read(&mut self.rest, &self.land, events) {
+                name(id);
+            } else {
+                return false;
             }
-            let read = postcard::take_from_bytes::<Event>(rest).ok();
-            let Some((event, after)) = read.filter(|(event, _)| event.fits(&land)) else {
-                (parts, rest) = ([].iter(), &[]);
-                return Some(None);
-            };
-            rest = after;
-            Some(Some(event))
-        })
+        }
+        true
     }
 }

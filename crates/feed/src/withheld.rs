@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_world::{HashMap, Object, ObjectId, RegionId, Stamp};
+use meridian_world::{HashMap, Layer, Object, ObjectId, RegionId, Stamp};
 
 /// What an object waits for. They sort by teller, and then those that are due first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,25 +18,33 @@ pub(crate) struct Wait {
     pub floor: Stamp,
 }
 
+/// All that a scene is told of an object that is new to it.
+#[derive(Debug)]
+pub(crate) struct Newcomer {
+    pub object: Object,
+    /// If it has a parent, the layer that its root is on.
+    pub group_layer: Option<Layer>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Withheld {
-    objects: HashMap<ObjectId, (Object, Wait)>,
+    objects: HashMap<ObjectId, (Newcomer, Wait)>,
     queue: BTreeSet<(Wait, ObjectId)>,
 }
 
 impl Withheld {
-    pub fn insert(&mut self, object: Object, wait: Wait) {
-        self.queue.insert((wait, object.id));
-        self.objects.insert(object.id, (object, wait));
+    pub fn insert(&mut self, newcomer: Newcomer, wait: Wait) {
+        self.queue.insert((wait, newcomer.object.id));
+        self.objects.insert(newcomer.object.id, (newcomer, wait));
     }
 
-    pub fn remove(&mut self, id: ObjectId) -> Option<(Object, Wait)> {
-        let (object, wait) = self.objects.remove(&id)?;
+    pub fn remove(&mut self, id: ObjectId) -> Option<(Newcomer, Wait)> {
+        let (newcomer, wait) = self.objects.remove(&id)?;
         self.queue.remove(&(wait, id));
         if self.objects.is_empty() {
             self.objects.shrink_to_fit();
         }
-        Some((object, wait))
+        Some((newcomer, wait))
     }
 
     /// The objects that `teller` owns, and that wait for no more than `stamp`.
@@ -84,7 +92,8 @@ mod tests {
         for ((teller, target, floor), id) in waits.into_iter().zip((1..).map(ObjectId)) {
             let (version, pose, data) = (Version(1), Pose::default(), Data::default());
             let wait = Wait { teller, target, floor: Stamp(floor) };
-            withheld.insert(Object { id, version, pose, data }, wait);
+            let object = Object { id, version, pose, data };
+            withheld.insert(Newcomer { object, group_layer: None }, wait);
         }
         assert!(withheld.due(a, Stamp(8)).eq([ObjectId(2)]));
         assert!(withheld.vouchers(a).eq([a, a, c]));

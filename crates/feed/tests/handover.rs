@@ -14,7 +14,7 @@ impl Scene for Nothing {
     type Key = ();
 
     fn insert(&mut self, _: Object, _: Source) {}
-    fn update(&mut self, (): (), _: Version, _: Pose, _: Option<Data>, _: Source) {}
+    fn update(&mut self, (): (), _: Version, _: &Pose, _: Option<Data>, _: Source) {}
     fn remove(&mut self, (): (), _: Observation, _: Stamp) {}
     fn set_passed(&mut self, _: RegionId, _: Stamp) {}
 }

@@ -53,7 +53,14 @@ impl Scene for Shown {
         id
     }
 
-    fn update(&mut self, id: ObjectId, version: Version, pose: Pose, new: Option<Data>, _: Source) {
+    fn update(
+        &mut self,
+        id: ObjectId,
+        version: Version,
+        &pose: &Pose,
+        new: Option<Data>,
+        _: Source,
+    ) {
         let data = new.unwrap_or(self.objects[&id].data.clone());
         self.show(Object { id, version, pose, data });
     }

@@ -98,6 +98,7 @@ impl Bodies {
     #[inline]
     pub fn prefetch(&self, key: Key) {
         self.bodies.get(key as usize).into_iter().for_each(prefetch);
+        self.changed.get(key as usize).into_iter().for_each(prefetch);
         self.link(key).into_iter().for_each(prefetch);
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::hash_map::Entry;
 
-use meridian_world::{Area, HashMap, HashSet};
+use meridian_world::{Area, HashMap};
 
 use crate::{
-    Key, Square,
+    Key, Mask, Square,
     bodies::Bodies,
     grid::{Grid, Reach},
+    key_set::KeySet,
 };
 
 /// One side of one cell at some level. It lists the objects whose reach ends there, on the inside.
@@ -74,7 +75,7 @@ pub struct Edge {
 /// The index proper. A reach of `w` by `h` cells has `2(w + h)` entries, not `w × h`.
 #[derive(Debug, Default)]
 pub(crate) struct Edges {
-    faces: HashMap<Face, HashSet<Key>>,
+    faces: HashMap<Face, KeySet>,
     top_level: u8,
 }
 
@@ -84,7 +85,7 @@ impl Edges {
         let [old, new] = [old, new].map(|reach| Outline::new(grid, reach));
         for face in old.faces().filter(|&face| !new.has(face)) {
             if let Entry::Occupied(mut keys) = self.faces.entry(face) {
-                keys.get_mut().remove(&key);
+                keys.get_mut().remove(key);
                 if keys.get().is_empty() {
                     keys.remove();
                 }
@@ -97,7 +98,7 @@ impl Edges {
     }
 
     /// Turns the candidates of the cell beyond `side` of `square` into those of `square`.
-    pub fn cross(&self, square: Square, side: Side, keys: &mut Vec<Key>) {
+    pub fn cross(&mut self, square: Square, side: Side, keys: &mut Vec<Key>) {
         let Some(behind) = side.beyond(square) else { return };
         for level in 0..=self.top_level {
             let [from, to] = [behind, square].map(|square| square.map(|n| n >> level));
@@ -105,9 +106,9 @@ impl Edges {
                 break;
             }
             let way_out = Face { level, square: from, side: side.opposite() };
-            if let Some(vanishing) = self.faces.get(&way_out) {
-                keys.retain(|key| !vanishing.contains(key));
-            }
+            let mut vanishing = Mask::default();
+            self.on(way_out).rev().for_each(|key| vanishing.insert(key as usize));
+            keys.retain(|&key| !vanishing.contains(key as usize));
             keys.extend(self.on(Face { level, square: to, side }));
         }
     }
@@ -115,7 +116,7 @@ impl Edges {
     /// Finds the candidates of `square` by coming along its row from the west, at every level.
     ///
     /// No reach is over `max_span` cells wide at its level, so the sweep starts no further off.
-    pub fn sweep(&self, grid: &Grid, bodies: &Bodies, square: Square) -> Vec<Key> {
+    pub fn sweep(&mut self, grid: &Grid, bodies: &Bodies, square: Square) -> Vec<Key> {
         let mut keys = Vec::new();
         for level in 0..=self.top_level {
             let [last, row] = square.map(|n| n >> level);
@@ -139,12 +140,12 @@ impl Edges {
             }
             Edge { line, level: face.level }
         };
-        let lists_key = |face: &Face| self.faces.get(face).is_some_and(|keys| keys.contains(&key));
+        let lists_key = |face: &Face| self.faces.get(face).is_some_and(|keys| keys.contains(key));
         Outline::new(grid, reach).faces().filter(lists_key).map(edge).collect()
     }
 
-    fn on(&self, face: Face) -> impl Iterator<Item = Key> {
-        self.faces.get(&face).into_iter().flatten().copied()
+    fn on(&mut self, face: Face) -> impl DoubleEndedIterator<Item = Key> {
+        self.faces.get_mut(&face).map_or(&[][..], KeySet::keys).iter().copied()
     }
 }
 

@@ -48,6 +48,7 @@ mod filter;
 mod grid;
 mod groups;
 mod index;
+mod key_set;
 mod lanes;
 mod mask;
 mod party;

@@ -343,7 +343,9 @@ impl View {
         for (mask, since) in [fresh, aged].into_iter().zip(since) {
             let age = self.records.age(self.now - since);
             viewer.eye.list(mask, keys);
-            writer.shared(self.records.table(age), keys, missed);
+            if !keys.is_empty() {
+                writer.shared(self.records.table(age), keys, missed);
+            }
             missed.drain(..).for_each(|key| self.write_update(&mut writer, key, (age, since)));
         }
         if may_have_new_settings {

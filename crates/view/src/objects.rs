@@ -44,17 +44,18 @@ struct Life {
 }
 
 impl Entry {
-    pub fn differs(&self, version: Version, pose: Pose, data: Option<&Data>) -> bool {
+    pub fn differs(&self, version: Version, pose: &Pose, data: Option<&Data>) -> bool {
         let object = &self.object;
-        (version, pose) != (object.version, object.pose)
+        (version, pose) != (object.version, &object.pose)
             || data.is_some_and(|data| *data != object.data)
     }
 
     /// Moves on to another version. Returns how far, and whether the data has changed.
-    pub fn change(&mut self, version: Version, pose: Pose, data: Option<Data>) -> (Drift, bool) {
-        let drift = Drift::between(&self.object, version, &pose);
+    #[inline(always)]
+    pub fn change(&mut self, version: Version, pose: &Pose, data: Option<Data>) -> (Drift, bool) {
+        let drift = Drift::between(&self.object, version, pose);
         let has_skipped = version != self.object.version.next();
-        (self.object.version, self.object.pose) = (version, pose);
+        (self.object.version, self.object.pose) = (version, *pose);
         let Some(data) = data else { return (drift, false) };
         let is_new = data != self.object.data;
         // A skipped version may have had other data, and another server may have sent it.

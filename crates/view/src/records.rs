@@ -2,6 +2,11 @@
 //!
 //! The longer a client may have held its state, the more an update must say. So there is a record
 //! for each of a few ages, and a viewer is sent those that cover the oldest state it may hold.
+//!
+//! Most servers' viewers need only one or two of the ages. So an age's records are encoded only while
+//! frames ask for them. Until an object's next change, each viewer then has its update written afresh.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use meridian_index::prefetch;
 use meridian_protocol::frame::{Drift, Record};
@@ -23,7 +28,7 @@ pub(crate) enum Age {
 ///
 /// For each bounded age, time is cut into epochs of that length. The changes of this epoch and the
 /// one before reach back far enough, and no list of changes need be kept.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct History {
     /// When it last changed, or 0.
     pub changed: Step,
@@ -39,21 +44,54 @@ impl History {
     }
 }
 
+/// The records of one age.
+#[derive(Debug, Default)]
+struct Table {
+    /// By key. All are empty while the table isn't kept.
+    records: Vec<Record>,
+    /// Whether a frame of this step has asked for it. Several threads write frames.
+    is_wanted: AtomicBool,
+    /// For how many more steps it is kept up to date.
+    steps_left: Step,
+}
+
+impl Table {
+    #[inline]
+    fn is_kept(&self) -> bool {
+        self.steps_left > 0
+    }
+
+    fn begin_step(&mut self, patience: Step) {
+        if std::mem::take(self.is_wanted.get_mut()) {
+            self.steps_left = patience;
+        } else if self.is_kept() {
+            self.steps_left -= 1;
+            if !self.is_kept() {
+                self.records.fill(Record::default());
+            }
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Records {
-    /// By age, and then by key.
-    tables: [Vec<Record>; 3],
+    /// By age.
+    tables: [Table; 3],
     /// The length of each bounded age, and the steps at which its last epoch and this one began.
     spans: [Step; 2],
     epochs: [[Step; 2]; 2],
+    /// For how many steps a table is kept that no frame asks for.
+    patience: Step,
 }
 
 impl Records {
     const SECONDS_MS: u32 = 2_500;
+    const PATIENCE_MS: u32 = 10_000;
 
     pub fn new(config: &Config) -> Self {
         let spans = [config.tick(), config.steps_in(Self::SECONDS_MS).max(config.tick())];
-        Self { tables: Default::default(), spans, epochs: Default::default() }
+        let patience = config.steps_in(Self::PATIENCE_MS);
+        Self { tables: Default::default(), spans, epochs: Default::default(), patience }
     }
 
     /// Says that changes from here on belong to `step`.
@@ -62,6 +100,7 @@ impl Records {
             let this = step - step % span;
             [this.saturating_sub(span), this]
         });
+        self.tables.iter_mut().for_each(|table| table.begin_step(self.patience));
     }
 
     /// The age of states that were the newest so many steps ago.
@@ -75,12 +114,18 @@ impl Records {
 
     /// By key. An empty record stands for one that must be written for each viewer.
     pub fn table(&self, age: Age) -> &[Record] {
-        &self.tables[age as usize]
+        let Table { records, is_wanted, .. } = &self.tables[age as usize];
+        // A write would take the cache line away from the other threads.
+        if !is_wanted.load(Relaxed) {
+            is_wanted.store(true, Relaxed);
+        }
+        records
     }
 
     #[inline]
     pub fn prefetch(&self, key: Key) {
-        self.tables.iter().for_each(|table| prefetch(&table[key as usize]));
+        let kept = self.tables.iter().filter(|table| table.is_kept());
+        kept.for_each(|table| prefetch(&table.records[key as usize]));
     }
 
     /// Forgets every key.
@@ -90,13 +135,14 @@ impl Records {
 
     /// Makes room for a new object's records, in place of any of its key's last owner.
     pub fn add(&mut self, key: Key) {
-        for table in &mut self.tables {
-            table.resize(table.len().max(key as usize + 1), Record::default());
-            table[key as usize] = Record::default();
+        for Table { records, .. } in &mut self.tables {
+            records.resize(records.len().max(key as usize + 1), Record::default());
+            records[key as usize] = Record::default();
         }
     }
 
     /// Notes a change that `entry` has just had, and encodes its records.
+    #[inline(always)]
     pub fn change(
         &mut self,
         key: Key,
@@ -104,7 +150,8 @@ impl Records {
         (drift, has_data): (Drift, bool),
         now: Step,
     ) {
-        let history = &mut entry.history;
+        // It is worked on as a copy. To read back a part of what was just written would stall.
+        let mut history = entry.history;
         for ([last, this], began) in history.epochs.iter_mut().zip(self.epochs) {
             if history.changed < began[1] {
                 let before = std::mem::take(this);
@@ -117,12 +164,53 @@ impl Records {
         if has_data {
             history.data_changed = now;
         }
+        entry.history = history;
         for age in [Age::Tick, Age::Seconds, Age::Any] {
+            let table = &mut self.tables[age as usize];
+            if !table.is_kept() {
+                continue;
+            }
             // Only a viewer itself knows whether it has had the new data.
             let covered_from = self.epochs.get(age as usize).map_or(0, |began| began[0]);
             let is_shared = history.data_changed < covered_from.max(1);
             let record = is_shared.then(|| Record::new(key, &entry.object, history.drift(age)));
-            self.tables[age as usize][key as usize] = record.unwrap_or_default();
+            table.records[key as usize] = record.unwrap_or_default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Data, Object, ObjectId, Pose, Stamp, Version};
+
+    use super::*;
+    use crate::Source;
+
+    #[test]
+    fn a_table_that_nobody_wants_is_left_empty_and_never_out_of_date() {
+        let object = Object {
+            id: ObjectId(1),
+            version: Version(1),
+            pose: Pose::default(),
+            data: Data::default(),
+        };
+        let source = Source { region: None, stamp: Stamp(1) };
+        let mut entry =
+            Entry { object, source, history: History::default(), data_version: Version(1) };
+        let (mut records, mut steps) = (Records::new(&Config::default()), 1..);
+        records.add(0);
+        let mut change_for = |records: &mut Records, count| {
+            for step in steps.by_ref().take(count) {
+                records.begin(step);
+                let change = entry.change(entry.object.version.next(), &Pose::default(), None);
+                records.change(0, &mut entry, change, step);
+            }
+        };
+        for _ in 0..2 {
+            change_for(&mut records, 1000);
+            assert!(records.table(Age::Any)[0].is_empty());
+            change_for(&mut records, 1);
+            assert!(!records.table(Age::Any)[0].is_empty());
         }
     }
 }

@@ -518,7 +518,7 @@ impl Scene for View {
                 self.came_back_unchanged = self.now + 1;
             }
             self.leaving.remove(&key);
-            self.update(key, object.version, object.pose, Some(object.data), source);
+            self.update(key, object.version, &object.pose, Some(object.data), source);
             key
         } else {
             self.note_arrival(object.id);
@@ -534,13 +534,13 @@ impl Scene for View {
     }
 
     fn expect(&self, key: Key) {
-        // Six lines of memory, all cold: let them come together.
+        // Several lines of memory, all cold: let them come together.
         self.objects.prefetch(key);
         self.index.prefetch(key);
         self.records.prefetch(key);
     }
 
-    fn update(&mut self, key: Key, to: Version, pose: Pose, data: Option<Data>, source: Source) {
+    fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
         if self.objects.entry(key).source.region != source.region {
             self.note_arrival(self.objects.entry(key).object.id);
         }
@@ -560,8 +560,9 @@ impl Scene for View {
                 self.property_changes.note(key, [&entry.object.data, new], steps);
             }
             // A version that was skipped may have had it anywhere.
-            let has_stayed =
-                (to.0, pose, parent) == (entry.object.version.0 + 1, entry.object.pose, old_parent);
+            let is_hung_anew = parent.is_some()
+                && (to.0, pose, parent)
+                    != (entry.object.version.0 + 1, &entry.object.pose, old_parent);
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
             #[cfg(feature = "planted-bugs")]
@@ -571,7 +572,7 @@ impl Scene for View {
                 self.index_layer(key);
             }
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
-            if parent.is_some() && !has_stayed {
+            if is_hung_anew {
                 self.objects.note_hung(key, source.stamp);
             }
             if parent != old_parent {

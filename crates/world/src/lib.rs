@@ -49,12 +49,14 @@ pub use transform::{Offset, Transform};
 pub use viewpoint::{ViewSettings, Viewpoint};
 pub use workers::{Inline, Workers, take_piece};
 
+/// A fast hash function that gives the same hashes in every run.
+pub type Hashing = foldhash::fast::FixedState;
 /// A fast hash map that iterates in the same order in every run, so that a seed replays.
 #[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
-pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub type HashMap<K, V> = std::collections::HashMap<K, V, Hashing>;
 /// The set that goes with [`HashMap`].
 #[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
-pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+pub type HashSet<K> = std::collections::HashSet<K, Hashing>;
 
 /// Declares a number that can't be mixed up with any other kind of number.
 macro_rules! number {

@@ -40,7 +40,7 @@ impl Scene for Versions {
         object.id
     }
 
-    fn update(&mut self, id: ObjectId, version: Version, _: Pose, _: Option<Data>, _: Source) {
+    fn update(&mut self, id: ObjectId, version: Version, _: &Pose, _: Option<Data>, _: Source) {
         self.0.insert(id.0, version.0);
     }
 

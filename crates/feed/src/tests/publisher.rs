@@ -113,7 +113,7 @@ fn a_giant_that_was_made_under_another_owner_reaches_a_distant_mirror() {
 
     create(&mut region, 1, 10_000);
     publisher.open(&region);
-    assert_eq!(pages(&mut publisher)[0].events(world().land).count(), 1);
+    assert_eq!(pages(&mut publisher)[0].events(world().land).unwrap().len(), 1);
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn a_lagging_feed_holds_back_only_its_own_objects() {
 
     // The handoff ends, at the same version.
     let (key, object) = stage.live[&3].clone();
-    stage.view.update(key, object.version, object.pose, None, CURRENT);
+    stage.view.update(key, object.version, &object.pose, None, CURRENT);
     stage.step([&mut client]);
     stage.assert_exact(&client);
     assert!(client.viewer.has_arrived());

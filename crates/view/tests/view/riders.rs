@@ -404,7 +404,7 @@ fn a_group_that_arrives_whole_from_another_region_needs_no_new_view() {
     stage.put(VAN, east(300));
     for rider in [AVATAR, FRIEND] {
         let (key, Object { version, pose, .. }) = stage.live[&rider];
-        stage.view.update(key, version, pose, None, stage.source);
+        stage.view.update(key, version, &pose, None, stage.source);
         stage.view.set_group_layer(key, Layer::PUBLIC);
     }
     assert_eq!(step(&mut stage, &mut viewer, &mut set).0.len(), 1);

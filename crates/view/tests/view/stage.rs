@@ -104,7 +104,7 @@ impl Stage {
             edit(object);
             object.version = version;
             let data = (object.data != old_data).then(|| object.data.clone());
-            self.view.update(*key, version, object.pose, data, self.source);
+            self.view.update(*key, version, &object.pose, data, self.source);
         } else {
             let pose = Pose { place: east(0), size_mm: 1_800, ..Pose::default() };
             let mut object = Object { id: ObjectId(id), version, pose, data: [7; 24][..].into() };

@@ -152,7 +152,7 @@ impl Server {
                 news.iter().for_each(|(key, ..)| self.view.expect(*key));
                 for (key, object, has_data) in news {
                     let data = has_data.then(|| object.data.clone());
-                    self.view.update(*key, object.version, object.pose, data, SOURCE);
+                    self.view.update(*key, object.version, &object.pose, data, SOURCE);
                 }
             }
         });
