@@ -343,9 +343,7 @@ impl View {
         for (mask, since) in [fresh, aged].into_iter().zip(since) {
             let age = self.records.age(self.now - since);
             viewer.eye.list(mask, keys);
-            if !keys.is_empty() {
-                writer.shared(self.records.table(age), keys, missed);
-            }
+            writer.shared(self.records.table(age, keys), keys, missed);
             missed.drain(..).for_each(|key| self.write_update(&mut writer, key, (age, since)));
         }
         if may_have_new_settings {

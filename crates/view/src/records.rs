@@ -113,10 +113,11 @@ impl Records {
     }
 
     /// By key. An empty record stands for one that must be written for each viewer.
-    pub fn table(&self, age: Age) -> &[Record] {
+    /// A frame asks for it in order to copy the records of `keys`.
+    pub fn table(&self, age: Age, keys: &[Key]) -> &[Record] {
         let Table { records, is_wanted, .. } = &self.tables[age as usize];
         // A write would take the cache line away from the other threads.
-        if !is_wanted.load(Relaxed) {
+        if !keys.is_empty() && !is_wanted.load(Relaxed) {
             is_wanted.store(true, Relaxed);
         }
         records
@@ -208,9 +209,9 @@ mod tests {
         };
         for _ in 0..2 {
             change_for(&mut records, 1000);
-            assert!(records.table(Age::Any)[0].is_empty());
+            assert!(records.table(Age::Any, &[0])[0].is_empty());
             change_for(&mut records, 1);
-            assert!(!records.table(Age::Any)[0].is_empty());
+            assert!(!records.table(Age::Any, &[0])[0].is_empty());
         }
     }
 }

@@ -17,6 +17,11 @@ fn every_index_gives_the_same_enters_and_leaves() {
 }
 
 #[test]
+fn a_mirror_takes_in_all_that_its_region_publishes() {
+    check("intake fleet --side 2 --scale 0.03 --seconds 1", "a mirror");
+}
+
+#[test]
 fn the_floors_clients_get_every_byte() {
     check("floor --clients 30 --seconds 1", "frames/s");
 }
