@@ -105,6 +105,7 @@ impl Page<'_> {
         self.counter("batches_retried", "Batches sent again, for want of an answer", gateway.retried_batches)?;
         self.counter("requests_missed", "Requests sent to a region that lacked the object", gateway.misses)?;
         self.counter("feed_gaps", "Feeds that lost something, and started again", mirror.feed_gaps)?;
+        self.counter("feed_snapshots", "Snapshots of a region that its mirror was sent", mirror.feed_snapshots)?;
         self.counters("refusals", "Changes, reads and scans refused", "code", sessions.refusals())?;
         self.counters("closes", "Sessions ended or turned away", "reason", sessions.closes())
     }

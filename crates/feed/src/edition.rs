@@ -6,8 +6,8 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{InGroup, Transition};
-use meridian_world::{Area, Bounds, Emitted, Land, ObjectId, RegionId};
+use meridian_region::{Admission, Answer, Effects, InGroup, Transition};
+use meridian_world::{Area, Bounds, Emitted, Land, ObjectId, RegionId, ServerId};
 
 use crate::{
     interest::{Reach, Ruler},
@@ -200,6 +200,30 @@ impl<'a> Edition<'a> {
         hand_out(&mut self.shared, self.audience, self.subscribers);
         self.reached.max(self.audience.sharing)
     }
+}
+
+/// Publishes an entry, and ignores all else that it does.
+impl Effects for Edition<'_> {
+    fn changed(&mut self, transition: Transition<'_>) {
+        self.add(&transition);
+    }
+
+    fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
+        Edition::has_other_audience(self, before, after)
+    }
+
+    fn emitted(
+        &mut self,
+        id: ObjectId,
+        event: &Emitted,
+        bounds: (Option<Bounds>, Bounds),
+        earlier: &[Emitted],
+    ) {
+        self.add_event(id, event, bounds, earlier);
+    }
+
+    fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}
+    fn received(&mut self, _: RegionId, _: Admission) {}
 }
 
 /// Gives those who share the events that have gathered for them.

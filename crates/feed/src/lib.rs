@@ -6,6 +6,9 @@
 //!
 //! Where many servers watch one region, they pass its deliveries on to each other, in a [`Tree`].
 //!
+//! A region's new owner publishes the last few entries of the old one again, so that mirrors carry
+//! on from wherever they had come to.
+//!
 //! Any message here may be lost or repeated. A delivery that was lost lately is sent again, and the
 //! cure for every other doubt is a new snapshot.
 
@@ -38,7 +41,7 @@ pub use config::Config;
 pub use edition::Edition;
 pub use interest::Interest;
 pub use merge::{Move, Orphan, Scene, Source};
-pub use message::{Ask, Delivery, ToPublisher};
+pub use message::{Ask, Delivery, Takeover, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;
 pub use publisher::Publisher;

@@ -198,7 +198,7 @@ impl<K: Copy> Merge<K> {
     /// all of it made sense.
     pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         self.horizon = self.horizon.max(page.stamp);
-        let is_snapshot = page.kind == PageKind::Snapshot;
+        let is_snapshot = matches!(page.kind, PageKind::Snapshot { .. });
         let progress = &mut self.regions[page.region.index()];
         progress.snapshots = progress.snapshots.wrapping_add(is_snapshot.into());
         let is_of_snapshot = is_snapshot || progress.is_in_snapshot;
@@ -456,10 +456,10 @@ impl<K: Copy> Merge<K> {
 
     /// What regions must say before withheld objects and slow handoffs are settled.
     pub fn questions(&self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
-        let floors = self.withheld.floors().map(|(it, past)| (it, Ask { past, sources: vec![] }));
+        let floors = self.withheld.floors().map(|(it, past)| (it, Ask { past, ..Ask::default() }));
         let slow = self.handoffs.iter().filter(move |(_, (_, at))| now - *at > HANDOFF_PATIENCE);
         floors.chain(slow.map(|(id, (departure, _))| {
-            (departure.target, Ask { past: Stamp(0), sources: vec![self.objects[*id].teller] })
+            (departure.target, Ask { sources: vec![self.objects[*id].teller], ..Ask::default() })
         }))
     }
 }

@@ -48,11 +48,14 @@ pub struct Ask {
     pub past: Stamp,
     /// Regions whose admitted handoffs to count.
     pub sources: Vec<RegionId>,
+    /// The mirror can't carry on from where the region's new owner has begun.
+    pub needs_snapshot: bool,
 }
 
 impl Ask {
     pub(crate) fn include(&mut self, other: Self) {
         self.past = self.past.max(other.past);
+        self.needs_snapshot |= other.needs_snapshot;
         self.sources.extend(other.sources);
         self.sources.sort_unstable();
         self.sources.dedup();
@@ -112,14 +115,29 @@ pub(crate) struct Page {
 pub(crate) enum PageKind {
     /// All that reaches the interest, together with the pages up to the first that isn't partial.
     /// The sender is the region's owner from here on.
-    Snapshot,
+    Snapshot { lineage: u64 },
     /// What happened since the last page.
     Changes,
     /// The sender no longer owns the region.
     Resigned,
-    /// Changes, from a new owner that took over at this stamp. A mirror that has come just so far
-    /// needs no snapshot.
-    Continued(Stamp),
+    /// The sender is the region's new owner, and the page's stamp is that of its first entry. The page
+    /// has no events. A mirror that can't carry on asks for a snapshot.
+    Continued(Takeover),
+    /// What happened in an entry of an earlier owner. A mirror that has passed its stamp skips it.
+    Replayed,
+}
+
+/// The part of a region's log that a new owner publishes again.
+///
+/// A mirror that has come to any stamp in that part can carry on with no snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The stamp before the first entry that is published again.
+    pub from: Stamp,
+    /// That of the earlier owners' last entry.
+    pub until: Stamp,
+    /// The region's last forced recovery. The same stamp may name another state in another lineage.
+    pub lineage: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

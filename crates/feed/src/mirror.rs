@@ -6,7 +6,7 @@ use meridian_region::Found;
 use meridian_world::{Moment, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
-    Ask, Delivery, Interest, Move, Orphan, Scene, ToPublisher,
+    Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
     merge::Merge,
     message::{Page, PageKind},
     stream::{Arrival, Stream},
@@ -26,15 +26,22 @@ pub struct Mirror<K> {
     told: BTreeMap<RegionId, u64>,
     new_owners: Vec<(RegionId, ServerId)>,
     gaps: u64,
+    snapshots: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Feed {
-    /// The server and subscription that brought the newest snapshot.
+    /// The server and subscription that began the newest feed, with a snapshot or a takeover.
     owner: Option<(ServerId, u64)>,
     /// The same for one that was ignored as too old. It may be from a deposed owner, or from a copy
     /// that was recovered by force. Only the second can commit a newer stamp when it is asked to.
     claimant: Option<(ServerId, u64)>,
+    /// The stamp of the page with which that owner began. Earlier owners committed only lower ones.
+    began: Stamp,
+    /// The lineage of the last snapshot.
+    lineage: u64,
+    /// Whether the owner's pages don't follow from what the mirror has, and so are ignored.
+    needs_snapshot: bool,
     /// When the owner was last asked something, unless it has spoken since.
     asked_at: Option<Moment>,
     /// The newest revision of the interest for which the scene has all of the region.
@@ -60,6 +67,7 @@ impl<K: Copy> Mirror<K> {
             told: BTreeMap::new(),
             new_owners: Vec::new(),
             gaps: 0,
+            snapshots: 0,
         }
     }
 
@@ -175,23 +183,21 @@ impl<K: Copy> Mirror<K> {
         let Some(feed) = self.feeds.get_mut(page.region.index()) else { return false };
         let passed = self.merge.passed(page.region);
         let revision = self.told.get(&page.region).copied().or(feed.revision);
+        let newest = passed.max(feed.began);
+        let is_followed = feed.owner == Some(sender) && !feed.needs_snapshot;
         match page.kind {
-            // Each owner commits a stamp before its first snapshot, so a deposed one is behind.
-            PageKind::Snapshot | PageKind::Continued(_) if page.stamp < passed => {
+            // Each owner commits a stamp before its first page, so a deposed one is behind.
+            PageKind::Snapshot { .. } | PageKind::Continued(_) if page.stamp < newest => {
                 feed.claimant = Some(sender);
                 return true;
             }
-            PageKind::Continued(from)
-                if feed.is_partial || (from, Some(page.revision)) != (passed, revision) =>
-            {
-                return false;
-            }
-            PageKind::Snapshot | PageKind::Continued(_) => {
-                (feed.owner, feed.claimant) = (Some(sender), None);
+            PageKind::Snapshot { .. } | PageKind::Continued(_) => {
+                (feed.owner, feed.claimant, feed.began) = (Some(sender), None, page.stamp);
                 self.new_owners.push((page.region, sender.0));
             }
-            PageKind::Changes if feed.owner == Some(sender) => {}
-            PageKind::Changes if feed.claimant == Some(sender) && page.stamp > passed => {
+            PageKind::Changes if is_followed => {}
+            PageKind::Replayed if is_followed && page.stamp > passed => {}
+            PageKind::Changes if feed.claimant == Some(sender) && page.stamp > newest => {
                 // Its snapshot is needed after all.
                 feed.claimant = None;
                 return false;
@@ -203,11 +209,18 @@ impl<K: Copy> Mirror<K> {
             _ => return true,
         }
         (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
+        if let PageKind::Continued(Takeover { from, until, lineage }) = page.kind {
+            let is_level = (lineage, Some(page.revision)) == (feed.lineage, revision);
+            feed.needs_snapshot = feed.is_partial || !is_level || !(from..=until).contains(&passed);
+            return true;
+        }
         let was_partial = std::mem::replace(&mut feed.is_partial, page.is_partial);
-        if page.kind == PageKind::Snapshot {
+        if let PageKind::Snapshot { lineage } = page.kind {
+            (feed.lineage, feed.needs_snapshot) = (lineage, false);
             // While slices come, the scene still has what it had, however old.
             feed.revision = feed.revision.min(Some(page.revision)).filter(|_| page.is_partial);
             self.told.remove(&page.region);
+            self.snapshots += 1;
         }
         let is_news = was_partial || feed.revision.is_none() || revision != Some(page.revision);
         if is_news && !page.is_partial {
@@ -272,8 +285,11 @@ impl<K: Copy> Mirror<K> {
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         let claimed = self.regions_where(|feed| feed.claimant.is_some());
         for region in claimed.filter(|&region| self.claimant(region).is_some()) {
-            let past = self.merge.passed(region).next();
-            questions.entry(region).or_default().include(Ask { past, sources: Vec::new() });
+            let past = self.merge.passed(region).max(self.feeds[region.index()].began).next();
+            questions.entry(region).or_default().include(Ask { past, ..Ask::default() });
+        }
+        for region in self.regions_where(|feed| feed.needs_snapshot) {
+            questions.entry(region).or_default().needs_snapshot = true;
         }
         for (region, ask) in questions {
             let Some(owner) = self.claimant(region).or(self.owner(region)) else { continue };
@@ -356,5 +372,10 @@ impl<K: Copy> Mirror<K> {
     /// How often a stream has had to start again from snapshots.
     pub fn gaps(&self) -> u64 {
         self.gaps
+    }
+
+    /// How many snapshots of a region it has begun to take in.
+    pub fn snapshots(&self) -> u64 {
+        self.snapshots
     }
 }

@@ -1,12 +1,13 @@
 //! The sending end: each committed change goes to the servers that it reaches, and to no other.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_region::Region;
-use meridian_world::{HashMap, Land, RegionId, ServerId, Stamp, World};
+use bytes::Bytes;
+use meridian_region::{Entry, Region};
+use meridian_world::{HashMap, Land, RegionId, ServerId, World};
 
 use crate::{
-    Ask, Bundle, Config, Delivery, Edition, Interest, edition::Audience, interest::Ruler,
+    Ask, Bundle, Config, Delivery, Edition, Interest, Takeover, edition::Audience, interest::Ruler,
     message::PageKind, snapshots::Snapshots, subscriber::Subscriber,
 };
 
@@ -27,8 +28,6 @@ pub struct Publisher {
     owed: BTreeSet<ServerId>,
     /// Those that are owed one for some changes, which other servers may pass on.
     owed_changes: BTreeSet<ServerId>,
-    /// Subscribers that are owed a region's first snapshot. Until then they ignore its changes.
-    unopened: VecDeque<(RegionId, ServerId)>,
     snapshots: Snapshots,
     ticks: u64,
 }
@@ -47,7 +46,6 @@ impl Publisher {
             asks: BTreeMap::new(),
             owed: BTreeSet::new(),
             owed_changes: BTreeSet::new(),
-            unopened: VecDeque::new(),
             snapshots: Snapshots::new(land, ruler, config.slice_bytes),
             ticks: 0,
         }
@@ -104,38 +102,35 @@ impl Publisher {
     /// Stops feeding `server`. It will notice the silence, and subscribe again if it can.
     pub fn unsubscribe(&mut self, server: ServerId) {
         self.subscribers.retain(|subscriber| subscriber.server() != server);
-        self.unopened.retain(|(_, waiting)| *waiting != server);
         self.audiences.clear();
     }
 
-    /// This server has become `region`'s owner, and has committed a stamp of its own there.
-    pub fn open(&mut self, region: &Region) {
-        self.snapshots.forget(region.id());
-        self.audiences.remove(&region.id());
-        for subscriber in &mut self.subscribers {
-            if self.snapshots.can_afford_more() {
-                subscriber.send_snapshot(region, &mut self.snapshots);
-                self.owed.insert(subscriber.server());
-            } else {
-                self.unopened.push_back((region.id(), subscriber.server()));
-            }
+    /// This server has become `region`'s owner, and has committed its `first` entry there. The
+    /// caller is to apply and publish that one next.
+    ///
+    /// The `inherited` entries come before it, and are applied here. The last owner may have
+    /// published some of them, and each mirror takes those that it has missed.
+    pub fn open(&mut self, region: &mut Region, lineage: u64, inherited: &[Bytes], first: &[u8]) {
+        let (id, from) = (region.id(), region.stamp());
+        let until = inherited.iter().fold(from, |stamp, entry| Entry::stamp_after(stamp, entry));
+        let (stamp, takeover) =
+            (Entry::stamp_after(until, first), Takeover { from, until, lineage });
+        self.snapshots.forget(id);
+        self.audiences.remove(&id);
+        self.subscribers.iter_mut().for_each(|them| them.send_takeover(id, stamp, takeover));
+        self.keep_alive();
+        for entry in inherited {
+            let mut edition = self.edition(id);
+            region.apply(entry, &mut edition);
+            let reached = edition.finish();
+            self.send_events(region, reached, PageKind::Replayed);
         }
     }
 
-    /// Sends more of the snapshots and slices that are owed. `open` finds a region, if it is still
-    /// open here.
+    /// Sends more of the slices that are owed. `open` finds a region, if it is still open here.
     pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
         self.ticks += 1;
         self.snapshots.handle_tick();
-        while self.snapshots.can_afford_more()
-            && let Some((region, server)) = self.unopened.pop_front()
-        {
-            if let Some((region, them)) = open(region).zip(find(&mut self.subscribers, server)) {
-                them.send_snapshot(region, &mut self.snapshots);
-                self.audiences.remove(&region.id());
-                self.owed.insert(server);
-            }
-        }
         let mut room_bytes = SLICES_A_TICK * self.config.slice_bytes;
         for them in &mut self.subscribers {
             let Some(sent_bytes) = them.backfill(self.ruler, &open) else { continue };
@@ -144,13 +139,6 @@ impl Publisher {
             let Some(left) = room_bytes.checked_sub(sent_bytes) else { break };
             room_bytes = left;
         }
-    }
-
-    /// Like [`Publisher::open`] and [`Publisher::publish`] together, for an owner that was handed
-    /// the region at stamp `from`. A crowd's snapshots would hold up all its viewers.
-    pub fn carry_on(&mut self, region: &Region, from: Stamp) {
-        self.snapshots.forget(region.id());
-        self.tell_all(region, PageKind::Continued(from));
     }
 
     /// Tells every mirror how far it has come, so that the next owner can carry on from there.
@@ -162,7 +150,6 @@ impl Publisher {
     pub fn close(&mut self, region: &Region) {
         self.asks.remove(&region.id());
         self.snapshots.forget(region.id());
-        self.unopened.retain(|(unopened, _)| *unopened != region.id());
         self.audiences.remove(&region.id());
         self.tell_all(region, PageKind::Resigned);
     }
@@ -177,19 +164,20 @@ impl Publisher {
 
     /// Turns the events of an edition into pages. `reached` is what [`Edition::finish`] returned.
     pub fn publish(&mut self, region: &Region, reached: usize) {
-        for at in self.audiences[&region.id()].nearest(reached) {
-            let subscriber = &mut self.subscribers[at];
-            if subscriber.has_events() {
-                subscriber.send_events(region, PageKind::Changes);
-                self.owed_changes.insert(subscriber.server());
-            }
-        }
+        self.send_events(region, reached, PageKind::Changes);
         self.answer_asks(region);
     }
 
     /// Takes `server`'s question to an open region. Returns whether the region must first commit
     /// an entry stamped [`Ask::past`] or higher.
     pub fn ask(&mut self, server: ServerId, region: &Region, ask: Ask) -> bool {
+        // The mirror asks until it has the snapshot, and must get only one.
+        let them = find(&mut self.subscribers, server).filter(|it| it.is_continued(region.id()));
+        if let Some(them) = them.filter(|_| ask.needs_snapshot && self.snapshots.can_afford_more())
+        {
+            them.send_snapshot(region, &mut self.snapshots);
+            self.audiences.remove(&region.id());
+        }
         let must_commit = ask.past > region.stamp();
         self.asks.entry(region.id()).or_default().entry(server).or_default().include(ask);
         self.answer_asks(region);
@@ -219,6 +207,16 @@ impl Publisher {
             let Some(them) = find(&mut self.subscribers, server) else { continue };
             let again = them.repeat().inspect(|_| _ = self.owed.insert(server));
             return Some((server, again.unwrap_or_else(|| them.deliver(self.ticks))));
+        }
+    }
+
+    fn send_events(&mut self, region: &Region, reached: usize, kind: PageKind) {
+        for at in self.audiences[&region.id()].nearest(reached) {
+            let subscriber = &mut self.subscribers[at];
+            if subscriber.has_events() {
+                subscriber.send_events(region, kind);
+                self.owed_changes.insert(subscriber.server());
+            }
         }
     }
 

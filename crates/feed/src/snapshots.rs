@@ -66,7 +66,8 @@ impl Snapshots {
     pub fn whole(&mut self, region: &Region, interest: &Interest, rest: &mut Backfill) -> Page {
         let objects = self.that_may_reach(region, interest).chain(region.departed());
         let events = self.events_between(objects, (None, interest), rest);
-        Page::new(region.id(), region.stamp(), PageKind::Snapshot, events)
+        let kind = PageKind::Snapshot { lineage: region.lineage() };
+        Page::new(region.id(), region.stamp(), kind, events)
     }
 
     pub fn difference(

@@ -1,13 +1,13 @@
 //! What a publisher keeps for one mirror: its interest, and its stream of deliveries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_region::{Region, Transition};
-use meridian_world::{ObjectId, RegionId, ServerId};
+use meridian_world::{ObjectId, RegionId, ServerId, Stamp};
 
 use crate::{
-    Ask, Delivery, Interest,
+    Ask, Delivery, Interest, Takeover,
     backfill::Backfill,
     history::History,
     interest::Ruler,
@@ -25,6 +25,8 @@ pub(crate) struct Subscriber {
     backfills: BTreeMap<RegionId, Backfill>,
     /// How much of those the mirror has room for.
     granted_bytes: Option<usize>,
+    /// The regions that this server has taken over, and has sent it no snapshot of since.
+    continued: BTreeSet<RegionId>,
     next: Delivery,
     history: History,
 }
@@ -38,6 +40,7 @@ impl Subscriber {
             events: Vec::new(),
             backfills: BTreeMap::new(),
             granted_bytes: None,
+            continued: BTreeSet::new(),
             next,
             history: History::default(),
         }
@@ -90,8 +93,20 @@ impl Subscriber {
         self.backfills.get(&region).is_some_and(|backfill| backfill.has(id))
     }
 
+    /// Says that this server owns the region, as of its own entry at `stamp`.
+    pub fn send_takeover(&mut self, region: RegionId, stamp: Stamp, takeover: Takeover) {
+        self.continued.insert(region);
+        self.send(Page::new(region, stamp, PageKind::Continued(takeover), Vec::new()));
+    }
+
+    /// Whether it has been sent no snapshot since this server took the region over.
+    pub fn is_continued(&self, region: RegionId) -> bool {
+        self.continued.contains(&region)
+    }
+
     /// Starts the region's feed afresh.
     pub fn send_snapshot(&mut self, region: &Region, snapshots: &mut Snapshots) {
+        self.continued.remove(&region.id());
         let mut backfill = Backfill::default();
         let page = snapshots.whole(region, &self.interest, &mut backfill);
         self.send_slice(page, backfill);

@@ -1,145 +1,197 @@
-//! A region is handed from one server to another, whose feed carries on where the first left off.
+//! A region passes from one server to another, whose feed carries on where the first left off.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use meridian_feed::{Config, Interest, Mirror, Observation, Publisher, Scene, Source, ToPublisher};
-use meridian_region::{Entry, Region, Unheard};
+use meridian_region::{
+    Batch, Command, Entry, Operation, Region, Request, Submission, Unheard, WriterId,
+};
 use meridian_world::*;
 
 const OLD: ServerId = ServerId(0);
 const NEW: ServerId = ServerId(1);
 const VIEW_SERVER: ServerId = ServerId(9);
+const REGION: RegionId = RegionId(0);
 
-struct Nothing;
+/// Each object that the mirror has been told of, as often as it was.
+#[derive(Default)]
+struct Told(Vec<u64>);
 
-impl Scene for Nothing {
-    type Key = ();
+impl Scene for Told {
+    type Key = u64;
 
-    fn insert(&mut self, _: Object, _: Source) {}
-    fn update(&mut self, (): (), _: Version, _: &Pose, _: Option<Data>, _: Source) {}
-    fn remove(&mut self, (): (), _: Observation, _: Stamp) {}
+    fn insert(&mut self, object: Object, _: Source) -> u64 {
+        self.0.push(object.id.0);
+        object.id.0
+    }
+
+    fn update(&mut self, id: u64, _: Version, _: &Pose, _: Option<Data>, _: Source) {
+        self.0.push(id);
+    }
+
+    fn remove(&mut self, _: u64, _: Observation, _: Stamp) {}
     fn set_passed(&mut self, _: RegionId, _: Stamp) {}
 }
 
-struct Stage {
+/// The entry with this stamp, which creates the object with the same number.
+fn entry(stamp: u64) -> Bytes {
+    let edit = Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::default());
+    let change = Change { id: ObjectId(stamp), edit, expected: None };
+    let requests =
+        vec![Request::new(WriterId(1), Operation::Change(Submission::new(change, stamp)))];
+    let batch = Batch { gateway: VIEW_SERVER, number: 0, sent: Stamp(0), requests };
+    Entry::encode(Stamp(stamp), &Command::Serve(batch).encode()).into()
+}
+
+struct Server {
     region: Region,
-    publishers: [Publisher; 2],
-    mirror: Mirror<()>,
+    publisher: Publisher,
+    is_owner: bool,
+}
+
+impl Server {
+    fn commit(&mut self, entry: &[u8]) {
+        let mut edition = self.publisher.edition(REGION);
+        self.region.apply(entry, &mut edition);
+        let reached = edition.finish();
+        self.publisher.publish(&self.region, reached);
+    }
+
+    fn serve(&mut self, request: ToPublisher) {
+        match request {
+            ToPublisher::Subscribe { subscription, revision, interest } => {
+                let owned = self.is_owner.then_some(&self.region).into_iter();
+                self.publisher.subscribe(VIEW_SERVER, (subscription, revision, interest), owned);
+            }
+            ToPublisher::Ask(mut asks) => {
+                let (_, ask) = asks.remove(0);
+                let past = ask.past;
+                if self.publisher.ask(VIEW_SERVER, &self.region, ask) {
+                    self.commit(&Entry::encode(past, &[]));
+                }
+            }
+            ToPublisher::Rewind { .. } | ToPublisher::Grant { .. } => panic!("nothing was lost"),
+        }
+    }
+}
+
+struct Stage {
+    servers: [Server; 2],
+    mirror: Mirror<u64>,
+    told: Told,
+    now: Moment,
 }
 
 impl Stage {
-    fn new() -> Self {
+    /// The mirror has had the old owner's entries with these stamps.
+    fn after(stamps: &[u64]) -> Self {
         let config = "name = 'one'\nregions = [1, 1]\nregion_side_m = 1\nthreshold = 0.5";
         let world = World::from_toml(config).unwrap();
-        let mut stage = Self {
-            region: Region::new(RegionId(0), world.land),
-            publishers: [1, 2].map(|seed| Publisher::new(&world, Config::default(), seed)),
-            mirror: Mirror::new(&world, 0),
-        };
-        stage.mirror.set_publishers(Moment(0), &[OLD, NEW]);
-        stage.subscribe(&[OLD, NEW]);
+        let servers = [OLD, NEW].map(|id| Server {
+            region: Region::new(REGION, world.land),
+            publisher: Publisher::new(&world, Config::default(), id.0.into()),
+            is_owner: id == OLD,
+        });
+        let (mirror, told) = (Mirror::new(&world, 0), Told::default());
+        let mut stage = Self { servers, mirror, told, now: Moment(0) };
+        stage.mirror.set_interest(Interest::new([world.land.area()]));
+        stage.mirror.set_publishers(stage.now, &[OLD, NEW]);
+        stage.talk(&[OLD, NEW]);
+        stamps.iter().for_each(|&stamp| stage.servers[0].commit(&entry(stamp)));
+        stage.talk(&[OLD]);
         stage
     }
 
-    /// Only these servers hear of the mirror's interest.
-    fn subscribe(&mut self, servers: &[ServerId]) {
-        for (server, request) in self.mirror.poll_requests(Moment(0), Default::default()) {
-            if let ToPublisher::Subscribe { subscription, revision, interest } = request
-                && servers.contains(&server)
-            {
-                let owned = (server == OLD).then_some(&self.region).into_iter();
-                let publisher = &mut self.publishers[server.0 as usize];
-                publisher.subscribe(VIEW_SERVER, (subscription, revision, interest), owned);
-                self.deliver(server);
+    /// The mirror and these servers say all that they have to.
+    fn talk(&mut self, with: &[ServerId]) {
+        for _ in 0..4 {
+            self.now = self.now + Duration::from_millis(100);
+            for (to, request) in self.mirror.poll_requests(self.now, Duration::MAX) {
+                with.contains(&to).then(|| self.servers[to.0 as usize].serve(request));
+            }
+            for &from in with {
+                while let Some((_, next)) = self.servers[from.0 as usize].publisher.poll_delivery()
+                {
+                    self.mirror.handle_delivery(self.now, from, &next, &mut self.told);
+                }
             }
         }
     }
 
-    fn deliver(&mut self, from: ServerId) {
-        let (_, delivery) = self.publishers[from.0 as usize].poll_delivery().unwrap();
-        self.mirror.handle_delivery(Moment(0), from, &delivery, &mut Nothing);
+    /// The new owner has `applied` some entries as a follower. Its own `first` follows the `inherited`.
+    fn take_over(&mut self, lineage: u64, applied: &[u64], inherited: &[u64], first: u64) {
+        let new = &mut self.servers[1];
+        applied.iter().for_each(|&stamp| new.region.apply(&entry(stamp), &mut Unheard));
+        let inherited = Vec::from_iter(inherited.iter().copied().map(entry));
+        new.publisher.open(&mut new.region, lineage, &inherited, &entry(first));
+        new.commit(&entry(first));
+        new.is_owner = true;
+        self.talk(&[NEW]);
     }
 
-    /// Returns the owner as the mirror then has it, and how often it has had to start again.
-    fn hand_over(mut self, hears_the_sign_off: bool) -> (Option<ServerId>, u64) {
-        self.region.apply(&Entry::encode(Stamp(5), &[]), &mut Unheard);
-        self.publishers[0].sign_off(&self.region);
-        if hears_the_sign_off {
-            self.deliver(OLD);
-        }
-        self.region.apply(&Entry::encode(Stamp(6), &[]), &mut Unheard);
-        self.publishers[1].carry_on(&self.region, Stamp(5));
-        self.deliver(NEW);
-        (self.mirror.owner(RegionId(0)), self.mirror.gaps())
+    /// How many snapshots the new owner has sent.
+    fn snapshots(&self) -> u64 {
+        assert_eq!((self.mirror.owner(REGION), self.mirror.gaps()), (Some(NEW), 0));
+        self.mirror.snapshots() - 1
     }
 }
 
 #[test]
-fn a_mirror_that_has_all_from_the_old_owner_needs_no_snapshot() {
-    assert_eq!(Stage::new().hand_over(true), (Some(NEW), 0));
+fn a_mirror_carries_on_from_any_entry_that_the_new_owner_can_publish() {
+    for had in [&[1][..], &[1, 2], &[1, 2, 3]] {
+        let mut stage = Stage::after(had);
+        stage.take_over(0, &[1], &[2, 3], 4);
+        assert_eq!((stage.snapshots(), stage.told.0), (0, vec![1, 2, 3, 4]));
+    }
 }
 
 #[test]
-fn one_that_may_have_missed_an_entry_starts_again() {
-    assert_eq!(Stage::new().hand_over(false), (Some(OLD), 1));
+fn one_that_is_further_behind_gets_a_snapshot_of_that_region() {
+    let mut stage = Stage::after(&[1]);
+    stage.take_over(0, &[1, 2], &[3], 4);
+    assert_eq!((stage.snapshots(), stage.mirror.object_count()), (1, 4));
 }
 
 #[test]
 fn so_does_one_whose_newest_interest_never_reached_the_old_owner() {
-    let mut stage = Stage::new();
+    let mut stage = Stage::after(&[1]);
     stage.mirror.set_interest(Interest::new([Area::under(Place::new(0, 0, 0))]));
-    stage.subscribe(&[NEW]);
-    assert_eq!(stage.hand_over(true), (Some(OLD), 1));
+    stage.talk(&[NEW]);
+    stage.take_over(0, &[1], &[], 2);
+    assert!(stage.snapshots() == 1 && stage.mirror.is_complete());
 }
 
 #[test]
-fn a_deposed_owners_late_snapshot_is_ignored() {
-    let mut stage = Stage::new();
-    // The old owner has been cut off, and still takes the region for its own.
-    stage.region.apply(&Entry::encode(Stamp(5), &[]), &mut Unheard);
-    stage.publishers[0].open(&stage.region);
-    stage.region.apply(&Entry::encode(Stamp(6), &[]), &mut Unheard);
-    stage.publishers[1].open(&stage.region);
+fn and_one_that_has_an_entry_which_the_new_owner_lacks() {
+    let mut stage = Stage::after(&[1, 2]);
+    stage.take_over(0, &[], &[1], 3);
+    assert_eq!(stage.snapshots(), 1);
+}
 
-    stage.deliver(NEW);
-    stage.deliver(OLD);
-    let (mirror, region) = (&stage.mirror, RegionId(0));
-    assert_eq!((mirror.owner(region), mirror.passed(region)), (Some(NEW), Stamp(6)));
-    assert_eq!(mirror.gaps(), 0);
+#[test]
+fn and_one_whose_stamp_is_from_before_a_forced_recovery() {
+    let mut stage = Stage::after(&[1, 2]);
+    stage.take_over(7, &[1], &[2], 3);
+    assert_eq!(stage.snapshots(), 1);
+}
+
+#[test]
+fn a_deposed_owners_late_takeover_is_ignored() {
+    let mut stage = Stage::after(&[1]);
+    let old = &mut stage.servers[0];
+    old.publisher.open(&mut old.region, 0, &[], &entry(2));
+    old.commit(&entry(2));
+    stage.take_over(0, &[1], &[2], 3);
+    stage.talk(&[OLD]);
+    assert_eq!((stage.snapshots(), stage.told.0), (0, vec![1, 2, 3]));
 }
 
 #[test]
 fn a_region_that_was_recovered_by_force_with_an_older_stamp_is_asked_to_catch_up() {
-    let mut stage = Stage::new();
-    let old_copy = stage.region.clone();
-    stage.region.apply(&Entry::encode(Stamp(900), &[]), &mut Unheard);
-    stage.publishers[0].open(&stage.region);
-    stage.deliver(OLD);
+    let mut stage = Stage::after(&[900]);
     // The old owner dies, and the new one's clock is behind.
-    stage.mirror.set_publishers(Moment(0), &[NEW]);
-    stage.region = old_copy;
-    stage.region.apply(&Entry::encode(Stamp(5), &[]), &mut Unheard);
-    stage.publishers[1].open(&stage.region);
-
-    let Stage { mut region, publishers: [_, mut publisher], mut mirror } = stage;
-    for now in (1..5).map(|round| Moment(round * 200_000)) {
-        while let Some((_, delivery)) = publisher.poll_delivery() {
-            mirror.handle_delivery(now, NEW, &delivery, &mut Nothing);
-        }
-        for (_, request) in mirror.poll_requests(now, std::time::Duration::MAX) {
-            match request {
-                ToPublisher::Subscribe { subscription, revision, interest } => {
-                    let owned = [&region].into_iter();
-                    publisher.subscribe(VIEW_SERVER, (subscription, revision, interest), owned);
-                }
-                ToPublisher::Ask(mut asks) => {
-                    let (_, ask) = asks.remove(0);
-                    region.apply(&Entry::encode(ask.past, &[]), &mut Unheard);
-                    publisher.ask(VIEW_SERVER, &region, ask);
-                }
-                ToPublisher::Rewind { .. } | ToPublisher::Grant { .. } => {
-                    panic!("nothing was lost")
-                }
-            }
-        }
-    }
-    assert_eq!(mirror.owner(RegionId(0)), Some(NEW));
+    stage.mirror.set_publishers(stage.now, &[NEW]);
+    stage.take_over(7, &[], &[], 5);
+    assert_eq!(stage.mirror.owner(REGION), Some(NEW));
 }

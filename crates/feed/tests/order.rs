@@ -8,8 +8,8 @@ use std::{
 };
 
 use meridian_feed::{
-    Config, Delivery, Edition, Interest, Mirror, Observation, Orphan, Publisher, Scene, Source,
-    ToPublisher,
+    Ask, Config, Delivery, Edition, Interest, Mirror, Observation, Orphan, Publisher, Scene,
+    Source, ToPublisher,
 };
 use meridian_region::{
     Admission, Answer, Batch, Command, Effects, Entry, Found, Operation, Region, Request,
@@ -439,10 +439,13 @@ fn a_new_owner_of_a_crowded_region_sends_its_snapshots_a_few_at_a_time() {
     }
     while publisher.poll_delivery().is_some() {}
 
-    publisher.open(region);
+    publisher.open(region, 0, &[], &Entry::encode(Stamp(0), &[]));
     let sent_by_tick = (0..100).map(|_| {
         publisher.handle_tick(|_| Some(region));
-        std::iter::from_fn(|| publisher.poll_delivery()).count()
+        for server in (0..20).map(ServerId) {
+            publisher.ask(server, region, Ask { needs_snapshot: true, ..Ask::default() });
+        }
+        std::iter::from_fn(|| publisher.poll_delivery()).filter(|it| it.1.bytes() > 0).count()
     });
     let sent_by_tick: Vec<_> = sent_by_tick.collect();
     assert_eq!(sent_by_tick.iter().sum::<usize>(), 20);

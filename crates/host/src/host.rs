@@ -372,7 +372,7 @@ impl Host {
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
-        for (id, ownership) in &mut self.owned {
+        for (id, ownership) in self.owned.iter_mut().filter(|(_, it)| it.is_open) {
             let region = &self.regions[id];
             ownership.do_chores((self.now, real_now), region);
             roll_calls.extend(ownership.call_roll(&self.timeouts, region, &self.reach));

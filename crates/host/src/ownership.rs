@@ -21,10 +21,9 @@ const WORK_OF_A_TOUCH: u64 = 100;
 const IDS_A_LOG_LINE: usize = 1000;
 
 pub(crate) struct Ownership {
-    /// Whether this owner has committed an entry of its own, and so may publish.
+    /// Whether this owner has committed an entry of its own, and so may publish. Until then, its copy
+    /// of the region may lack the last owner's last entries.
     pub is_open: bool,
-    /// The last owner gave the region up on purpose, so mirrors have all that it committed.
-    pub was_handed_over: bool,
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
@@ -46,7 +45,6 @@ impl Ownership {
         (now, real_now): (Moment, Moment),
         region: RegionId,
         world: &World,
-        was_handed_over: bool,
         collection_interval: Duration,
     ) -> Self {
         // A collection looks at every record, so one server's regions take turns.
@@ -54,7 +52,6 @@ impl Ownership {
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
         Self {
             is_open: false,
-            was_handed_over,
             lineage: 0,
             slot: Some(Vec::new()),
             proposed_at: VecDeque::new(),
@@ -69,8 +66,7 @@ impl Ownership {
 
     /// Makes the first thing that this owner commits the news that the log was recovered by force.
     pub fn begin_with_recovery(&mut self, lineage: u64) {
-        // Mirrors need a snapshot, since what they have may be from the part that is lost.
-        (self.lineage, self.was_handed_over) = (lineage, false);
+        self.lineage = lineage;
         self.slot = Some(Command::Recover { lineage }.encode());
     }
 
@@ -123,7 +119,7 @@ impl Ownership {
 
 /// Gathers what an owner must pass on from one committed entry.
 pub(crate) struct Consequences<'a> {
-    pub edition: Option<Edition<'a>>,
+    pub edition: Edition<'a>,
     pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
     pub sources: Vec<RegionId>,
     pub pursuits: Vec<(RegionId, Command)>,
@@ -133,13 +129,11 @@ pub(crate) struct Consequences<'a> {
 impl Effects for Consequences<'_> {
     fn changed(&mut self, transition: Transition<'_>) {
         self.counters.handoffs += u64::from(transition.departure.is_some());
-        if let Some(edition) = &mut self.edition {
-            edition.add(&transition);
-        }
+        self.edition.add(&transition);
     }
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
-        self.edition.as_ref().is_some_and(|edition| edition.has_other_audience(before, after))
+        self.edition.has_other_audience(before, after)
     }
 
     fn emitted(
@@ -149,7 +143,7 @@ impl Effects for Consequences<'_> {
         bounds: (Option<Bounds>, Bounds),
         earlier: &[Emitted],
     ) {
-        self.edition.iter_mut().for_each(|edition| edition.add_event(id, event, bounds, earlier));
+        self.edition.add_event(id, event, bounds, earlier);
     }
 
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {

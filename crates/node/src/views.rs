@@ -72,6 +72,8 @@ pub struct ViewsCounters {
     pub mirrored_objects: usize,
     /// Feeds that lost something, and started again.
     pub feed_gaps: u64,
+    /// Snapshots of a region that the mirror has been sent.
+    pub feed_snapshots: u64,
     /// From a feed's delivery leaving its publisher until the mirror has it.
     pub feed_lag: Timings,
 }
@@ -310,6 +312,7 @@ impl Views {
             views: self.server.counters(),
             mirrored_objects: mirror.object_count(),
             feed_gaps: mirror.gaps(),
+            feed_snapshots: mirror.snapshots(),
             feed_lag: self.feed_lag,
         }
     }

@@ -23,6 +23,11 @@ impl Entry {
         [&stamp.0.to_le_bytes(), &MARK[..], commands].concat()
     }
 
+    /// The stamp that `entry` gives to a region that has `stamp` before it.
+    pub fn stamp_after(stamp: Stamp, entry: &[u8]) -> Stamp {
+        Self::open(entry).0.max(stamp.next())
+    }
+
     /// Panics on anything else than an entry: a broken log must stop the process.
     pub(crate) fn open(entry: &[u8]) -> (Stamp, Stored<'_>) {
         let (stamp, rest) = entry.split_first_chunk().expect("an entry starts with its stamp");

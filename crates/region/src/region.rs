@@ -55,7 +55,7 @@ impl Region {
     /// Applies one committed [`Entry`].
     pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
         let (proposed, commands) = Entry::open(entry);
-        self.stamp = proposed.max(self.stamp.next());
+        self.stamp = Entry::stamp_after(self.stamp, entry);
         match (commands, self.old.take()) {
             (Stored::Current(commands), old) => {
                 old.into_iter().for_each(|old| self.upgrade(old));

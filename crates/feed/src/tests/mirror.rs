@@ -7,13 +7,14 @@ use meridian_world::*;
 
 use super::{SILENCE, Versions, at, world};
 use crate::{
-    Delivery, Interest, Mirror, Observation, ToPublisher,
+    Delivery, Interest, Mirror, Observation, Takeover, ToPublisher,
     message::{
         Event, Page,
-        PageKind::{self, Changes, Resigned, Snapshot},
+        PageKind::{self, Changes, Replayed, Resigned},
     },
 };
 
+const SNAPSHOT: PageKind = PageKind::Snapshot { lineage: 0 };
 const POSE: Pose = Pose { place: Place::new(0, 0, 0), size_mm: 1, rotation: NO_TURN };
 const NO_TURN: Rotation = Rotation { yaw: 0, pitch: 0, roll: 0 };
 const NOTHING: Observation = Observation { version: Version(0), pose: None, layer: Layer::PUBLIC };
@@ -36,7 +37,7 @@ impl Stage {
         };
         let next = mirror.poll_requests(now, SILENCE).into_iter().map(first).collect();
         let mut stage = Self { mirror, shown: Versions::default(), now, next };
-        (0..3).for_each(|server| stage.tell(server, page(server, 1, Snapshot, &[])));
+        (0..3).for_each(|server| stage.tell(server, page(server, 1, SNAPSHOT, &[])));
         stage
     }
 
@@ -102,6 +103,10 @@ fn deleted(id: u64, version: u64) -> Event<'static> {
     Event::Gone(ObjectId(id), Observation { version: Version(version), ..NOTHING }, None)
 }
 
+fn takeover(from: u64, until: u64) -> PageKind {
+    PageKind::Continued(Takeover { from: Stamp(from), until: Stamp(until), lineage: 0 })
+}
+
 fn departure_to(target: u32) -> Option<Departure> {
     Some(Departure { target: RegionId(target), sequence: 4, stamp: Stamp(5) })
 }
@@ -129,13 +134,31 @@ fn a_stamp_that_is_awaited_everywhere_is_asked_of_the_regions_that_lag_and_have_
 fn a_deposed_owner_is_not_listened_to() {
     let mut stage = Stage::new();
     stage.mirror.drain_new_owners().for_each(drop);
-    stage.tell(1, page(0, 9, Snapshot, &[]));
-    for kind in [Changes, Snapshot, PageKind::Continued(Stamp(1)), Resigned] {
+    stage.tell(1, page(0, 9, SNAPSHOT, &[]));
+    for kind in [Changes, SNAPSHOT, takeover(1, 4), Replayed, Resigned] {
         stage.tell(0, page(0, 5, kind, &[present(7, 1)]));
         assert_eq!(stage.shown.list(), [], "{kind:?}");
         assert_eq!(stage.mirror.owner(RegionId(0)), Some(ServerId(1)), "{kind:?}");
     }
     assert!(stage.mirror.drain_new_owners().eq([(RegionId(0), ServerId(1))]));
+}
+
+#[test]
+fn nor_is_it_while_the_new_owners_snapshot_is_awaited() {
+    let mut stage = Stage::new();
+    stage.tell(1, page(0, 9, takeover(6, 8), &[]));
+    stage.tell(0, page(0, 5, SNAPSHOT, &[present(7, 1)]));
+    assert_eq!((stage.shown.list(), stage.mirror.owner(RegionId(0))), (vec![], Some(ServerId(1))));
+}
+
+#[test]
+fn a_replayed_page_counts_only_if_the_old_owner_never_sent_it() {
+    let mut stage = Stage::new();
+    stage.tell(0, page(0, 5, Changes, &[present(7, 1), deleted(7, 2)]));
+    stage.tell(1, page(0, 9, takeover(1, 6), &[]));
+    stage.tell(1, page(0, 5, Replayed, &[present(7, 1)]));
+    stage.tell(1, page(0, 6, Replayed, &[present(8, 1)]));
+    assert_eq!(stage.shown.list(), [(8, 1)]);
 }
 
 #[test]
@@ -158,7 +181,7 @@ fn after_a_deletion(ms: u64) -> Stage {
     stage.tell(0, page(0, 10, Changes, &[present(7, 2)]));
     stage.tell(0, page(0, 20, Changes, &[deleted(7, 3)]));
     stage.questions_at(ms);
-    stage.tell(1, page(1, 5, Snapshot, &[present(7, 1), present(8, 1)]));
+    stage.tell(1, page(1, 5, SNAPSHOT, &[present(7, 1), present(8, 1)]));
     stage
 }
 
@@ -213,7 +236,7 @@ fn with_an_object() -> Stage {
 /// The same, after a snapshot that lacks the object.
 fn with_an_orphan() -> Stage {
     let mut stage = with_an_object();
-    stage.tell(0, page(0, 10, Snapshot, &[]));
+    stage.tell(0, page(0, 10, SNAPSHOT, &[]));
     stage
 }
 
@@ -235,7 +258,7 @@ fn a_read_says_nothing_of_an_orphan_that_has_been_heard_of_since() {
         let mut stage = with_an_orphan();
         let orphan = stage.mirror.orphans().next().unwrap();
         stage.tell(1, page(1, 30, Changes, &[present(7, 3)]));
-        is_lost_again.then(|| stage.tell(1, page(1, 40, Snapshot, &[])));
+        is_lost_again.then(|| stage.tell(1, page(1, 40, SNAPSHOT, &[])));
         stage.mirror.resolve(stage.now, orphan, (None, Stamp(20)), &mut stage.shown);
         assert_eq!(stage.shown.list(), [(7, 3)]);
     }

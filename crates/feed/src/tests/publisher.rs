@@ -49,6 +49,21 @@ fn publisher(subscribers: &[ServerId], interest: Interest) -> Publisher {
     publisher
 }
 
+/// Takes `region` over, and has a mirror ask for a snapshot of it.
+fn open(publisher: &mut Publisher, region: &Region) {
+    publisher.open(&mut region.clone(), 0, &[], &Entry::encode(Stamp(0), &[]));
+    sent(publisher);
+    ask_for_snapshot(publisher, MIRROR, region);
+}
+
+fn ask_for_snapshot(publisher: &mut Publisher, server: ServerId, region: &Region) {
+    publisher.ask(server, region, Ask { needs_snapshot: true, ..Ask::default() });
+}
+
+fn snapshots(publisher: &mut Publisher) -> usize {
+    pages(publisher).iter().filter(|page| matches!(page.kind, PageKind::Snapshot { .. })).count()
+}
+
 fn sent(publisher: &mut Publisher) -> Vec<Delivery> {
     iter::from_fn(|| publisher.poll_delivery()).map(|(_, delivery)| delivery).collect()
 }
@@ -99,42 +114,45 @@ fn a_region_must_commit_only_for_a_stamp_that_it_has_not_passed() {
     let (mut publisher, mut region) = (publisher(&[MIRROR], interest_in(0)), region(0));
     create(&mut region, 0, 1);
     let must_commit = [4, 5, 6]
-        .map(|past| publisher.ask(MIRROR, &region, Ask { past: Stamp(past), sources: vec![] }));
+        .map(|past| publisher.ask(MIRROR, &region, Ask { past: Stamp(past), ..Ask::default() }));
     assert_eq!(must_commit, [false, false, true]);
 }
 
 #[test]
 fn a_giant_that_was_made_under_another_owner_reaches_a_distant_mirror() {
     let (mut publisher, mut region) = (publisher(&[MIRROR], interest_in(2)), region(0));
-    publisher.open(&region);
+    open(&mut publisher, &region);
     publisher.close(&region);
     let kinds: Vec<_> = pages(&mut publisher).iter().map(|page| page.kind).collect();
-    assert_eq!(kinds, [PageKind::Snapshot, PageKind::Resigned]);
+    assert_eq!(kinds, [PageKind::Snapshot { lineage: 0 }, PageKind::Changes, PageKind::Resigned]);
 
     create(&mut region, 1, 10_000);
-    publisher.open(&region);
+    open(&mut publisher, &region);
     assert_eq!(pages(&mut publisher)[0].events(world().land).unwrap().len(), 1);
 }
 
 #[test]
-fn a_snapshot_that_has_to_wait_outlasts_another_regions_close_and_another_mirrors_leaving() {
+fn a_mirror_that_keeps_asking_gets_one_snapshot_as_soon_as_that_can_be_afforded() {
     let (other, mut crowded) = (ServerId(8), region(0));
     create(&mut crowded, 9000, 1);
     let mut publisher = publisher(&[other, MIRROR], interest_in(0));
-    publisher.open(&crowded);
+    open(&mut publisher, &crowded);
+    ask_for_snapshot(&mut publisher, other, &crowded);
     publisher.subscribe(ServerId(7), (1, 1, interest_in(0)), [&crowded].into_iter());
-    assert_eq!(pages(&mut publisher).len(), 1, "only the first snapshot can be afforded");
+    assert_eq!(snapshots(&mut publisher), 1, "only the first snapshot can be afforded");
 
-    publisher.close(&region(1));
-    publisher.unsubscribe(other);
-    publisher.handle_tick(|_| Some(&crowded));
-    assert!(pages(&mut publisher).iter().any(|page| page.kind == PageKind::Snapshot));
+    let counts = (0..20).map(|_| {
+        publisher.handle_tick(|_| Some(&crowded));
+        ask_for_snapshot(&mut publisher, other, &crowded);
+        snapshots(&mut publisher)
+    });
+    assert_eq!(counts.sum::<usize>(), 1);
 }
 
 #[test]
 fn an_object_that_comes_into_reach_brings_its_recent_events() {
     let (mut publisher, region) = (publisher(&[MIRROR], interest_in(2)), region(0));
-    publisher.open(&region);
+    open(&mut publisher, &region);
     sent(&mut publisher);
     let (small, data) = (Pose { size_mm: 1, ..Pose::default() }, Data::default());
     let order = EventOrder { stamp: Stamp(1), index: 0 };
@@ -164,7 +182,7 @@ fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
     let small = Pose { size_mm: 1, ..Pose::default() };
     for (size_mm, is_sent) in [(9000, true), (1, false)] {
         let (mut publisher, region) = (publisher(&[MIRROR], interest_in(2)), region(0));
-        publisher.open(&region);
+        open(&mut publisher, &region);
         sent(&mut publisher);
         let (order, payload) = (EventOrder { stamp: Stamp(1), index: 0 }, Blob::default());
         let layer = Layer::PUBLIC;

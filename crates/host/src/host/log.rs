@@ -11,6 +11,7 @@ use meridian_world::{Moment, ObjectId, RegionId, Version, timing};
 use super::Host;
 use crate::{
     ForFront, ForHost, Message,
+    follower::Unapplied,
     ownership::{Consequences, Ownership, log_duplicate},
 };
 
@@ -76,8 +77,10 @@ impl Host {
                 self.apply(region, &entry);
             }
             Event::Committed { region, entry } => {
-                if self.unapplied.entry(region).or_default().push(self.now, entry) {
-                    self.bring_up_to_date(region);
+                let is_elected = self.replicas.leader(region) == Some(self.settings.me);
+                let unapplied = self.unapplied.entry(region).or_default();
+                if let Some(older) = unapplied.push(self.now, entry, is_elected) {
+                    self.apply_unheard(region, older);
                 }
             }
             Event::Restored { region, state } => {
@@ -97,15 +100,15 @@ impl Host {
             }
             Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
-                self.bring_up_to_date(region);
-                self.regions[&region]
-                    .duplicates()
-                    .for_each(|(id, it)| log_duplicate(id, it.as_ref()));
+                // Mirrors have all that an owner committed before it handed over, and can't carry on
+                // across a forced recovery. In any other case they may need the last entries.
+                if was_handed_over || lineage > self.regions[&region].lineage() {
+                    self.bring_up_to_date(region);
+                }
                 let mut ownership = Ownership::new(
                     (self.now, self.timeouts.real_now()),
                     region,
                     &self.map.world,
-                    was_handed_over,
                     self.settings.collection_interval,
                 );
                 if lineage > self.regions[&region].lineage() {
@@ -159,9 +162,15 @@ impl Host {
     }
 
     fn bring_up_to_date(&mut self, id: RegionId) {
-        let Some(unapplied) = self.unapplied.remove(&id) else { return };
+        if let Some(unapplied) = self.unapplied.remove(&id) {
+            self.apply_unheard(id, unapplied);
+        }
+    }
+
+    fn apply_unheard(&mut self, id: RegionId, entries: Unapplied) {
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
-        self.applied_bytes += unapplied.apply_to(region);
+        self.applied_bytes += entries.size_bytes();
+        entries.apply_to(region);
         self.notice_shrinkage(id);
     }
 
@@ -169,9 +178,15 @@ impl Host {
         self.applied_bytes += entry.len();
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         let ownership = self.owned.get_mut(&id).expect("only an owner applies at once");
-        let (before, was_open) = (region.stamp(), mem::replace(&mut ownership.is_open, true));
+        if !mem::replace(&mut ownership.is_open, true) {
+            let inherited = self.unapplied.remove(&id).unwrap_or_default();
+            let lineage = region.lineage().max(ownership.lineage);
+            self.applied_bytes += inherited.size_bytes();
+            self.publisher.open(region, lineage, inherited.entries(), entry);
+            region.duplicates().for_each(|(id, it)| log_duplicate(id, it.as_ref()));
+        }
         let mut consequences = Consequences {
-            edition: (was_open || ownership.was_handed_over).then(|| self.publisher.edition(id)),
+            edition: self.publisher.edition(id),
             answers: Vec::new(),
             sources: Vec::new(),
             pursuits: Vec::new(),
@@ -182,11 +197,8 @@ impl Host {
         self.clock = self.clock.max(region.stamp());
 
         let Consequences { edition, answers, sources, pursuits, .. } = consequences;
-        match edition.map(|edition| edition.finish()) {
-            Some(reached) if was_open => self.publisher.publish(region, reached),
-            Some(_) => self.publisher.carry_on(region, before),
-            None => self.publisher.open(region),
-        }
+        let reached = edition.finish();
+        self.publisher.publish(region, reached);
         if let Some(proposed) = ownership.proposed_at.pop_front() {
             let (stamp, committed) = (region.stamp(), self.timeouts.real_now());
             self.counters.commit_time.record(committed - proposed);

@@ -143,7 +143,7 @@ impl FaultInjector {
         }
         let mut orders = Vec::new();
         while let Some((_, step)) = self.steps.pop_front_if(|(at, _)| *at <= now) {
-            self.last_targets = self.aim(&step.to, &cluster.urls(), &map, pulse);
+            self.last_targets = self.aim(&step.to, cluster, &map, pulse);
             match step.harm {
                 Harm::Join => self.operator.join(self.last_targets.len()),
                 Harm::Restart => self.operator.restart(&self.last_targets),
@@ -196,7 +196,14 @@ impl FaultInjector {
         hiccups.aim_at(running.filter(|&(server, _)| is_well(server)));
     }
 
-    fn aim(&mut self, target: &Target, urls: &[String], map: &Map, pulse: &Pulse) -> Vec<usize> {
+    fn aim(
+        &mut self,
+        target: &Target,
+        cluster: &LocalCluster,
+        map: &Map,
+        pulse: &Pulse,
+    ) -> Vec<usize> {
+        let urls = cluster.urls();
         let is_healthy = |server: &usize| self.outages.iter().all(|it| it.server != *server);
         let all = 0..urls.len();
         let one = match target {
@@ -215,7 +222,10 @@ impl FaultInjector {
             }
             Target::Any => all.filter(is_healthy).choose(&mut self.rng),
             Target::BusiestOwner => {
-                map.servers_of(self.busiest_region).iter().map(|id| id.0 as usize).find(is_healthy)
+                // While the directory is down, or the region has no owner, the map is the best guess.
+                let region = self.busiest_region;
+                let owner = cluster.status().ok().and_then(|it| it.regions[region.index()].owner);
+                owner.iter().chain(map.servers_of(region)).map(|id| id.0 as usize).find(is_healthy)
             }
             Target::BusiestViewServer => {
                 all.filter(is_healthy).max_by_key(|&server| pulse.viewers.get(&urls[server]))

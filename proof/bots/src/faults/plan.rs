@@ -10,9 +10,10 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 20] = [
+const BUILT_IN: [(&str, &str); 21] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("kill-any", include_str!("../../plans/kill-any.toml")),
+    ("kill-crowd", include_str!("../../plans/kill-crowd.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
     ("wipe", include_str!("../../plans/wipe.toml")),

@@ -427,6 +427,7 @@ impl Simulation<'_> {
             ("crowds: viewers shed", mirror.views.shed),
             ("crowds: helpers retired", front.teams.retired),
             ("feeds restarted after a gap", mirror.feed_gaps),
+            ("feeds: snapshots", mirror.feed_snapshots),
         ];
         of_replicas.chain(of_node).for_each(|(path, times)| self.count(path, times));
     }

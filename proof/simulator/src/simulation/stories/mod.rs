@@ -5,6 +5,7 @@ mod bystanders;
 mod crowds;
 mod distance;
 mod drafts;
+mod failover;
 mod forwarders;
 mod handoff;
 mod journey;
