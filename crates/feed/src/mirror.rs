@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::Found;
-use meridian_world::{Moment, RegionId, ServerId, Stamp, World, timing};
+use meridian_world::{Land, Moment, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
@@ -15,6 +15,7 @@ use crate::{
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
 pub struct Mirror<K> {
+    land: Land,
     revision: u64,
     next_subscription: u64,
     streams: BTreeMap<ServerId, Stream>,
@@ -46,6 +47,8 @@ struct Feed {
     asked_at: Option<Moment>,
     /// The newest revision of the interest for which the scene has all of the region.
     revision: Option<u64>,
+    /// From this revision on, the interest has covered the whole region.
+    covered_since: Option<u64>,
     /// Whether its last page left some of a snapshot, or of a change of interest, to come.
     is_partial: bool,
     /// When an owner was last heard from, or else when one was first missed.
@@ -54,10 +57,19 @@ struct Feed {
     is_stopped: bool,
 }
 
+impl Feed {
+    /// Whether the same objects of the region reach the interest at both revisions. A server's failure
+    /// makes others take on its land, just as its regions change owner.
+    fn is_same_ground(&self, one: u64, other: u64) -> bool {
+        one == other || self.covered_since.is_some_and(|since| since <= one.min(other))
+    }
+}
+
 impl<K: Copy> Mirror<K> {
     /// An empty mirror with no interest. `seed` is random for each process.
     pub fn new(world: &World, seed: u64) -> Self {
         Self {
+            land: world.land,
             revision: 0,
             next_subscription: seed,
             streams: BTreeMap::new(),
@@ -75,6 +87,11 @@ impl<K: Copy> Mirror<K> {
     pub fn set_interest(&mut self, interest: Interest) -> u64 {
         if interest != self.merge.interest {
             (self.merge.interest, self.revision) = (interest, self.revision + 1);
+            for (region, feed) in self.land.regions().zip(&mut self.feeds) {
+                let is_covered = self.merge.interest.covers(self.land.area_of(region));
+                feed.covered_since =
+                    is_covered.then(|| feed.covered_since.unwrap_or(self.revision));
+            }
             self.request_again();
         }
         self.revision
@@ -210,8 +227,13 @@ impl<K: Copy> Mirror<K> {
         }
         (feed.asked_at, feed.heard_at, feed.is_stopped) = (None, Some(now), false);
         if let PageKind::Continued(Takeover { from, until, lineage }) = page.kind {
-            let is_level = (lineage, Some(page.revision)) == (feed.lineage, revision);
-            feed.needs_snapshot = feed.is_partial || !is_level || !(from..=until).contains(&passed);
+            feed.needs_snapshot = feed.is_partial
+                || feed.lineage != lineage
+                || !(from..=until).contains(&passed)
+                || !revision.is_some_and(|it| feed.is_same_ground(it, page.revision));
+            if !feed.needs_snapshot && revision != Some(page.revision) {
+                self.told.insert(page.region, page.revision);
+            }
             return true;
         }
         let was_partial = std::mem::replace(&mut feed.is_partial, page.is_partial);

@@ -163,14 +163,23 @@ fn so_does_one_whose_newest_interest_never_reached_the_old_owner() {
 }
 
 #[test]
-fn and_one_that_has_an_entry_which_the_new_owner_lacks() {
+fn unless_both_interests_cover_the_whole_region() {
+    let mut stage = Stage::after(&[1]);
+    stage.mirror.set_interest(Interest::new([Area::under(Place::new(0, 0, 0)).widened(5000)]));
+    stage.talk(&[NEW]);
+    stage.take_over(0, &[1], &[], 2);
+    assert!(stage.snapshots() == 0 && stage.mirror.is_complete());
+}
+
+#[test]
+fn a_mirror_that_has_an_entry_which_the_new_owner_lacks_gets_a_snapshot() {
     let mut stage = Stage::after(&[1, 2]);
     stage.take_over(0, &[], &[1], 3);
     assert_eq!(stage.snapshots(), 1);
 }
 
 #[test]
-fn and_one_whose_stamp_is_from_before_a_forced_recovery() {
+fn so_does_one_whose_stamp_is_from_before_a_forced_recovery() {
     let mut stage = Stage::after(&[1, 2]);
     stage.take_over(7, &[1], &[2], 3);
     assert_eq!(stage.snapshots(), 1);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_node::Views;
 use meridian_world::RegionId;
 use rayon::prelude::*;
 
@@ -34,9 +35,15 @@ fn check(blow: Blow, luck: u64) {
         simulation.play_until(until);
         let others = simulation.servers.iter().enumerate().filter(|(server, _)| *server != owner);
         let views = others.map(|(_, server)| &server.process.as_ref().unwrap().views);
-        Vec::from_iter(views.map(|views| views.counters().feed_snapshots))
+        let has_stage = |it: &Views| it.server().mirrored_regions().any(|it| it == STAGE);
+        Vec::from_iter(views.map(|it| (has_stage(it), it.counters().feed_snapshots)))
     });
-    assert_eq!(before, after, "some were sent snapshots, with luck {luck}: {scenario}");
+    // The server that takes on the stage's viewers does need more of the region than it had.
+    let same_land = Vec::from_iter(before.iter().zip(&after).filter(|(old, new)| old.0 == new.0));
+    assert!(
+        same_land.len() >= 8 && same_land.iter().all(|(old, new)| old == new),
+        "snapshots went from {before:?} to {after:?}, with luck {luck}: {scenario}"
+    );
     let verdict = simulation.finish();
     assert_kept(&verdict.history.unwrap(), &verdict.complaints, &scenario.to_string());
 }
