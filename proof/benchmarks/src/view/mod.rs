@@ -3,6 +3,7 @@
 //! All the servers take turns, in virtual time, and share their frames among threads as a real one
 //! does. One viewer in a hundred is decoded and held to brute force.
 
+mod moves;
 mod replay;
 mod server;
 mod witness;
@@ -39,6 +40,13 @@ pub struct Args {
     /// Serve only the last so many avatars of the workload. In a concert those are fans.
     #[arg(long, value_name = "N", conflicts_with = "one_in")]
     viewers: Option<usize>,
+    /// End so many views a second on each server, and open each again with the set that it held, as
+    /// when a view moves to another server.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    moves_per_s: u32,
+    /// Open those views with no set, as at a login.
+    #[arg(long, requires = "moves_per_s")]
+    empty_handed: bool,
     /// Search for the most `--viewers` that are served on time, which means that a step and its
     /// intake of changes fit in 20 ms. With `--viewers`, the search begins there.
     #[arg(long, conflicts_with_all = ["one_in", "replay_to"])]
@@ -136,6 +144,10 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
                 |avatar, frame: &[u8]| recordings.entry(avatar).or_default().push(t_ms, frame);
             let on_frame = (!args.replay_to.is_empty()).then_some(record);
             server.step(&truth, &mut homeless, &mut tally, pool, on_frame)?;
+            let moves_by = |t_ms: u32| u64::from(t_ms) * u64::from(args.moves_per_s) / 1000;
+            for turn in moves_by(t_ms)..moves_by(t_ms + config.step_ms) {
+                server.move_view(turn as usize, args.empty_handed, &mut tally.moves)?;
+            }
         }
     }
     report(&tally, &servers, f64::from(timed_ms) / 1000.0);
@@ -217,5 +229,9 @@ fn report(tally: &Tally, servers: &[Server], seconds: f64) {
         bytes as f64 / viewers as f64 / seconds / 1e3,
         busiest as f64 / seconds / 1e3,
     );
+    if let Some(each) = tally.first_frames_time.checked_div(tally.first_frames) {
+        println!("{} views' first frames took {} µs each", tally.first_frames, each.as_micros());
+    }
+    tally.moves.report();
     println!("{} sets checked; no state was over {} versions old", tally.checks, tally.most_behind);
 }

@@ -1,16 +1,19 @@
 //! One view server: an area, a mirror of what can be seen from there, and its viewers.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
-use cpu_time::ProcessTime;
+use cpu_time::{ProcessTime, ThreadTime};
 use meridian_feed::Scene;
 use meridian_view::{
     Config, DigestKey, HeldSet, Key, Observation, Scratch, Source, View, Viewer, Written,
 };
-use meridian_world::{Area, HashMap, Object, ObjectId, Stamp, Threshold, Workers, World};
+use meridian_world::{Area, HashMap, Land, Object, ObjectId, Stamp, Threshold, Workers, World};
 
-use super::{Truth, witness::Witness};
+use super::{Truth, moves::Moves, witness::Witness};
 
 /// How far a viewer may stray from the area before it logs in elsewhere.
 const MARGIN_MM: u32 = 16_000;
@@ -48,6 +51,9 @@ pub struct Tally {
     pub steps: Vec<Duration>,
     pub changes: usize,
     pub frames: usize,
+    pub first_frames: u32,
+    pub first_frames_time: Duration,
+    pub moves: Moves,
     pub bytes: usize,
     pub enters: usize,
     pub updates: usize,
@@ -68,6 +74,7 @@ impl Tally {
 
 pub struct Server {
     pub area: Area,
+    land: Land,
     threshold: Threshold,
     view: View,
     keys: HashMap<ObjectId, Key>,
@@ -84,6 +91,7 @@ impl Server {
         let (threshold, view) = (world.threshold, View::new(world, config, DigestKey::default()));
         Self {
             area,
+            land: world.land,
             threshold,
             view,
             keys: HashMap::default(),
@@ -112,6 +120,23 @@ impl Server {
         if self.witnesses.len() < self.viewers.len().div_ceil(100) {
             self.witnesses.insert(avatar, Witness::new(avatar, self.threshold));
         }
+    }
+
+    /// Ends one view and opens it again. Each `turn` takes another.
+    pub fn move_view(&mut self, turn: usize, is_login: bool, moves: &mut Moves) -> Result<()> {
+        let Some(at) = turn.checked_rem(self.viewers.len()) else { return Ok(()) };
+        let avatar = self.viewers[at].avatar();
+        let next = match is_login {
+            true => self.view.add_viewer(avatar, &HeldSet::default().into()),
+            false => moves.reopen(&mut self.view, &self.viewers[at], self.land)?,
+        };
+        self.view.remove_viewer(mem::replace(&mut self.viewers[at], next));
+        match self.witnesses.get_mut(&avatar) {
+            Some(witness) if is_login => *witness = Witness::new(avatar, self.threshold),
+            Some(witness) => witness.renumber(),
+            None => {}
+        }
+        Ok(())
     }
 
     /// Takes an object's new state, or its deletion, if it matters here.
@@ -177,9 +202,11 @@ impl Server {
         tally.steps.push(changing + stepping + writing);
 
         for turn in self.jobs.iter_mut().flat_map(|job| job.turns.drain(..)) {
-            let Turn { avatar, written, is_throttled, frames } = turn;
+            let Turn { avatar, written, is_throttled, first_time, frames } = turn;
             *self.bytes.entry(avatar).or_default() += written.bytes;
             tally.frames += 1;
+            tally.first_frames += u32::from(first_time.is_some());
+            tally.first_frames_time += first_time.unwrap_or_default();
             tally.bytes += written.bytes;
             tally.enters += written.enters;
             tally.updates += written.updates;
@@ -218,6 +245,8 @@ struct Turn {
     avatar: ObjectId,
     written: Written,
     is_throttled: bool,
+    /// How long it took, if it was the view's first.
+    first_time: Option<Duration>,
     /// Empty unless somebody will read them.
     frames: Vec<Vec<u8>>,
 }
@@ -227,11 +256,13 @@ impl Job {
         for at in 0..due.len() {
             due.get(at + 1).into_iter().for_each(|next| next.prefetch());
             self.frame.clear();
+            let began = due[at].looked().is_none().then(ThreadTime::now);
             let written = view.write_frame(due[at], &mut self.scratch, &mut self.frame);
+            let first_time = began.map(|it| it.elapsed());
             let (avatar, is_throttled) = (due[at].avatar(), due[at].is_throttled());
             let kept = self.scratch.frames().filter(|_| is_kept(avatar));
             let frames = kept.map(|(range, _)| self.frame[range].to_vec()).collect();
-            self.turns.push(Turn { avatar, written, is_throttled, frames });
+            self.turns.push(Turn { avatar, written, is_throttled, first_time, frames });
         }
     }
 }

@@ -21,6 +21,11 @@ impl Witness {
         Self { avatar, threshold, set: Set::default(), frames: avatar.0 }
     }
 
+    /// The next frame comes from a new view.
+    pub fn renumber(&mut self) {
+        self.set.renumber();
+    }
+
     pub fn read(
         &mut self,
         frames: &[Vec<u8>],
