@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meridian_gateway::ConnectionId;
 use meridian_region::WriterId;
-use meridian_view::{Features, HeldSet, Known, Observation};
+use meridian_view::{Features, HeldSet, Observation};
 use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
@@ -167,13 +167,7 @@ impl Message {
     /// bring down the rest.
     pub(crate) fn is_sound(&self, land: &Land) -> bool {
         let fits = |seen: &Observation| seen.pose.is_none_or(|pose| pose.fits(land));
-        let is_sound = |held: &Arc<HeldSet>| {
-            held.objects.is_sorted_by(|(a, _), (b, _)| a < b)
-                && held.objects.iter().all(|(_, known)| match known {
-                    Known::AtLeast(_) => true,
-                    Known::Observed { last, .. } => fits(last),
-                })
-        };
+        let is_sound = |held: &Arc<HeldSet>| held.objects.is_sound();
         match &self.body {
             Body::ToView(ToView::Open(it)) => land.contains(it.place) && is_sound(&it.held),
             Body::FromView(FromView::Ended(it)) => {

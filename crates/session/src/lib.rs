@@ -17,6 +17,7 @@ mod held_changes;
 mod line;
 mod padding;
 mod redirects;
+mod relayed_set;
 mod requests;
 mod round_trip;
 mod session;

@@ -7,12 +7,13 @@
 
 use std::{mem, sync::Arc};
 
-use meridian_protocol::{frame::Skimmer, wire::close::Reason};
+use bytes::Bytes;
+use meridian_protocol::wire::close::Reason;
 use meridian_relay::{Ending, FrameHeader, ViewId};
 use meridian_view::HeldSet;
 use meridian_world::{Moment, ServerId, Stamp};
 
-use crate::{avatar::Destination, farewell::Farewell};
+use crate::{avatar::Destination, farewell::Farewell, relayed_set::RelayedSet};
 
 /// A view's server, and this session's name for it.
 pub(crate) type Address = (ServerId, ViewId);
@@ -41,7 +42,7 @@ pub(crate) struct Live {
     floor: Stamp,
     /// The set, if the view is on another server. One here can't die alone, and one that
     /// was adopted from elsewhere ends at once, to hand the set over.
-    copy: Option<Box<Skimmer>>,
+    copy: Option<RelayedSet>,
 }
 
 /// A frame is missing, so the view is of no more use.
@@ -95,14 +96,11 @@ impl ViewLink {
         &mut self,
         (now, me): (Moment, ServerId),
         header: &FrameHeader,
-        frame: &[u8],
+        frame: &Bytes,
     ) -> Result<(), Gap> {
         self.expect(header.number)?;
         if let Self::Opening { at, held, .. } = self {
-            let set = held.objects.iter().map(|&(id, known)| (id, known.least_version()));
-            let copy = (at.0 != me).then(|| {
-                Box::new(Skimmer::holding(set).with_parents(held.parents.iter().copied()))
-            });
+            let copy = (at.0 != me).then(|| RelayedSet::new(held.clone()));
             *self = Self::Live(Live {
                 at: *at,
                 since: now,
@@ -128,12 +126,7 @@ impl ViewLink {
         let (held, was_live) = match mem::replace(self, Self::Moved { since: now, from: None }) {
             Self::Opening { held, .. } => (Some(held), false),
             Self::Live(Live { copy, floor, .. }) => {
-                let followed = || {
-                    let mut copy = copy?;
-                    let (ids, versions) = copy.renumber();
-                    let parents = copy.parents_of(&ids);
-                    Some(Arc::new(HeldSet::claimed(floor, (ids, versions)).with_parents(&parents)))
-                };
+                let followed = || copy?.into_held(floor).ok().map(Arc::new);
                 (handed_back.or_else(followed), true)
             }
             _ => (None, false),
@@ -148,14 +141,13 @@ impl ViewLink {
 #[cfg(test)]
 mod tests {
     use meridian_gateway::ConnectionId;
-    use meridian_world::{ObjectId, Version};
 
     use super::*;
 
     /// A view on another server that has brought three frames, which left one object in the set.
     fn relayed() -> ViewLink {
         let at = (ServerId(1), ViewId { connection: ConnectionId::new(1, 1), number: 7 });
-        let copy = Some(Box::new(Skimmer::holding([(ObjectId(5), Version(2))].into_iter())));
+        let copy = Some(RelayedSet::new(HeldSet::claimed(Stamp(0), (vec![5], vec![2])).into()));
         let (since, floor) = (Moment(0), Stamp(40));
         ViewLink::Live(Live { at, since, frames: 3, is_stopping: false, floor, copy })
     }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use meridian_gateway::{ConnectionId, Subject};
 use meridian_protocol::{
     Features,
@@ -290,7 +291,7 @@ impl Viewing {
         &mut self,
         now_and_here: (Moment, ServerId),
         header: &FrameHeader,
-        frame: &[u8],
+        frame: &Bytes,
     ) -> Result<(), Gap> {
         self.link.take_frame(now_and_here, header, frame)
     }

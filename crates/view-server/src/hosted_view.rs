@@ -56,8 +56,8 @@ impl HostedView {
         opening: &Opening,
         state: &mut MirrorState,
     ) -> Self {
-        let fresh = Arc::new(HeldSet { floor: state.least_floor(now), ..HeldSet::default() });
-        let held = if *opening.held == HeldSet::default() { &fresh } else { &opening.held };
+        let fresh = HeldSet { floor: state.least_floor(now), ..HeldSet::default() };
+        let held = if *opening.held == HeldSet::default() { &fresh } else { &*opening.held };
         // Asked now, so that the answers are here by the time that the avatar is.
         state.mirror.await_stamp_everywhere(held.floor);
         Self {

@@ -14,7 +14,7 @@
 
 mod held_groups;
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look};
@@ -23,7 +23,7 @@ use meridian_world::{HashMap, HashSet, ObjectId, RegionId, Stamp, Viewpoint};
 
 use self::held_groups::HeldGroups;
 use crate::{
-    HeldSet, Key, Known, Source, Step,
+    HeldObjects, HeldSet, Key, Known, Source, Step,
     objects::{Entry, Objects},
     readings::{Reading, Readings},
 };
@@ -99,12 +99,12 @@ impl Claims {
 #[derive(Debug)]
 pub(crate) struct Admission {
     floor: Stamp,
-    /// The set that the viewer came with, until its first look. Thousands may be waiting for
-    /// theirs, and a copy for each would take gigabytes.
-    unread: Option<Arc<HeldSet>>,
-    /// What the client holds, and no frame has named yet, in order of id.
+    /// The objects that the viewer came with, until frames have named them all.
+    held: HeldObjects,
+    /// Those that no frame has named yet, in order of id. They are listed only at the first look,
+    /// since thousands of viewers may be waiting for theirs.
     brought: Vec<Brought>,
-    /// Present while any of that has a parent.
+    /// Present while any of them has a parent.
     groups: Option<Box<HeldGroups>>,
     /// The last step before the viewer came.
     began: Step,
@@ -116,15 +116,13 @@ pub(crate) struct Admission {
 struct Brought {
     id: ObjectId,
     position: u32,
-    known: Known,
     /// The client may be using it to find out what has become of the object.
     is_probe: bool,
-    /// For a probe: the step at which a read of it was first needed, and the last reading.
-    asked: Option<Step>,
-    reading: Option<Box<Reading>>,
     is_rebound: bool,
     /// The mirror's state is fit to send, so it is gone if it is not in view. Only for children.
     is_mirrored: bool,
+    /// For a probe: the step at which a read of it was first needed, and the last reading.
+    read: Option<Box<(Step, Option<Reading>)>>,
 }
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
@@ -140,6 +138,7 @@ pub(crate) struct Gate<'a> {
 }
 
 impl Gate<'_> {
+    #[inline]
     fn passes(&mut self, Source { region, stamp }: Source, floor: Stamp) -> bool {
         // One entry may make several versions, and an orphan's need not be the last of them.
         let Some(region) = region else { return stamp > floor };
@@ -157,12 +156,12 @@ impl Gate<'_> {
 }
 
 impl Admission {
-    pub fn new(held: Arc<HeldSet>, now: Step) -> Self {
+    pub fn new(held: &HeldSet, now: Step) -> Self {
         Self {
             floor: held.floor,
             groups: HeldGroups::new(&held.parents),
             is_replayable: held.is_replayable,
-            unread: Some(held),
+            held: held.objects.clone(),
             brought: Vec::new(),
             began: now,
             is_holding_back: false,
@@ -171,7 +170,7 @@ impl Admission {
 
     /// How many of the brought objects no frame has named yet.
     pub fn unnamed_count(&self) -> usize {
-        self.brought.len() + self.unread.as_ref().map_or(0, |held| held.objects.len())
+        if self.brought.is_empty() { self.held.len() } else { self.brought.len() }
     }
 
     pub fn floor(&self) -> Stamp {
@@ -188,8 +187,8 @@ impl Admission {
 
     /// The brought objects that no frame has named yet.
     pub fn unnamed(&self) -> impl Iterator<Item = (ObjectId, Known)> {
-        let unread = self.unread.iter().flat_map(|held| held.objects.iter().copied());
-        unread.chain(self.brought.iter().map(|brought| (brought.id, brought.known)))
+        let unlisted = self.held.iter().take(if self.brought.is_empty() { usize::MAX } else { 0 });
+        unlisted.chain(self.brought.iter().map(|it| (it.id, it.known(&self.held))))
     }
 
     /// Whether this is one of them.
@@ -204,18 +203,8 @@ impl Admission {
 
     /// Works out which brought parents must wait for their children. Call it before each look.
     pub fn prepare(&mut self, eye: &Eye, gate: &mut Gate) {
-        if let Some(held) = self.unread.take() {
-            let brought = (held.objects.iter().zip(0..)).map(|(&(id, known), position)| Brought {
-                id,
-                position,
-                known,
-                is_probe: held.is_replayable && matches!(known, Known::AtLeast(_)),
-                asked: None,
-                reading: None,
-                is_rebound: false,
-                is_mirrored: false,
-            });
-            self.brought = brought.collect();
+        if self.brought.is_empty() && !self.held.is_empty() {
+            self.list_brought();
         }
         let Some(mut groups) = self.groups.take() else { return };
         groups.pin(|id, groups| {
@@ -226,9 +215,22 @@ impl Admission {
             self.brought[at].is_mirrored =
                 key.is_some_and(|key| self.allows_under(Some(groups), key, eye, gate));
             self.brought[at].is_mirrored
-                || self.brought[at].gone_by(self.floor, self.began, gate).is_some()
+                || self.brought[at].gone_by(&self.held, self.floor, self.began, gate).is_some()
         });
         self.groups = Some(groups);
+    }
+
+    fn list_brought(&mut self) {
+        let is_claimed =
+            |position: u32| matches!(self.held.known(position as usize), Known::AtLeast(_));
+        self.brought.extend(self.held.ids().zip(0..u32::MAX).map(|(id, position)| Brought {
+            id,
+            position,
+            is_probe: self.is_replayable && is_claimed(position),
+            is_rebound: false,
+            is_mirrored: false,
+            read: None,
+        }));
     }
 
     /// Whether this object and all that it hangs from are in the set, or could enter now.
@@ -245,7 +247,8 @@ impl Admission {
     ) -> bool {
         gate.index.upward(key).all(|key| {
             let entry = gate.objects.entry(key);
-            let known = self.position_of(entry.object.id).map(|at| self.brought[at].known);
+            let known =
+                self.position_of(entry.object.id).map(|at| self.brought[at].known(&self.held));
             !groups.is_some_and(|groups| groups.is_pinned(entry.object.id))
                 && (is_current(entry, known, self.floor, gate) || known.is_none() && eye.has(key))
         })
@@ -270,19 +273,22 @@ impl Admission {
         }
         let entries = gate.objects.entries(entered, |&(_, key)| key);
         for (&(slot, key), entry) in entered.iter().zip(entries) {
-            let brought = claims.find(key).map(|at| &mut self.brought[at]);
             let is_pinned = self.groups.as_ref().is_some_and(|it| it.is_pinned(entry.object.id));
-            if is_pinned
-                || !is_current(entry, brought.as_ref().map(|it| it.known), self.floor, gate)
-            {
-                eye.forget(slot);
-                self.is_holding_back = true;
-            } else if let Some(brought) = brought {
-                moves.rebinds.push((brought.position, key, lack(brought.known, entry)));
-                brought.is_rebound = true;
-            } else {
-                moves.enters.push(key);
+            if !is_pinned {
+                if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
+                    let known = brought.known(&self.held);
+                    if is_current(entry, Some(known), self.floor, gate) {
+                        moves.rebinds.push((brought.position, key, lack(known, entry)));
+                        brought.is_rebound = true;
+                        continue;
+                    }
+                } else if is_current(entry, None, self.floor, gate) {
+                    moves.enters.push(key);
+                    continue;
+                }
             }
+            eye.forget(slot);
+            self.is_holding_back = true;
         }
         claims.clear();
         if self.is_holding_back && gate.index.has_groups() {
@@ -315,7 +321,11 @@ impl Admission {
                 return true;
             }
             let is_unseen = brought.is_mirrored && groups.is_some_and(|it| it.is_child(brought.id));
-            let gone_by = if is_unseen { Some(floor) } else { brought.gone_by(floor, began, gate) };
+            let gone_by = if is_unseen {
+                Some(floor)
+            } else {
+                brought.gone_by(&self.held, floor, began, gate)
+            };
             let Some(gone_by) = gone_by else { return true };
             self.floor = self.floor.max(gone_by);
             moves.drops.push(brought.position);
@@ -326,12 +336,17 @@ impl Admission {
         groups.take_if(|groups| !groups.keep(|id| self.position_of(id).is_some()));
         self.groups = groups;
         if self.brought.is_empty() {
-            self.brought.shrink_to_fit();
+            (self.brought, self.held) = Default::default();
         }
     }
 }
 
 impl Brought {
+    #[inline(always)]
+    fn known(&self, held: &HeldObjects) -> Known {
+        held.known(self.position as usize)
+    }
+
     /// Its key, if the mirror has it and the viewer may learn that.
     fn find(&self, gate: &Gate) -> Option<Key> {
         let is_ridden = |key| gate.index.upward(gate.avatar).any(|above| above == key);
@@ -341,13 +356,19 @@ impl Brought {
 
     /// If there is evidence that it is deleted or out of sight, returns a stamp below which it
     /// must not enter again.
-    fn gone_by(&mut self, floor: Stamp, began: Step, gate: &mut Gate) -> Option<Stamp> {
+    fn gone_by(
+        &mut self,
+        held: &HeldObjects,
+        floor: Stamp,
+        began: Step,
+        gate: &mut Gate,
+    ) -> Option<Stamp> {
         let key = gate.objects.find(self.id, None);
         let placed = key.filter(|&key| gate.objects.placed(key, gate.index).is_some());
         // One whose parent the mirror lacks may be anywhere.
         let mirrored =
             gate.objects.observe(self.id, gate.index).filter(|_| key.is_none() || placed.is_some());
-        if let Known::Observed { last, .. } = self.known {
+        if let Known::Observed { last, .. } = self.known(held) {
             let newest = mirrored.filter(|it| it.version > last.version).unwrap_or(last);
             // Two mirrors may place one version of a child by different versions of its ancestors.
             let is_disputed =
@@ -363,27 +384,32 @@ impl Brought {
             let is_unseen = !mirrored.is_some_and(|it| gate.sees(it));
             return (gate.passes(source, floor) && is_unseen).then_some(floor);
         }
-        let asked = *self.asked.get_or_insert(gate.now);
         let fresh = gate.readings.after(self.id, began);
-        // A probe keeps its reading, or how long a second read took would show.
-        self.reading = fresh.filter(|_| self.is_probe).map(Box::new).or(self.reading.take());
+        let (mut reading, mut may_drop) = (fresh, true);
+        if self.is_probe {
+            // A probe keeps its reading, or how long a second read took would show.
+            let (asked, kept) = &mut **self.read.get_or_insert_with(|| Box::new((gate.now, None)));
+            *kept = fresh.or(*kept);
+            (reading, may_drop) = (*kept, gate.now >= *asked + READ_STEPS);
+        }
         let is_gone = |reading: &Reading| {
             // The mirror may have seen it go since.
             let has_gone =
                 mirrored.is_some_and(|it| it.version > reading.found.version && !gate.sees(it));
             has_gone || !gate.sees(reading.found)
         };
-        let evidence = fresh.or(self.reading.as_deref().copied()).filter(is_gone);
+        let evidence = reading.filter(is_gone);
         if fresh.is_none() && evidence.is_none() {
             gate.awaited.missing.push(self.id);
         }
         // The mirror may yet be told of a version from before a deletion. Even an object that was
         // found alive may have had one.
-        evidence.filter(|_| !self.is_probe || gate.now >= asked + READ_STEPS).map(|it| it.clock)
+        evidence.filter(|_| may_drop).map(|it| it.clock)
     }
 }
 
 /// Whether the mirror's version of this object is as new as any that the client can have had.
+#[inline(always)]
 fn is_current(entry: &Entry, known: Option<Known>, floor: Stamp, gate: &mut Gate) -> bool {
     matches!(known, Some(Known::Observed { last, .. }) if is_no_older(entry, last))
         || gate.passes(entry.source, floor)
@@ -395,6 +421,7 @@ fn is_no_older(entry: &Entry, last: Observation) -> bool {
 }
 
 /// How much of the mirror's object the client lacks.
+#[inline(always)]
 fn lack(known: Known, entry: &Entry) -> Carry {
     let (version, lacks) = match known {
         Known::AtLeast(version) => (version, Carry::Nothing),

@@ -3,7 +3,7 @@
 use meridian_index::Index;
 use meridian_world::{HashMap, HashSet, Place};
 
-use crate::{Key, admission::Moves, objects::Objects};
+use crate::{Key, admission::Moves, objects::Objects, radix};
 
 /// What is needed to put enters in order.
 #[derive(Clone, Copy)]
@@ -16,17 +16,17 @@ impl Filling<'_> {
     /// Puts the nearest first, and the avatar before all that share its very place. Returns how many
     /// must be in the first frame.
     pub fn sort(self, moves: &mut Moves, (avatar, from): (Key, Place)) -> usize {
-        // Floats' bits are in their order, and sort faster than the exact numbers would.
+        // Floats' bits are in their order. The top 22 take two passes to sort, and tell distances apart
+        // that differ by 3 mm in 100 m.
         let rank = |key: Key| {
             let place = self.objects.placed(key, self.index).unwrap_or_default().place;
-            (place.distance_squared(from) as f32).to_bits() + u32::from(key != avatar)
+            ((place.distance_squared(from) as f32).to_bits() >> 9) + u32::from(key != avatar)
         };
         let enters = &mut moves.enters;
         let keys = self.objects.entries(enters, |&key| key).zip(&*enters).map(|(_, &key)| key);
-        let mut ranked: Vec<_> =
-            keys.map(|key| u64::from(rank(key)) << Key::BITS | u64::from(key)).collect();
-        ranked.sort_unstable();
-        enters.iter_mut().zip(ranked).for_each(|(key, ranked)| *key = ranked as Key);
+        let mut ranked: Vec<_> = keys.map(|key| (rank(key), key)).collect();
+        radix::sort(&mut ranked, |&(rank, _)| rank.into());
+        enters.iter_mut().zip(ranked).for_each(|(key, (_, ranked))| *key = ranked);
         if self.index.has_groups() { self.gather_groups(moves) } else { 0 }
     }
 

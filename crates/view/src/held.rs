@@ -1,10 +1,13 @@
 //! What a client holds, as it passes from one view to the next.
 
+mod objects;
+
 use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
 use meridian_world::{ObjectId, Place, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
+pub use self::objects::HeldObjects;
 use crate::Heard;
 
 /// A client's set between two views.
@@ -13,7 +16,7 @@ pub struct HeldSet {
     /// At least as high as anything that the client has been shown.
     pub floor: Stamp,
     /// In rising order of id, which gives each its position.
-    pub objects: Vec<(ObjectId, Known)>,
+    pub objects: HeldObjects,
     /// Each of those that has a parent, as the client has it, with that parent.
     pub parents: Vec<(ObjectId, ObjectId)>,
     /// Which events it is done with, if a view has said. Otherwise that is all up to the floor.
@@ -25,7 +28,7 @@ pub struct HeldSet {
 }
 
 /// What is known of one held object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Known {
     /// The client has this version or a later one. That is all that a client or a relay can say.
     AtLeast(Version),
@@ -41,10 +44,9 @@ pub enum Known {
 impl HeldSet {
     /// The set of a client that has these ids, in rising order, at these versions or later ones.
     pub fn claimed(floor: Stamp, (ids, versions): (Vec<u64>, Vec<u64>)) -> Self {
-        let known = versions.into_iter().map(|version| Known::AtLeast(Version(version)));
         Self {
             floor,
-            objects: ids.into_iter().map(ObjectId).zip(known).collect(),
+            objects: HeldObjects::claimed(&ids, &versions),
             parents: Vec::new(),
             heard: None,
             trail: [None; 2],
@@ -54,8 +56,8 @@ impl HeldSet {
 
     /// The same set, given its objects' parents as a `Watch` lists them.
     pub fn with_parents(self, parents: &[u64]) -> Self {
-        let pairs = self.objects.iter().zip(parents).filter(|(_, parent)| **parent != 0);
-        Self { parents: pairs.map(|((id, _), &parent)| (*id, ObjectId(parent))).collect(), ..self }
+        let pairs = self.objects.ids().zip(parents).filter(|(_, parent)| **parent != 0);
+        Self { parents: pairs.map(|(id, &parent)| (id, ObjectId(parent))).collect(), ..self }
     }
 }
 
@@ -89,6 +91,6 @@ impl DigestKey {
 
     /// The digest of a whole set.
     pub fn digest(self, held: &HeldSet) -> u64 {
-        held.objects.iter().fold(0, |sum, (id, _)| sum.wrapping_add(self.term(*id)))
+        held.objects.ids().fold(0, |sum, id| sum.wrapping_add(self.term(id)))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
-use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
+use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Place, Pose, Stamp, Version};
 
 use crate::{Key, Source, Step, records::History};
 
@@ -13,7 +13,7 @@ use crate::{Key, Source, Step, records::History};
 /// then the key still says which object a client's handle stands for.
 pub(crate) const LINGER: Step = 256;
 /// How far ahead of their use entries are fetched.
-const AHEAD: usize = 16;
+const AHEAD: usize = 32;
 /// A blob's count and length, and a few dozen bytes.
 const USUAL_BLOB_BYTES: usize = 48;
 
@@ -153,6 +153,7 @@ impl Objects {
     }
 
     /// One that is unplaced has no pose, as if it were deleted.
+    #[inline(always)]
     pub fn observe_key(&self, key: Key, index: &Index) -> Observation {
         let version = self.entry(key).object.version;
         match self.is_removed(key) {
@@ -165,10 +166,15 @@ impl Objects {
 
     /// An object's pose with its place in the world, unless the mirror lacks one of its ancestors,
     /// or has one from a time when the two can't have been together.
-    #[inline]
+    #[inline(always)]
     pub fn placed(&self, key: Key, index: &Index) -> Option<Pose> {
         let Object { pose, ref data, .. } = self.entry(key).object;
-        let Some(_) = data.parent() else { return Some(pose) };
+        let place =
+            if data.parent().is_some() { self.place_of_child(key, index)? } else { pose.place };
+        Some(Pose { place, ..pose })
+    }
+
+    fn place_of_child(&self, key: Key, index: &Index) -> Option<Place> {
         // Only what really hangs from a camera is on the cameras' layer.
         let is_no_part_of_a_camera = |key: Key| match self.entry(key).object.data.parent() {
             Some(_) => self.lives[key as usize].is_left_behind,
@@ -176,7 +182,7 @@ impl Objects {
         };
         let is_torn =
             index.layer(key) == Layer::CAMERA && index.upward(key).any(is_no_part_of_a_camera);
-        index.place_of(key).filter(|_| !is_torn).map(|place| Pose { place, ..pose })
+        index.place_of(key).filter(|_| !is_torn)
     }
 
     pub fn is_removed(&self, key: Key) -> bool {

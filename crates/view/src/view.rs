@@ -1,17 +1,16 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
-use meridian_protocol::frame::Carry;
 use meridian_world::{
     Data, Emitted, Extras, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
     Stamp, Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
-    Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Known, Reading, Source, Step, Viewer,
+    Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds},
     event_log::{EventLog, Logged},
     groups::Groups,
@@ -224,16 +223,16 @@ impl View {
     }
 
     /// A viewer for a client that has `held`. It starts with the default budget and tick.
-    pub fn add_viewer(&mut self, avatar: ObjectId, held: &Arc<HeldSet>) -> Viewer {
+    pub fn add_viewer(&mut self, avatar: ObjectId, held: &HeldSet) -> Viewer {
         self.viewer_count += 1;
-        let loose = || Arc::new(HeldSet { parents: Vec::new(), ..HeldSet::clone(held) });
+        let loose = || HeldSet { parents: Vec::new(), ..held.clone() };
         let loose = self.config.has(Bug::ForgetHeldParents).then(loose);
         Viewer {
             avatar,
             avatar_key: None,
             avatar_slot: 0,
             features: Features::ALL,
-            admission: Admission::new(loose.unwrap_or_else(|| held.clone()), self.now),
+            admission: Admission::new(loose.as_ref().unwrap_or(held), self.now),
             ration: Ration::new(self.config, 0, self.now),
             hearing: Hearing::new(
                 self.heard_by(held),
@@ -283,51 +282,6 @@ impl View {
     /// later its handles could stand for other objects. The margin is for steps that are skipped.
     pub fn is_overdue(&self, viewer: &Viewer) -> bool {
         viewer.must_reopen || viewer.looked().is_some_and(|looked| self.now - looked >= LINGER / 2)
-    }
-
-    /// What the viewer's client holds, for its next view. It has been shown nothing above `floor`.
-    ///
-    /// Returns `None` if that can no longer be told: see [`View::is_overdue`].
-    pub fn export(&self, viewer: &Viewer, floor: Stamp) -> Option<HeldSet> {
-        let mut floor = floor.max(viewer.floor());
-        let mut objects: Vec<_> = viewer.admission.unnamed().collect();
-        let mut parents: Vec<_> = viewer.admission.unnamed_parents().collect();
-        let old_parents = self.groups.parents_at(viewer.looked);
-        let slots: Vec<_> = viewer.eye.seen().iter().collect();
-        for (&slot, entry) in
-            slots.iter().zip(self.objects.entries(&slots, |&it| viewer.eye.key(it)))
-        {
-            let key = viewer.eye.key(slot);
-            if self.objects.born(key) > viewer.looked {
-                return None;
-            }
-            let is_owed = viewer.owed.contains(slot);
-            let since = if is_owed { viewer.ration.oldest() } else { viewer.looked };
-            let last = self.objects.observe_key(key, &self.index);
-            // The next view may drop it for this news, and must then not show it as it was before.
-            floor = floor.max(entry.source.stamp);
-            let is_gone = self.objects.is_removed(key);
-            let lacks = if is_gone || entry.history.data_changed > since {
-                Carry::StateAndData
-            } else if is_owed || entry.history.changed > since {
-                Carry::State
-            } else {
-                Carry::Nothing
-            };
-            let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
-            parents.extend(parent.map(|parent| (entry.object.id, parent)));
-            let known = match (last.pose, lacks) {
-                // One whose parent the mirror lacks may be anywhere, so the next view must find out.
-                (None, Carry::Nothing) => Known::AtLeast(last.version),
-                (None, _) if !is_gone => Known::AtLeast(Version(0)),
-                _ => Known::Observed { last, lacks },
-            };
-            objects.push((entry.object.id, known));
-        }
-        objects.sort_unstable_by_key(|(id, _)| *id);
-        let (heard, is_replayable) =
-            (Some(viewer.hearing.export(&self.events)), viewer.admission.is_replayable());
-        Some(HeldSet { floor, objects, parents, heard, trail: viewer.trail, is_replayable })
     }
 
     /// Whether the viewer should be in the coming step: once a tick, or at once while it arrives.

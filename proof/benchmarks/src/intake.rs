@@ -196,7 +196,7 @@ impl Helper {
     }
 
     fn add_viewer(&mut self, avatar: ObjectId) {
-        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default().into()));
+        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default()));
     }
 
     /// Returns their size.

@@ -19,6 +19,9 @@ fn every_index_gives_the_same_enters_and_leaves() {
 #[test]
 fn a_mirror_takes_in_all_that_its_region_publishes() {
     check("intake fleet --side 2 --scale 0.03 --seconds 1", "a mirror");
+}
+
+#[test]
 fn views_that_move_keep_their_sets_exact() {
     check("view concert --scale 0.02 --servers 1 --seconds 2 --moves-per-s 200", "a move took");
 }

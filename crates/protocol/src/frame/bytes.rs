@@ -2,8 +2,6 @@
 
 use meridian_world::{Object, Place, Pose, Rotation, Version};
 
-use super::extras::Outgoing;
-
 /// What is wrong with a frame. It becomes a [`crate::Malformed`] off the hot path.
 pub(super) type Problem = &'static str;
 
@@ -143,43 +141,37 @@ impl Pack for Packer<'_> {
         self.length += length;
     }
 
-    /// With no loop, whose end the processor would often guess wrong.
+    /// With no loop for the usual numbers, since the processor would often guess its end wrong.
     #[inline(always)]
     fn varint(&mut self, value: impl Into<u64>) {
         let mut value = value.into();
-        while value >> 56 != 0 {
-            self.fixed(value as u8 | 0x80, 1);
-            value >>= 7;
+        while value >> 28 != 0 {
+            self.fixed(spread(value as u32 & 0x0FFF_FFFF) | 0x8080_8080, 4);
+            value >>= 28;
         }
-        let last = (value | 1).ilog2() / 7;
-        // Cuts the bits into halves, quarters and eighths, and moves them apart.
-        let halves = value & 0x0FFF_FFFF | (value & 0x00FF_FFFF_F000_0000) << 4;
-        let quarters = halves & 0x0000_3FFF_0000_3FFF | (halves & 0x0FFF_C000_0FFF_C000) << 2;
-        let eighths = quarters & 0x007F_007F_007F_007F | (quarters & 0x3F80_3F80_3F80_3F80) << 1;
-        let bytes = eighths | 0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1);
-        self.bytes[self.length..][..8].copy_from_slice(&bytes.to_le_bytes());
-        self.length += last as usize + 1;
+        let bytes = spread(value as u32);
+        let last = (bytes | 1).ilog2() as usize / 8;
+        self.fixed(bytes | [0, 0x80, 0x8080, 0x80_8080][last], last + 1);
     }
 }
 
+/// Puts 28 bits in four bytes, seven in each. To add bits to themselves moves them up by one.
+#[inline(always)]
+fn spread(bits: u32) -> u32 {
+    [0x7F, 0x7FFF, 0x7F_FFFF].into_iter().fold(bits, |bits, low: u32| bits + (bits & !low))
+}
+
 impl Packer<'_> {
-    /// Appends the record that `pack` makes to `frame`, ending it with `data` if there is any.
+    /// Appends the record that `pack` makes to `frame`.
     #[inline(always)]
-    pub fn append(frame: &mut Vec<u8>, data: Option<Outgoing>, pack: impl FnOnce(&mut Packer)) {
+    pub fn append(frame: &mut Vec<u8>, pack: impl FnOnce(&mut Packer)) {
         let start = frame.len();
         frame.extend_from_slice(&[0; RECORD_ROOM]);
         let bytes = frame.last_chunk_mut().expect("it has just grown by so much");
         let mut packer = Packer { bytes, length: 0 };
         pack(&mut packer);
-        if let Some(data) = data {
-            packer.varint(data.head());
-        }
         let end = start + packer.length;
         frame.truncate(end);
-        if let Some(data) = data {
-            frame.extend_from_slice(data.bytes);
-            data.append_extras(frame);
-        }
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use meridian_world::{Control, Data, Extras, Layer, MAX_DATA_BYTES, ObjectId, Ver
 use prost::encoding::encode_varint;
 
 use super::{
-    bytes::{Problem, Reader},
+    bytes::{Pack, Packer, Problem, Reader},
     properties,
 };
 
@@ -22,41 +22,21 @@ const KNOWN: u32 = AVATAR | PARENT | PROPERTIES | LAYER | CONTROL;
 const IS_CLAIMABLE: u32 = 1;
 const HAS_HOLDER: u32 = 2;
 
-/// Data as it is to be written for one client.
-#[derive(Clone, Copy)]
-pub(super) struct Outgoing<'a> {
-    pub bytes: &'a [u8],
-    extras: &'a Extras,
-    mask: u32,
-    viewer: ObjectId,
-}
-
-impl<'a> Outgoing<'a> {
-    #[inline]
-    pub fn new(data: &'a Data, with_extras: bool, viewer: ObjectId) -> Self {
-        let extras = data.extras();
-        let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
-        let optional = bit(AVATAR, extras.is_avatar)
-            | bit(PROPERTIES, !extras.properties.is_empty())
-            | bit(LAYER, extras.layer != Layer::PUBLIC)
-            | bit(CONTROL, extras.control != Control::NONE);
-        // No client can place an object without knowing its parent.
-        let mask = bit(PARENT, extras.parent.is_some()) | bit(optional, with_extras);
-        Self { bytes: data, extras, mask, viewer }
-    }
-
-    /// The number that comes before the bytes.
-    #[inline]
-    pub fn head(&self) -> u32 {
-        self.mask << LENGTH_BITS | self.bytes.len() as u32
-    }
-
-    /// Appends what comes after the bytes.
-    #[inline]
-    pub fn append_extras(&self, frame: &mut Vec<u8>) {
-        if self.mask > AVATAR {
-            append_items(self.extras, (self.mask, self.viewer), frame);
-        }
+/// Appends data as one client is to have it: the mask and the length, the bytes, and the extras.
+#[inline(always)]
+pub(super) fn append_data(data: &Data, with_extras: bool, viewer: ObjectId, frame: &mut Vec<u8>) {
+    let extras = data.extras();
+    let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
+    let optional = bit(AVATAR, extras.is_avatar)
+        | bit(PROPERTIES, !extras.properties.is_empty())
+        | bit(LAYER, extras.layer != Layer::PUBLIC)
+        | bit(CONTROL, extras.control != Control::NONE);
+    // No client can place an object without knowing its parent.
+    let mask = bit(PARENT, extras.parent.is_some()) | bit(optional, with_extras);
+    Packer::append(frame, |packer| packer.varint(mask << LENGTH_BITS | data.len() as u32));
+    frame.extend_from_slice(data);
+    if mask > AVATAR {
+        append_items(extras, (mask, viewer), frame);
     }
 }
 

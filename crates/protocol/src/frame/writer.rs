@@ -1,12 +1,11 @@
 //! Builds a frame, section by section.
 
 use meridian_world::{Object, ObjectId, Version, ViewSettings};
-use serde::{Deserialize, Serialize};
 
 use super::{
     Drift, Handle, Record,
     bytes::{Pack, Packer},
-    extras::Outgoing,
+    extras,
     members::RESTATEMENT,
     properties, settings, update,
 };
@@ -26,7 +25,7 @@ pub struct Rebind<'a> {
 }
 
 /// How much of an object a [`Rebind`] carries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Carry {
     /// The client has this very version.
     Nothing = 0,
@@ -89,14 +88,20 @@ impl<'a> Writer<'a> {
             self.whole(handle, object);
         }
         for Rebind { position, handle, object, carry } in rebinds {
-            let data = (carry == Carry::StateAndData).then(|| self.data(object));
-            Packer::append(self.out, data, |packer| {
-                packer.varint(u64::from(position) << 2 | carry as u64);
-                packer.varint(handle);
-                if carry != Carry::Nothing {
-                    packer.state(object);
-                }
-            });
+            Packer::append(
+                self.out,
+                #[inline(always)]
+                |packer| {
+                    packer.varint(u64::from(position) << 2 | carry as u64);
+                    packer.varint(handle);
+                    if carry != Carry::Nothing {
+                        packer.state(object);
+                    }
+                },
+            );
+            if carry == Carry::StateAndData {
+                self.data(object);
+            }
         }
         self
     }
@@ -115,12 +120,16 @@ impl<'a> Writer<'a> {
 
     #[inline(always)]
     fn whole(&mut self, handle: Handle, object: &Object) {
-        let data = self.data(object);
-        Packer::append(self.out, Some(data), |packer| {
-            packer.varint(handle);
-            packer.varint(object.id.0);
-            packer.state(object);
-        });
+        Packer::append(
+            self.out,
+            #[inline(always)]
+            |packer| {
+                packer.varint(handle);
+                packer.varint(object.id.0);
+                packer.state(object);
+            },
+        );
+        self.data(object);
     }
 
     /// Starts the last section. Exactly `count` updates must follow, by `shared` and `update`.
@@ -149,8 +158,10 @@ impl<'a> Writer<'a> {
 
     /// Writes one update for this viewer alone, whose state `drift` must cover.
     pub fn update(&mut self, handle: Handle, object: &Object, drift: Drift, with_data: bool) {
-        let data = with_data.then(|| self.data(object));
-        Packer::append(self.out, data, |it| update::pack(it, handle, object, drift, with_data));
+        Packer::append(self.out, |it| update::pack(it, handle, object, drift, with_data));
+        if with_data {
+            self.data(object);
+        }
     }
 
     /// After the updates: the threshold and the layers that this frame and the next are made with.
@@ -175,9 +186,10 @@ impl<'a> Writer<'a> {
         }
     }
 
-    #[inline]
-    fn data<'o>(&self, object: &'o Object) -> Outgoing<'o> {
-        Outgoing::new(&object.data, self.has_extras, self.viewer)
+    /// Ends a record with its object's data.
+    #[inline(always)]
+    fn data(&mut self, object: &Object) {
+        extras::append_data(&object.data, self.has_extras, self.viewer, self.out);
     }
 
     #[inline]

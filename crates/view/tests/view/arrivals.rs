@@ -156,7 +156,7 @@ fn a_claimed_version_does_not_change_when_an_unseen_object_is_dropped() {
         let mut stage = mirror(CURRENT);
         (0..5).for_each(|_| stage.put(2, east(200)));
         let held = HeldSet::claimed(Stamp(FLOOR), (vec![2], vec![claimed]));
-        let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), &held.clone().into());
+        let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), &held);
         [(); 2].map(|()| {
             stage.view.step(&mut [&mut viewer]);
             let mut frame = Vec::new();

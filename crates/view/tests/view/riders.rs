@@ -132,7 +132,7 @@ fn a_tiny_root_is_in_sight_of_whoever_sees_what_hangs_from_it() {
 fn frame_of_the_drop(wait: u64, delay: u64) -> Option<u64> {
     let (mut stage, mut reads) = (Stage::new(), Vec::new());
     let held = HeldSet { is_replayable: true, ..HeldSet::claimed(Stamp(0), (vec![VAN], vec![1])) };
-    let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), &held.into());
+    let mut viewer = stage.view.add_viewer(ObjectId(AVATAR), &held);
     (0..wait).for_each(|_| stage.view.step(&mut [&mut viewer]));
     stage.put(AVATAR, Place::new(0, 0, 0));
     (0..30).find(|_| {
@@ -269,9 +269,9 @@ fn a_brought_child_is_not_dropped_by_where_the_last_view_placed_it_if_this_one_s
     // The old mirror has the van far away. The new one is held back, since its feed is below the floor.
     old.put(VAN, east(500));
     let held = HeldSet { floor: Stamp(9), ..old.export(&client) };
-    let objects = held.objects.iter().filter(|it| [FRIEND, 4].contains(&it.0.0)).copied().collect();
+    let objects = held.objects.iter().filter(|it| [FRIEND, 4].contains(&it.0.0)).collect();
     let held = HeldSet { objects, parents: Vec::new(), ..held };
-    let mut viewer = new.view.add_viewer(ObjectId(4), &held.into());
+    let mut viewer = new.view.add_viewer(ObjectId(4), &held);
     new.view.step(&mut [&mut viewer]);
     assert_eq!(new.view.write_frame(&mut viewer, &mut new.scratch, &mut Vec::new()).leaves, 0);
 }

@@ -159,7 +159,7 @@ impl Stage {
     pub fn connect(&mut self, avatar: u64, floor: u64, mut set: Set) -> Client {
         let floor = Stamp(floor);
         let viewer =
-            self.view.add_viewer(ObjectId(avatar), &HeldSet::claimed(floor, set.renumber()).into());
+            self.view.add_viewer(ObjectId(avatar), &HeldSet::claimed(floor, set.renumber()));
         let (reached, written) = Default::default();
         Client {
             viewer,
@@ -183,7 +183,7 @@ impl Stage {
     pub fn open(&mut self, client: &mut Client, held: &HeldSet) -> Viewer {
         let (ids, _) = client.set.renumber();
         assert!(held.objects.iter().map(|(id, _)| id.0).eq(ids), "{held:?}");
-        let viewer = self.view.add_viewer(client.viewer.avatar(), &held.clone().into());
+        let viewer = self.view.add_viewer(client.viewer.avatar(), held);
         std::mem::replace(&mut client.viewer, viewer)
     }
 

@@ -116,7 +116,7 @@ impl Server {
     }
 
     pub fn add_viewer(&mut self, avatar: ObjectId) {
-        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default().into()));
+        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default()));
         if self.witnesses.len() < self.viewers.len().div_ceil(100) {
             self.witnesses.insert(avatar, Witness::new(avatar, self.threshold));
         }
@@ -127,7 +127,7 @@ impl Server {
         let Some(at) = turn.checked_rem(self.viewers.len()) else { return Ok(()) };
         let avatar = self.viewers[at].avatar();
         let next = match is_login {
-            true => self.view.add_viewer(avatar, &HeldSet::default().into()),
+            true => self.view.add_viewer(avatar, &HeldSet::default()),
             false => moves.reopen(&mut self.view, &self.viewers[at], self.land)?,
         };
         self.view.remove_viewer(mem::replace(&mut self.viewers[at], next));

@@ -1,0 +1,58 @@
+//! Tells what a viewer's client holds, when its view ends.
+
+use meridian_protocol::frame::Carry;
+use meridian_world::{Stamp, Version};
+
+use crate::{HeldSet, Key, Known, Step, View, Viewer, objects::Entry};
+
+impl View {
+    /// What the viewer's client holds, for its next view. It has been shown nothing above `floor`.
+    ///
+    /// Returns `None` if that can no longer be told: see [`View::is_overdue`].
+    pub fn export(&self, viewer: &Viewer, floor: Stamp) -> Option<HeldSet> {
+        let Viewer { eye, owed, admission, looked, .. } = viewer;
+        let mut keys = Vec::new();
+        eye.list(eye.seen(), &mut keys);
+        if keys.iter().fold(0, |born, &key| self.objects.born(key).max(born)) > *looked {
+            return None;
+        }
+        let mut floor = floor.max(viewer.floor());
+        let mut parents: Vec<_> = admission.unnamed_parents().collect();
+        let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
+        let mut are_owed = eye.seen().iter().map(|slot| owed.contains(slot));
+        let named =
+            keys.iter().zip(self.objects.entries(&keys, |&key| key)).map(|(&key, entry)| {
+                // The next view may drop it for this news, and must then not show it as it was before.
+                floor = floor.max(entry.source.stamp);
+                let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
+                parents.extend(parent.map(|parent| (entry.object.id, parent)));
+                let is_owed = are_owed.next() == Some(true);
+                let since = if is_owed { oldest } else { *looked };
+                (entry.object.id, self.known(key, entry, since, is_owed))
+            });
+        let objects = admission.unnamed().chain(named).collect();
+        let (heard, is_replayable) =
+            (Some(viewer.hearing.export(&self.events)), admission.is_replayable());
+        Some(HeldSet { floor, objects, parents, heard, trail: viewer.trail, is_replayable })
+    }
+
+    /// What is known of an object whose client had its newest state at step `since`, or later.
+    #[inline(always)]
+    fn known(&self, key: Key, entry: &Entry, since: Step, is_owed: bool) -> Known {
+        let last = self.objects.observe_key(key, &self.index);
+        let is_gone = self.objects.is_removed(key);
+        let lacks = if is_gone || entry.history.data_changed > since {
+            Carry::StateAndData
+        } else if is_owed | (entry.history.changed > since) {
+            Carry::State
+        } else {
+            Carry::Nothing
+        };
+        match (last.pose, lacks) {
+            // One whose parent the mirror lacks may be anywhere, so the next view must find out.
+            (None, Carry::Nothing) => Known::AtLeast(last.version),
+            (None, _) if !is_gone => Known::AtLeast(Version(0)),
+            _ => Known::Observed { last, lacks },
+        }
+    }
+}
