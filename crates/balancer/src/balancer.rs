@@ -84,7 +84,7 @@ impl Balancer {
     /// A step of the front begins, with this machine at `load` and its threads so `busy`.
     pub fn note_step(&mut self, now: Moment, load: Load, busy: Busy, refuses_logins: bool) {
         let own = self.heard.entry(self.me).or_default();
-        (own.load, own.room, own.refuses_logins) = (load, busy.room(load), refuses_logins);
+        (own.load, own.room, own.refuses_logins) = (load, busy.room(), refuses_logins);
         (own.front_busy, self.busy) = (busy.front, busy);
         self.availability.note_step(now);
     }
@@ -226,7 +226,7 @@ impl Balancer {
 
     /// The share of its views that this server should pass to roomier ones in each second.
     pub fn excess_share(&self) -> f32 {
-        self.busy.excess_share(self.presence().load)
+        self.busy.excess_share()
     }
 
     /// Counts the changes that one client has lately brought. Call it once between two reviews.

@@ -32,24 +32,26 @@ pub struct Busy {
     pub frames: Load,
     /// The same thread, as it fills the sets of new views.
     pub arrivals: Load,
+    /// How well the front and the views keep up. A thread that is kept from its CPU may do little, and
+    /// still be behind.
+    pub load: Load,
 }
 
 impl Busy {
-    /// The share of its views that a server at this `load` should pass to roomier ones in each second.
+    /// The share of its views that a server should pass to roomier ones in each second.
     /// A rush of new views passes by itself, and the host has no part in serving them, so neither counts.
-    pub(crate) fn excess_share(self, load: Load) -> f32 {
-        let Room(room) = Self { host: Load(0), arrivals: Load(0), ..self }.room(load);
+    pub(crate) fn excess_share(self) -> f32 {
+        let Room(room) = Self { host: Load(0), arrivals: Load(0), ..self }.room();
         if room < -TOLERANCE { f32::from(-room) / 100.0 } else { 0.0 }
     }
 
     /// The room that it has for new views.
-    pub(crate) fn room(self, load: Load) -> Room {
+    pub(crate) fn room(self) -> Room {
         let [host, front, feeds, views, full] =
             [self.host, self.front, self.feeds, self.on_views(), Load::FULL].map(|it| it.0 as i16);
         // The feeds cost the same however few views there are, so they can't use up all the room.
         let target = (feeds + HELPERS_ROOM).clamp(TARGET, full - TOLERANCE - NOISE);
-        // A thread that is kept from its CPU may do little, and still be behind.
-        let others = if load >= Load::FULL { full } else { host.max(front) };
+        let others = host.max(front).max((self.load.0 as i16 / 2).min(full));
         Room((TARGET - others).min(target - feeds - views))
     }
 
@@ -66,7 +68,7 @@ mod tests {
 
     fn room([host, front, feeds, frames]: [u16; 4], load: u16) -> i16 {
         let [host, front, feeds, frames] = [host, front, feeds, frames].map(Load);
-        Busy { host, front, feeds, frames, ..Busy::default() }.room(Load(load)).0
+        Busy { host, front, feeds, frames, load: Load(load), ..Busy::default() }.room().0
     }
 
     #[test]

@@ -110,8 +110,8 @@ impl Lateness {
     pub fn waiting(&self) -> Option<Waiting> {
         let for_cpu = (self.cores < STARVED_BELOW_CORES).then(|| Waiting::Cpu(self.millicores()));
         let for_disk = (self.disk.load() >= Load::OVERLOADED).then_some(Waiting::Disk);
-        // The thread that writes to the disk needs a CPU too.
+        // The thread that writes to the disk needs a CPU too, so a machine that is full has a slow disk.
         let are_threads_behind = self.host.load().max(self.front.0) >= Load::BEHIND;
-        if are_threads_behind { for_cpu.or(for_disk) } else { for_disk.or(for_cpu) }
+        if are_threads_behind { for_cpu } else { for_disk.or(for_cpu) }
     }
 }

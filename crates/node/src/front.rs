@@ -233,9 +233,10 @@ impl<O: Outlet> Front<O> {
         overload.note_step(timeouts.real_now(), Sessions::<O>::has_backlog(gateway));
         let refuses_logins =
             mirror.report.is_line_full || overload.level() >= OverloadLevel::RefusingLogins;
-        let busy = Busy { host: self.host_busy, front: self.busy.busy(), ..mirror.report.busy };
+        let (host, front, load) = (self.host_busy, self.busy.busy(), overload.load());
+        let busy = Busy { host, front, load, ..mirror.report.busy };
         balancer.set_stalled(have_views_stalled);
-        balancer.note_step(now, overload.load().max(self.host_load), busy, refuses_logins);
+        balancer.note_step(now, load.max(self.host_load), busy, refuses_logins);
     }
 
     fn have_views_stalled(&self) -> bool {

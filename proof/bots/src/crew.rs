@@ -134,9 +134,8 @@ impl Crew {
         while shares.len() < self.members.len() {
             shares.push(shares[0].without_tracks(Role::Meter));
         }
-        for member in &mut self.members {
-            member.offset = measure_offset(&mut member.link, self.clock)?;
-        }
+        let offsets = self.measure_offsets()?;
+        self.members.iter_mut().zip(offsets).for_each(|(member, offset)| member.offset = offset);
         for (number, (member, mut share)) in self.members.iter_mut().zip(shares).enumerate() {
             share.part = self.history.as_ref().filter(|_| !member.is_meter).map(|_| part(number));
             member
@@ -183,15 +182,24 @@ impl Crew {
             self.hear(number, word)?;
         }
         let mut worst_error_us = 0;
-        for member in &mut self.members {
-            // The clock was set at the start, so any offset that it has now is drift.
-            let drift = measure_offset(&mut member.link, self.clock)?;
+        // The clocks were set at the start, so any offset that one has now is drift.
+        for (drift, member) in self.measure_offsets()?.into_iter().zip(&self.members) {
             let error_us = member.offset.error_us.max(drift.us.unsigned_abs() + drift.error_us);
             worst_error_us = worst_error_us.max(error_us);
         }
         self.tell_all(&Order::Finish)?;
         let totals = self.members.iter_mut().filter_map(|member| member.totals.take());
         Ok((totals.collect(), 2 * worst_error_us))
+    }
+
+    /// All at once, since each takes over a second if its worker is far away.
+    fn measure_offsets(&mut self) -> Result<Vec<Offset>> {
+        let (links, clock) = (self.members.iter_mut().map(|member| &mut member.link), self.clock);
+        thread::scope(|scope| {
+            let begin = |link| scope.spawn(move || measure_offset(link, clock));
+            let threads = Vec::from_iter(links.map(begin));
+            threads.into_iter().map(|it| it.join().expect("measuring doesn't panic")).collect()
+        })
     }
 
     fn hear(&mut self, number: usize, word: Word) -> Result<()> {
