@@ -254,7 +254,7 @@ impl Town {
             views.step(now, &Inline);
             views.admit(&Inline, || true);
             let frames = self.time_of_a_view * views.server().viewers().count() as u32;
-            views.handle_step_times(now, StepTimes { frames, ..StepTimes::default() });
+            views.handle_step_times(now, frames, StepTimes { frames, ..StepTimes::default() });
             views.poll_front().into_iter().for_each(|news| front.handle_views(now, news));
             self.farewells.extend(std::iter::from_fn(|| front.poll_closed()));
             let for_host = std::iter::from_fn(|| front.poll_host().or_else(|| views.poll_host()));

@@ -11,6 +11,8 @@ struct Stage {
     teams: Teams,
     heard: Heard,
     now: Moment,
+    /// The share of the decider's time that the region's views take.
+    own_share: Load,
 }
 
 impl Stage {
@@ -19,14 +21,14 @@ impl Stage {
         let idle = Presence { health: Health::Healthy, room: Room(50), ..Presence::default() };
         let mut heard = Heard::from_iter((0..10).map(|id| (ServerId(id), idle.clone())));
         heard.entry(DECIDER).and_modify(|it| it.room = Room(room));
-        Self { teams: Teams::default(), heard, now: Moment(0) }
+        Self { teams: Teams::default(), heard, now: Moment(0), own_share: Load(60) }
     }
 
     /// Returns the helpers after so many reviews.
     fn review(&mut self, count: usize) -> Vec<ServerId> {
         for _ in 0..count {
             self.now = self.now + Duration::from_millis(100);
-            let own = BTreeMap::from([(REGION, Load(60))]);
+            let own = BTreeMap::from([(REGION, self.own_share)]);
             self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &own, &self.heard);
         }
         self.teams
@@ -74,12 +76,15 @@ fn a_helper_that_fails_is_replaced() {
 }
 
 #[test]
-fn helpers_retire_one_at_a_time_and_only_while_the_others_have_room_for_their_viewers() {
+fn helpers_retire_one_at_a_time_once_the_team_has_little_to_do_and_the_others_have_room() {
     let mut stage = Stage::new(-50);
     stage.review(1);
     stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(10));
-    stage.help(30, 20);
-    assert_eq!(stage.review(100).len(), 2);
+    stage.own_share = Load(15);
+    for (share, room) in [(15, 45), (5, 0)] {
+        stage.help(share, room);
+        assert_eq!(stage.review(100).len(), 2);
+    }
     stage.help(5, 45);
     assert_eq!([30, 1, 100].map(|reviews| stage.review(reviews).len()), [2, 1, 1]);
 }
