@@ -20,7 +20,6 @@ mod edition;
 #[cfg(test)]
 mod fuzz;
 mod history;
-mod id_table;
 mod interest;
 mod large_objects;
 mod merge;

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::{Departure, Found};
+use meridian_region::{Departure, Found, IdTable};
 use meridian_world::{
     Bounds, Data, Emitted, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId,
     Stamp, Version, World,
@@ -22,7 +22,6 @@ use meridian_world::{
 
 use crate::{
     Ask, Interest, Observation,
-    id_table::IdTable,
     interest::Ruler,
     message::{Event, Page, PageKind},
     withheld::{Newcomer, Wait, Withheld},
@@ -35,10 +34,8 @@ const SPARE_GRAVES: usize = 1024;
 /// A handoff that takes longer is asked about.
 const HANDOFF_PATIENCE: Duration = Duration::from_millis(100);
 
-/// So many events are decoded at a time, while their objects' entries are on their way to the cache.
-const DECODED_AT_ONCE: usize = 128;
-/// The scene is warned of each update this many events ahead.
-const LOOKAHEAD: usize = 8;
+/// So many events are decoded at a time, and their objects sent for.
+const LOOKAHEAD: usize = 32;
 
 /// Where a mirror puts what it learns.
 pub trait Scene {
@@ -191,7 +188,7 @@ impl<K: Copy> Merge<K> {
     }
 
     pub fn len(&self) -> usize {
-        self.objects.len()
+        self.objects.count()
     }
 
     /// Takes in a snapshot, or the page that follows the region's last one. Returns whether
@@ -219,18 +216,15 @@ impl<K: Copy> Merge<K> {
         true
     }
 
-    /// Each object is cold. So its memory is sent for in stages, while other events are worked on.
+    /// Each object is cold, and sending for several in a row lets their cache misses overlap.
     fn take_events(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         let (mut reader, mut events) = (page.reader(self.land), Vec::new());
-        while reader.read(DECODED_AT_ONCE, &mut events, |id| self.objects.prefetch(id)) {
+        while reader.read(LOOKAHEAD, &mut events, |id| self.objects.prefetch(id)) {
             if events.is_empty() {
                 return true;
             }
-            events.iter().take(LOOKAHEAD).for_each(|event| self.expect(event, scene));
-            for (at, event) in events.iter().enumerate() {
-                events.get(at + LOOKAHEAD).into_iter().for_each(|next| self.expect(next, scene));
-                self.take_event(now, page, event, scene);
-            }
+            events.iter().for_each(|event| self.expect(event, scene));
+            events.iter().for_each(|event| self.take_event(now, page, event, scene));
             events.clear();
         }
         false

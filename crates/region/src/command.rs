@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attendance, HolderCheck, Request, Shipment,
+    batch_reader::{BatchReader, Garbled},
     format::{MARK, Stored},
     handoff::MAX_HANDOFFS,
 };
@@ -33,18 +34,6 @@ impl Entry {
         let (stamp, rest) = entry.split_first_chunk().expect("an entry starts with its stamp");
         let commands = Stored::of(rest).expect("an entry is in a known format");
         (Stamp(u64::from_le_bytes(*stamp)), commands)
-    }
-
-    /// Decodes the commands of an entry in the current format.
-    pub(crate) fn commands(mut rest: &[u8]) -> impl Iterator<Item = Command> {
-        std::iter::from_fn(move || {
-            if rest.is_empty() {
-                return None;
-            }
-            let command;
-            (command, rest) = postcard::take_from_bytes(rest).expect("an entry holds commands");
-            Some(command)
-        })
     }
 }
 
@@ -108,7 +97,19 @@ impl Command {
     /// Whether `encoded` is whole commands that are safe to apply on `land`. One that is not must
     /// stay out of the log: it would stop every replica, and again at each restart.
     pub fn is_sound(mut encoded: &[u8], land: &Land) -> bool {
+        let mut requests = Vec::new();
         while !encoded.is_empty() {
+            if let Some(mut batch) = BatchReader::open(encoded) {
+                loop {
+                    match batch.read(&mut requests) {
+                        Ok(true) if requests.iter().all(|request| request.fits(land)) => {}
+                        Ok(false) => break,
+                        Ok(true) | Err(Garbled) => return false,
+                    }
+                }
+                encoded = batch.rest;
+                continue;
+            }
             match postcard::take_from_bytes::<Self>(encoded) {
                 Ok((command, rest)) if command.fits(land) => encoded = rest,
                 _ => return false,

@@ -126,9 +126,7 @@ impl<E: Effects> Commit<'_, E> {
     /// Judges a new change.
     #[inline]
     pub fn judge<'a>(&mut self, attempt: Attempt<'a>) -> Result<Permit<'a>, Refusal> {
-        if attempt.submission.as_avatar {
-            _ = self.forest[attempt.id()].touch(attempt.writer);
-        }
+        self.note_presence(attempt);
         if let Some((player, pace)) = attempt.player().and_then(|it| Some((it, it.pace?))) {
             for payer in
                 player.avatar.filter(|&it| it != attempt.id()).into_iter().chain([attempt.id()])
@@ -143,9 +141,32 @@ impl<E: Effects> Commit<'_, E> {
     }
 
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
-    #[inline]
     pub fn make(&mut self, attempt: Attempt, permit: Result<Permit, Refusal>) -> Outcome {
         let outcome = permit.map(|permit| permit.carry_out(self.forest, &self.land));
+        self.keep_receipt(attempt, outcome)
+    }
+
+    /// [`Self::judge`] and [`Self::make`] together.
+    #[inline(always)]
+    pub fn judge_and_make(&mut self, attempt: Attempt) -> Outcome {
+        if let Some(outcome) = Permit::move_plainly(attempt, &mut self.forest[attempt.id()]) {
+            self.note_presence(attempt);
+            return self.keep_receipt(attempt, outcome);
+        }
+        let permit = self.judge(attempt);
+        self.make(attempt, permit)
+    }
+
+    /// Any change to its own avatar shows that a session is still there, even one that is refused.
+    #[inline]
+    fn note_presence(&mut self, attempt: Attempt) {
+        if attempt.submission.as_avatar {
+            _ = self.forest[attempt.id()].touch(attempt.writer);
+        }
+    }
+
+    #[inline(always)]
+    fn keep_receipt(&mut self, attempt: Attempt, outcome: Outcome) -> Outcome {
         let (sequence, retry_depth) = (attempt.submission.sequence, attempt.submission.retry_depth);
         let receipt = Receipt::new(attempt.writer, sequence, outcome, self.stamp);
         let receipts = &mut self.forest[attempt.id()].receipts;
@@ -167,13 +188,13 @@ impl<E: Effects> Commit<'_, E> {
         }
         let residence = record.residence(id, &self.land).unwrap_or(self.here);
         let departure = self.exchange.departure_to(residence, self.stamp);
-        let step = Transition { before, sets_data, ..record.arrival(id, departure) };
+        let step = || Transition { before, sets_data, ..record.arrival(id, departure) };
         if let Some(layer) = root_layer {
             let old = Shape { root: id, bounds: before.map(|pose| record.bounds_at(pose)), layer };
-            tell_of_group(self.forest, self.land, old, step, self.effects);
+            tell_of_group(self.forest, self.land, old, step(), self.effects);
             departure.into_iter().for_each(|it| self.send_group(id, it.target, None));
         } else {
-            self.effects.changed(step);
+            self.effects.changed(step());
             departure.into_iter().for_each(|it| self.send_record(id, it.target));
         }
     }

@@ -5,7 +5,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use meridian_world::{HashMap, Land, Layer, ObjectId, Place, Pose, Stamp, Transform, Version};
+use meridian_world::{Land, Layer, ObjectId, Place, Pose, Stamp, Transform, Version};
 use serde::Deserialize;
 
 use crate::{
@@ -13,13 +13,15 @@ use crate::{
     group::{self, Group},
     horizon::Horizon,
     record::{Body, Record},
+    record_table::RecordTable,
 };
 
 /// Each level's rounding can put an object this much farther out than its offset is long.
 const ROUNDING_MM: u32 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-pub(crate) struct Forest(HashMap<ObjectId, Record>);
+#[serde(from = "Vec<(ObjectId, Record)>")]
+pub(crate) struct Forest(RecordTable);
 
 /// One object of a group, and how it hangs from the one at which a walk began.
 #[derive(Clone, Copy)]
@@ -42,17 +44,22 @@ impl Member<'_> {
 impl Forest {
     #[inline]
     pub fn get(&self, id: ObjectId) -> Option<&Record> {
-        self.0.get(&id)
+        self.0.get(id)
     }
 
     #[inline]
     pub fn has(&self, id: ObjectId) -> bool {
-        self.0.contains_key(&id)
+        self.get(id).is_some()
     }
 
     /// In an order that differs between replicas.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (ObjectId, &Record)> {
-        self.0.iter().map(|(id, record)| (*id, record))
+        self.records().iter().map(|(id, record)| (*id, record))
+    }
+
+    /// In the same order.
+    pub fn records(&self) -> &[(ObjectId, Record)] {
+        self.0.as_slice()
     }
 
     /// The object, its parent, and so on up to its root.
@@ -201,15 +208,33 @@ impl Forest {
     }
 }
 
+/// Hints, which the [`RecordTable`] explains.
+impl Forest {
+    #[inline]
+    pub fn prefetch_position(&self, id: ObjectId) {
+        self.0.prefetch_position(id);
+    }
+
+    #[inline]
+    pub fn prefetch_record(&self, id: ObjectId) {
+        self.0.prefetch_record(id);
+    }
+
+    #[inline]
+    pub fn focus_on(&mut self, id: ObjectId) {
+        self.0.focus_on(id);
+    }
+}
+
 /// Altering.
 impl Forest {
     #[inline]
     pub fn get_mut(&mut self, id: ObjectId) -> Option<&mut Record> {
-        self.0.get_mut(&id)
+        self.0.get_mut(id)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
-        self.0.iter_mut().map(|(id, record)| (*id, record))
+        self.0.iter_mut()
     }
 
     /// The record of an id. This is the only way in which a new one begins, and the caller must be
@@ -217,7 +242,7 @@ impl Forest {
     #[inline]
     pub fn open(&mut self, id: ObjectId, floor: Version) -> &mut Record {
         let unused = || Record { is_unused: true, ..Record::default() };
-        let record = self.0.entry(id).or_insert_with(unused);
+        let record = self.0.get_or_insert_with(id, unused);
         if record.is_unused {
             record.version = record.version.max(floor);
         }
@@ -312,12 +337,12 @@ impl Forest {
 
     /// Adds records, of which none is here yet. They must make whole groups.
     pub fn put(&mut self, records: impl IntoIterator<Item = (ObjectId, Record)>) {
-        self.0.extend(records);
+        records.into_iter().for_each(|(id, record)| self.0.insert(id, record));
     }
 
     /// Takes out the record of an object that has neither parent nor children.
     pub fn take(&mut self, id: ObjectId) -> Record {
-        self.0.remove(&id).expect("only an owner gives a record up")
+        self.0.remove(id).expect("only an owner gives a record up")
     }
 
     pub fn take_group(&mut self, root: ObjectId) -> Group {
@@ -358,20 +383,27 @@ impl Forest {
     /// the horizon's stamp keeps from being an old one, and its version from starting too low.
     pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp) {
         horizon.advance(now);
-        self.0.retain(|_, record| {
+        self.0.retain(|record| {
             let is_spent = record.forget_before(horizon.stamp(), now);
             if is_spent {
                 horizon.cover(record.progress());
             }
             !is_spent
         });
-        self.0.shrink_to(2 * self.0.len());
     }
 }
 
 impl FromIterator<(ObjectId, Record)> for Forest {
     fn from_iter<I: IntoIterator<Item = (ObjectId, Record)>>(records: I) -> Self {
-        Self(records.into_iter().collect())
+        let mut forest = Self::default();
+        forest.put(records);
+        forest
+    }
+}
+
+impl From<Vec<(ObjectId, Record)>> for Forest {
+    fn from(records: Vec<(ObjectId, Record)>) -> Self {
+        Self::from_iter(records)
     }
 }
 

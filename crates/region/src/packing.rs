@@ -18,7 +18,7 @@ use crate::{Lead, Operation, Replaced, Request, Submission, WriterId};
 const MAX_RESERVED: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
-enum Item<'a> {
+pub(crate) enum Item<'a> {
     /// Whose requests follow.
     Writer(WriterId),
     Move(Move),
@@ -29,15 +29,38 @@ enum Item<'a> {
 
 /// An update of the place, and perhaps the rest of the pose, with no conditions.
 #[derive(Serialize, Deserialize)]
-struct Move {
-    id: ObjectId,
-    place: Place,
-    size_mm: Option<u32>,
-    rotation: Option<Rotation>,
-    sequence: u64,
-    retry_depth: u64,
-    age_ms: u64,
-    as_avatar: bool,
+pub(crate) struct Move {
+    pub id: ObjectId,
+    pub place: Place,
+    pub size_mm: Option<u32>,
+    pub rotation: Option<Rotation>,
+    pub sequence: u64,
+    pub retry_depth: u64,
+    pub age_ms: u64,
+    pub as_avatar: bool,
+}
+
+impl Item<'_> {
+    /// Adds what it says to `requests`, or to the `writer` of those that follow.
+    pub fn unpack(
+        self,
+        writer: &mut Option<WriterId>,
+        requests: &mut Vec<Request>,
+    ) -> Result<(), &'static str> {
+        match (self, *writer) {
+            (Self::Writer(named), _) => *writer = Some(named),
+            (Self::Move(it), Some(writer)) => {
+                requests.push(Request::new(writer, it.into_operation()))
+            }
+            (Self::Other(it), Some(writer)) => requests.push(Request::new(writer, it.into_owned())),
+            (Self::Replaced(it), Some(_)) => {
+                let last = requests.last_mut().ok_or("nothing replaces it")?;
+                last.replaced = Some(Box::new(it.into_owned()));
+            }
+            (_, None) => return Err("a request has no writer"),
+        }
+        Ok(())
+    }
 }
 
 impl Move {
@@ -65,8 +88,8 @@ impl Move {
         Some(Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar })
     }
 
-    #[inline]
-    fn into_operation(self) -> Operation {
+    #[inline(always)]
+    pub fn into_operation(self) -> Operation {
         let Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar } = self;
         let edit =
             Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None, extras: None });
@@ -108,23 +131,9 @@ impl<'de> Visitor<'de> for Unpacker {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
         let mut requests = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX_RESERVED));
-        let mut named = None;
-        while let Some(item) = items.next_element()? {
-            match (item, named) {
-                (Item::Writer(writer), _) => named = Some(writer),
-                (Item::Move(it), Some(writer)) => {
-                    requests.push(Request::new(writer, it.into_operation()))
-                }
-                (Item::Other(it), Some(writer)) => {
-                    requests.push(Request::new(writer, it.into_owned()))
-                }
-                (Item::Replaced(it), Some(_)) => {
-                    let last =
-                        requests.last_mut().ok_or_else(|| Error::custom("nothing replaces it"))?;
-                    last.replaced = Some(Box::new(it.into_owned()));
-                }
-                (_, None) => return Err(Error::custom("a request has no writer")),
-            }
+        let mut writer = None;
+        while let Some(item) = items.next_element::<Item>()? {
+            item.unpack(&mut writer, &mut requests).map_err(Error::custom)?;
         }
         Ok(requests)
     }
@@ -134,8 +143,13 @@ impl<'de> Visitor<'de> for Unpacker {
 mod tests {
     use meridian_world::{Refusal, ServerId, Stamp, Version};
 
+    use proptest::{array::uniform7, prelude::*, sample::Index};
+
     use super::*;
-    use crate::{Batch, Command, Pace, Player};
+    use crate::{
+        Batch, Command, Pace, Player,
+        batch_reader::{BatchReader, Heading},
+    };
 
     #[test]
     fn whatever_is_more_than_a_plain_move_loses_nothing() {
@@ -169,6 +183,57 @@ mod tests {
             requests.map(|(operation, id)| Request::new(WriterId(id), operation)).collect();
         let command =
             Command::Serve(Batch { gateway: ServerId(0), number: 1, sent: Stamp(2), requests });
+        assert_eq!(read_in_place(&command.encode()), Some(command.clone()));
         assert_eq!(postcard::from_bytes(&command.encode()), Ok(command));
+    }
+
+    fn read_in_place(encoded: &[u8]) -> Option<Command> {
+        let mut reader = BatchReader::open(encoded)?;
+        let (mut requests, mut few) = (Vec::new(), Vec::new());
+        while reader.read(&mut few).ok()? {
+            requests.append(&mut few);
+        }
+        let Heading { gateway, number, sent } = reader.heading;
+        Some(Command::Serve(Batch { gateway, number, sent, requests }))
+    }
+
+    fn any_move() -> impl Strategy<Value = Operation> {
+        let number = || (any::<u64>(), 0..64).prop_map(|(bits, shift)| bits >> shift);
+        let options = any::<(Option<u32>, Option<[u16; 3]>, bool)>();
+        (uniform7(number()), options).prop_map(|(numbers, (size_mm, angles, as_avatar))| {
+            let [id, x, y, z, sequence, retry_depth, age_ms] = numbers;
+            let (id, place) = (ObjectId(id), Place::new(x as u32, y as u32, z as u32));
+            let rotation = angles.map(|[yaw, pitch, roll]| Rotation { yaw, pitch, roll });
+            Move { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar }
+                .into_operation()
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_batch_that_is_read_in_place_is_what_postcard_makes_of_it(
+            moves in prop::collection::vec((0..3_u64, any_move(), any::<bool>()), 0..200),
+            damage in any::<(Index, u8)>(),
+        ) {
+            let request = |(writer, operation, is_merged)| {
+                let mut request = Request::new(WriterId(writer), operation);
+                if is_merged {
+                    let Operation::Change(it) = &request.operation else { unreachable!() };
+                    let sequence = it.sequence.saturating_add(1);
+                    let next = Operation::Change(Submission { sequence, ..it.clone() });
+                    _ = Replaced::merge(&mut request.replaced, &mut request.operation, next);
+                }
+                request
+            };
+            let requests = moves.into_iter().map(request).collect();
+            let command =
+                Command::Serve(Batch { gateway: ServerId(0), number: 1, sent: Stamp(2), requests });
+            let mut encoded = command.encode();
+            prop_assert_eq!(read_in_place(&encoded), Some(command));
+            *damage.0.get_mut(&mut encoded) = damage.1;
+            if BatchReader::open(&encoded).is_some() {
+                prop_assert_eq!(read_in_place(&encoded), postcard::from_bytes(&encoded).ok());
+            }
+        }
     }
 }

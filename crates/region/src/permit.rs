@@ -1,6 +1,6 @@
 //! The proof that a change is allowed. Nothing else can make a writer's change.
 
-use meridian_world::{Edit, Land, ObjectId, Refusal, Version};
+use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, Version};
 
 use crate::{
     forest::Forest,
@@ -31,6 +31,27 @@ impl<'a> Permit<'a> {
             _ => Charges::new(),
         };
         Ok(Self { attempt, plan, charges })
+    }
+
+    /// Judges and makes a change in one go, if it is a service's plain move of an object with no parent.
+    ///
+    /// Such a move needs no rights and alters only its own record, so a plan would have nothing more to
+    /// say. Nearly every change is one, and passing a plan around took a quarter of its time.
+    #[inline(always)]
+    pub fn move_plainly(attempt: Attempt, record: &mut Record) -> Option<Outcome> {
+        let Edit::Update(patch @ Patch { data: None, extras: None, .. }) = attempt.edit() else {
+            return None;
+        };
+        if attempt.player().is_some() || record.parent().is_some() {
+            return None;
+        }
+        if let Err(refusal) = plan::admits(record, attempt) {
+            return Some(Err(refusal));
+        }
+        let body = record.body.as_mut()?;
+        body.pose = patch.applied_to(body.pose);
+        (record.version, record.is_unused) = (plan::version_after(record, attempt), false);
+        Some(Ok(record.version))
     }
 
     /// The parent that the object will have.

@@ -63,9 +63,7 @@ impl Plan {
                 (*pose, Some(data))
             }
         };
-        // Each move that it stands for has a version too, which nobody will ever be sent.
-        let skipped = attempt.replaced.map_or(0, |replaced| replaced.len() as u64);
-        let version = Version(record.version.0 + skipped).next();
+        let version = version_after(record, attempt);
         let mut state = State { version, parent: None, pose, data, revocations };
         if let Some((data, change)) = state.data.as_mut().zip(edit.control()) {
             let control = change.applied_to(data.extras().control, version);
@@ -122,8 +120,16 @@ impl State {
     }
 }
 
-/// Checks all that a change needs of its own record, wherever it would leave the object.
+/// The version that a change gives. Each move that it stands for has a version too, which nobody will
+/// ever be sent.
 #[inline]
+pub(crate) fn version_after(record: &Record, attempt: Attempt) -> Version {
+    let skipped = attempt.replaced.map_or(0, |replaced| replaced.len() as u64);
+    Version(record.version.0 + skipped).next()
+}
+
+/// Checks all that a change needs of its own record, wherever it would leave the object.
+#[inline(always)]
 pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
     let (submission, edit) = (attempt.submission, attempt.edit());
     submission.veto.map_or(Ok(()), Err)?;

@@ -106,19 +106,24 @@ impl Receipts {
         self.kept.first_from(writer, 0).is_some()
     }
 
+    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.kept.len()
     }
 
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
-    pub fn keep(&mut self, mut receipt: Receipt, oldest_retry: u64) {
-        let (writer, count_before) = (receipt.writer, self.kept.len());
+    #[inline(always)]
+    pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
         // Nearly every change takes the place of its writer's last one.
-        let is_read = |it: &&mut Receipt| it.writer == writer && it.sequence < oldest_retry;
-        if let Some(only) = self.kept.only().filter(is_read) {
-            *only = receipt;
-            return;
+        let is_read = |it: &&mut Receipt| it.writer == receipt.writer && it.sequence < oldest_retry;
+        match self.kept.only().filter(is_read) {
+            Some(only) => *only = receipt,
+            None => self.keep_among_others(Receipt { ..receipt }, oldest_retry),
         }
+    }
+
+    fn keep_among_others(&mut self, mut receipt: Receipt, oldest_retry: u64) {
+        let (writer, count_before) = (receipt.writer, self.kept.len());
         if let Some(last_read) = oldest_retry.checked_sub(1) {
             self.kept.remove(writer, 0..=last_read);
         }

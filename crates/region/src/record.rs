@@ -189,6 +189,7 @@ impl Record {
     }
 
     /// The step that brought the record to its present state, as if it had just arrived.
+    #[inline(always)]
     pub fn arrival(&self, id: ObjectId, departure: Option<Departure>) -> Transition<'_> {
         let after = self.body.as_ref().map(|body| (body.pose, &body.data));
         Transition {

@@ -7,6 +7,7 @@ use crate::{
     Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, SnapshotPart, Transition,
     WriterId, append,
     arrival::{Arrivals, Duplicates},
+    batch_reader::BatchReader,
     commit::Commit,
     exchange::Exchange,
     expiry,
@@ -57,9 +58,11 @@ impl Region {
         let (proposed, commands) = Entry::open(entry);
         self.stamp = Entry::stamp_after(self.stamp, entry);
         match (commands, self.old.take()) {
-            (Stored::Current(commands), old) => {
+            (Stored::Current(mut commands), old) => {
                 old.into_iter().for_each(|old| self.upgrade(old));
-                Entry::commands(commands).for_each(|command| self.obey(command, effects));
+                while !commands.is_empty() {
+                    commands = self.obey(commands, effects);
+                }
             }
             (Stored::Format2(commands), Some(old)) => {
                 let mut old = old.into_format2();
@@ -74,7 +77,8 @@ impl Region {
         }
     }
 
-    fn obey(&mut self, command: Command, effects: &mut impl Effects) {
+    /// Does the first of `commands`, and returns the rest.
+    fn obey<'a>(&mut self, commands: &'a [u8], effects: &mut impl Effects) -> &'a [u8] {
         let commit = &mut Commit {
             here: self.id,
             land: self.land,
@@ -87,26 +91,17 @@ impl Region {
             bug: self.bug,
         };
         let duplicates = &mut self.duplicates;
-        match command {
-            Command::Serve(batch) => serving::serve(commit, batch),
-            Command::Pursue { batch, hops_left } => serving::pursue(commit, batch, hops_left),
-            Command::Admit(shipment) => Arrivals { commit, duplicates }.admit(shipment),
-            Command::Confirm { target, admitted } => commit.exchange.confirm(target, admitted),
-            Command::Report => commit.exchange.report(commit.forest),
-            Command::Recover { lineage } => commit.exchange.recover(lineage, commit.forest),
-            Command::RollCall { roll, interval_ms } => {
-                expiry::call_roll(commit, roll, interval_ms);
-                HolderCheck::start_all(commit);
-            }
-            Command::CheckHolder(check) => check.step(commit),
-            // An old record of a deleted id may yet be offered, and only its deletion would overrule it.
-            Command::Collect if commit.exchange.census().is_incomplete() => {}
-            Command::Collect => {
-                commit.forest.collect(commit.horizon, commit.stamp);
-                commit.exchange.shrink();
-            }
-        }
+        let rest = if let Some(mut batch) = BatchReader::open(commands) {
+            serving::serve_packed(commit, &mut batch);
+            batch.rest
+        } else {
+            let (command, rest) =
+                postcard::take_from_bytes(commands).expect("an entry holds commands");
+            carry_out(command, commit, duplicates);
+            rest
+        };
         Arrivals { commit, duplicates }.conclude_census();
+        rest
     }
 
     fn upgrade(&mut self, old: OldRegion) {
@@ -168,6 +163,28 @@ impl Region {
     #[cfg(feature = "planted-bugs")]
     pub fn plant(&mut self, bug: crate::Bug) {
         self.bug = Some(bug);
+    }
+}
+
+fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &mut Duplicates) {
+    match command {
+        Command::Serve(batch) => serving::serve(commit, batch),
+        Command::Pursue { batch, hops_left } => serving::pursue(commit, batch, hops_left),
+        Command::Admit(shipment) => Arrivals { commit, duplicates }.admit(shipment),
+        Command::Confirm { target, admitted } => commit.exchange.confirm(target, admitted),
+        Command::Report => commit.exchange.report(commit.forest),
+        Command::Recover { lineage } => commit.exchange.recover(lineage, commit.forest),
+        Command::RollCall { roll, interval_ms } => {
+            expiry::call_roll(commit, roll, interval_ms);
+            HolderCheck::start_all(commit);
+        }
+        Command::CheckHolder(check) => check.step(commit),
+        // An old record of a deleted id may yet be offered, and only its deletion would overrule it.
+        Command::Collect if commit.exchange.census().is_incomplete() => {}
+        Command::Collect => {
+            commit.forest.collect(commit.horizon, commit.stamp);
+            commit.exchange.shrink();
+        }
     }
 }
 

@@ -34,6 +34,7 @@ pub struct Request {
 
 impl Request {
     /// A request that stands for nothing but itself.
+    #[inline]
     pub fn new(writer: WriterId, operation: Operation) -> Self {
         Self { writer, operation, replaced: None }
     }
@@ -96,6 +97,7 @@ pub struct Submission {
 
 impl Submission {
     /// A service's change, as it is first sent.
+    #[inline]
     pub fn new(change: Change, sequence: u64) -> Self {
         Self {
             change,

@@ -1,20 +1,16 @@
 //! Serving one gateway's batch of requests.
 
-use std::hint::black_box;
-
-use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal, Stamp};
+use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal};
 
 use crate::{
     Answer, Batch, Command, Effects, Found, Merged, Operation, Request, Submission, WriterId,
     attaching,
+    batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     record::Record,
     request::Attempt,
     rights,
 };
-
-/// So many records are fetched at a time.
-const LOOKAHEAD: usize = 32;
 
 /// Serves a batch that is about one object, or sends it on after the object.
 pub(crate) fn pursue(commit: &mut Commit<impl Effects>, batch: Batch, hops_left: u8) {
@@ -26,23 +22,27 @@ pub(crate) fn pursue(commit: &mut Commit<impl Effects>, batch: Batch, hops_left:
     }
 }
 
-pub(crate) fn serve<E: Effects>(commit: &mut Commit<E>, batch: Batch) {
-    let mut answers = Vec::with_capacity(if E::HEARD { batch.requests.len() } else { 0 });
-    let mut serving = Serving { commit, sent: batch.sent, unpublished: None, seeker: None };
-    for requests in batch.requests.chunks(LOOKAHEAD) {
-        serving.warm(requests);
-        for request in requests {
-            let answer = serving.answer(request);
-            answers.extend(E::HEARD.then_some(answer));
-        }
+pub(crate) fn serve(commit: &mut Commit<impl Effects>, batch: Batch) {
+    let Batch { gateway, number, sent, requests } = batch;
+    let mut serving = Serving::new(commit, Heading { gateway, number, sent }, requests.len());
+    serving.answer_all(&requests);
+    serving.finish();
+}
+
+/// The same for a batch that has yet to be unpacked.
+pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchReader) {
+    let mut serving = Serving::new(commit, batch.heading, batch.most_left());
+    let mut requests = Vec::new();
+    while batch.read(&mut requests).expect("an entry holds commands") {
+        serving.answer_all(&requests);
     }
-    serving.publish();
-    commit.effects.answered(batch.gateway, batch.number, answers);
+    serving.finish();
 }
 
 struct Serving<'a, 'b, E> {
     commit: &'a mut Commit<'b, E>,
-    sent: Stamp,
+    heading: Heading,
+    answers: Vec<Answer>,
     /// Changes to one object that follow each other are published as one. So an object that
     /// crosses borders faster than it can be handed off goes straight to where it ends up.
     unpublished: Option<Unpublished>,
@@ -57,14 +57,28 @@ struct Seeker {
     parent: ObjectId,
 }
 
-impl<E: Effects> Serving<'_, '_, E> {
-    /// Each record is cold, and reading several in a row lets their cache misses overlap.
-    fn warm(&self, coming: &[Request]) {
-        for id in coming.iter().filter_map(|request| request.operation.object()) {
-            black_box(
-                self.commit.forest.get(id).map(|it| (it.version, it.pose(), it.receipts.len())),
-            );
+impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
+    fn new(commit: &'a mut Commit<'b, E>, heading: Heading, requests: usize) -> Self {
+        let answers = Vec::with_capacity(if E::HEARD { requests } else { 0 });
+        Self { commit, heading, answers, unpublished: None, seeker: None }
+    }
+
+    /// Each record is cold, and sending for several in a row lets their cache misses overlap.
+    fn answer_all(&mut self, requests: &[Request]) {
+        let ids = || requests.iter().filter_map(|request| request.operation.object());
+        ids().for_each(|id| self.commit.forest.prefetch_position(id));
+        ids().for_each(|id| self.commit.forest.prefetch_record(id));
+        for request in requests {
+            let answer = self.answer(request);
+            if E::HEARD {
+                self.answers.push(answer);
+            }
         }
+    }
+
+    fn finish(mut self) {
+        self.publish();
+        self.commit.effects.answered(self.heading.gateway, self.heading.number, self.answers);
     }
 
     fn publish(&mut self) {
@@ -76,6 +90,7 @@ impl<E: Effects> Serving<'_, '_, E> {
         if self.unpublished.as_ref().is_some_and(|run| Some(run.id) != id) {
             self.publish();
         }
+        id.into_iter().for_each(|id| self.commit.forest.focus_on(id));
         if let Some(seeker) = self.seeker.filter(|it| (it.writer, Some(it.child)) == (writer, id)) {
             return Answer::Seek(seeker.parent);
         } else if let Some(next) = id.and_then(|id| self.commit.whereto(id)) {
@@ -106,7 +121,7 @@ impl<E: Effects> Serving<'_, '_, E> {
     /// Another copy may have had some of the moves made that a request stands for. They are always
     /// the first few.
     fn change_with_replaced(&mut self, request: &Request, submission: &Submission) -> Answer {
-        let (writer, born) = (request.writer, Batch::born(self.sent, submission.age_ms));
+        let (writer, born) = (request.writer, Batch::born(self.heading.sent, submission.age_ms));
         let attempt = Attempt { writer, submission, replaced: None, born };
         let Some(replaced) = &request.replaced else { return self.change(attempt) };
         let mut recalled = Vec::new();
@@ -119,6 +134,7 @@ impl<E: Effects> Serving<'_, '_, E> {
         Merged::answer(recalled, rest.as_deref(), answer)
     }
 
+    #[inline(always)]
     fn change(&mut self, attempt: Attempt) -> Answer {
         let (id, edit) = (attempt.id(), attempt.edit());
         if let Some(outcome) = self.fence(attempt) {
@@ -137,8 +153,7 @@ impl<E: Effects> Serving<'_, '_, E> {
             return answer;
         }
         let first = Unpublished::of(id, record);
-        let permit = self.commit.judge(attempt);
-        let outcome = self.commit.make(attempt, permit);
+        let outcome = self.commit.judge_and_make(attempt);
         match (outcome, edit) {
             (Err(_), _) => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),

@@ -13,7 +13,7 @@ const USUAL_RECORD_BYTES: usize = 128;
 /// Some of a snapshot's records. Any thread may encode them.
 #[derive(Debug)]
 pub struct SnapshotPart<'a> {
-    records: &'a [(ObjectId, &'a Record)],
+    records: &'a [(ObjectId, Record)],
     bytes: Vec<u8>,
 }
 
@@ -27,13 +27,13 @@ impl SnapshotPart<'_> {
     }
 }
 
-/// Appends `forest` as its `Deserialize` expects it: a map is its length and its pairs.
+/// Appends `forest` as its `Deserialize` expects it: a list is its length and its pairs.
 pub(crate) fn append_forest(
     forest: &Forest,
     snapshot: &mut Vec<u8>,
     share_out: impl FnOnce(&mut [SnapshotPart<'_>]),
 ) {
-    let records = Vec::from_iter(forest.iter());
+    let records = forest.records();
     // This thread allocates. One that then sleeps for hours would never give the memory back.
     let parts = records.chunks(PART_RECORDS).map(|records| SnapshotPart {
         records,

@@ -96,6 +96,7 @@ impl Edit {
     }
 
     /// The place in the world that this edit sets, if it sets one.
+    #[inline]
     pub fn place(&self) -> Option<Place> {
         match self {
             Self::Create(pose, data) | Self::Login(pose, data) => {
@@ -107,6 +108,7 @@ impl Edit {
     }
 
     /// The size that this edit sets, if it sets one.
+    #[inline]
     pub fn size_mm(&self) -> Option<u32> {
         match self {
             Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.size_mm),
@@ -116,6 +118,7 @@ impl Edit {
     }
 
     /// The opaque bytes that this edit sets or emits, if there are any.
+    #[inline]
     pub fn data(&self) -> Option<&Blob> {
         match self {
             Self::Create(_, data) | Self::Login(_, data) => Some(data.bytes()),
@@ -177,6 +180,7 @@ impl Edit {
     }
 
     /// Its grant or revocation, if it does nothing else. Then its avatar need not be logged in.
+    #[inline]
     pub fn lone_access(&self) -> Option<Access> {
         let access = self.extras_patch()?.access;
         let lone = Patch::from(ExtrasPatch { access, ..ExtrasPatch::default() });

@@ -1,7 +1,7 @@
 //! A hash table by object id, whose entries can be fetched before they are needed.
 //!
-//! A mirror looks up an id for every change, and hardly ever finds it in the cache. The standard table
-//! must wait for one miss to learn where the second will be. Here the id alone says where to look:
+//! Regions and mirrors look up an id for every change, and hardly ever find it in the cache. The standard
+//! table must wait for one miss to learn where the second will be. Here the id alone says where to look:
 //! its entry is in that slot, or in one of the next few (linear probing).
 
 use std::{hash::BuildHasher, ops::Index};
@@ -11,8 +11,9 @@ use meridian_world::{Hashing, ObjectId};
 
 const FEWEST_SLOTS: usize = 16;
 
-#[derive(Debug)]
-pub(crate) struct IdTable<V> {
+/// Values by id, in a table whose entries can be [prefetched](Self::prefetch).
+#[derive(Clone, Debug)]
+pub struct IdTable<V> {
     /// At most two thirds are in use, so every search ends.
     slots: Vec<Option<(ObjectId, V)>>,
     len: usize,
@@ -30,7 +31,8 @@ impl<V> IdTable<V> {
         Self { slots: std::iter::repeat_with(|| None).take(count).collect(), len: 0 }
     }
 
-    pub fn len(&self) -> usize {
+    /// How many ids it has.
+    pub fn count(&self) -> usize {
         self.len
     }
 
@@ -42,17 +44,20 @@ impl<V> IdTable<V> {
         prefetch(&self.slots[self.after(home)]);
     }
 
+    /// The value of `id`.
     #[inline]
     pub fn get(&self, id: ObjectId) -> Option<&V> {
         self.slots[self.slot_of(id)].as_ref().map(|(_, value)| value)
     }
 
+    /// The same, to alter.
     #[inline]
     pub fn get_mut(&mut self, id: ObjectId) -> Option<&mut V> {
         let at = self.slot_of(id);
         self.slots[at].as_mut().map(|(_, value)| value)
     }
 
+    /// Gives `id` a value, in place of any that it had.
     pub fn insert(&mut self, id: ObjectId, value: V) {
         if 3 * (self.len + 1) > 2 * self.slots.len() {
             self.resize();
@@ -61,6 +66,7 @@ impl<V> IdTable<V> {
         self.len += usize::from(self.slots[at].replace((id, value)).is_none());
     }
 
+    /// Takes `id` out.
     pub fn remove(&mut self, id: ObjectId) -> Option<V> {
         let mut at = self.slot_of(id);
         let (_, value) = self.slots[at].take()?;
@@ -140,7 +146,7 @@ mod tests {
                     assert_eq!(table.remove(id), tree.remove(&id));
                     table.shrink();
                 }
-                assert_eq!(table.len(), tree.len());
+                assert_eq!(table.count(), tree.len());
             }
         }
         assert!(table.slots.len() <= 5 * tree.len());
@@ -154,7 +160,7 @@ mod tests {
             let count = table.slots.len();
             let probes = ids.map(|id| (table.slot_of(id) + count - table.home(id)) % count);
             let probes = probes.sum::<usize>();
-            assert!(probes < 3 * table.len(), "{probes} probes for steps of {step}");
+            assert!(probes < 3 * table.count(), "{probes} probes for steps of {step}");
         }
     }
 }

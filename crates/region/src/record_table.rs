@@ -1,0 +1,167 @@
+//! A region's records by id, laid out so that a stream of changes seldom waits for memory.
+//!
+//! A record takes five cache lines, and is cold when its change comes. So the records lie side by
+//! side, and a small table says where each is. Both can be fetched ahead, one after the other.
+
+use std::num::NonZeroU32;
+
+use meridian_index::prefetch;
+use meridian_world::ObjectId;
+
+use crate::{IdTable, record::Record};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RecordTable {
+    records: Vec<(ObjectId, Record)>,
+    positions: IdTable<Position>,
+    /// The position to try first. One change looks its record up about ten times.
+    focus: usize,
+}
+
+/// An index into the records, plus one. That lets the table mark its empty slots in no more room.
+#[derive(Clone, Copy, Debug)]
+struct Position(NonZeroU32);
+
+impl Position {
+    fn new(index: usize) -> Self {
+        let number = u32::try_from(index + 1).ok().and_then(NonZeroU32::new);
+        Self(number.expect("no memory holds so many records"))
+    }
+
+    #[inline]
+    fn index(self) -> usize {
+        self.0.get() as usize - 1
+    }
+}
+
+impl RecordTable {
+    #[inline]
+    pub fn get(&self, id: ObjectId) -> Option<&Record> {
+        self.find(id).map(|at| &self.records[at].1)
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, id: ObjectId) -> Option<&mut Record> {
+        self.find(id).map(|at| &mut self.records[at].1)
+    }
+
+    #[inline]
+    pub fn get_or_insert_with(&mut self, id: ObjectId, new: impl Fn() -> Record) -> &mut Record {
+        let at = self.find(id).unwrap_or_else(|| self.push(id, new()));
+        &mut self.records[at].1
+    }
+
+    pub fn insert(&mut self, id: ObjectId, record: Record) {
+        match self.get_mut(id) {
+            Some(old) => *old = record,
+            None => _ = self.push(id, record),
+        }
+    }
+
+    pub fn remove(&mut self, id: ObjectId) -> Option<Record> {
+        let position = self.positions.remove(id)?;
+        let (_, record) = self.records.swap_remove(position.index());
+        if let Some(&(moved, _)) = self.records.get(position.index()) {
+            self.positions.insert(moved, position);
+        }
+        Some(record)
+    }
+
+    /// This also gives back memory that is no longer needed.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&mut Record) -> bool) {
+        for at in (0..self.records.len()).rev() {
+            if !is_kept(&mut self.records[at].1) {
+                self.remove(self.records[at].0);
+            }
+        }
+        self.records.shrink_to(2 * self.records.len());
+        self.positions.shrink();
+    }
+
+    pub fn as_slice(&self) -> &[(ObjectId, Record)] {
+        &self.records
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
+        self.records.iter_mut().map(|(id, record)| (*id, record))
+    }
+
+    /// A hint that [`Self::prefetch_record`] will soon be called.
+    #[inline]
+    pub fn prefetch_position(&self, id: ObjectId) {
+        self.positions.prefetch(id);
+    }
+
+    /// A hint that `id` will soon be looked up.
+    #[inline]
+    pub fn prefetch_record(&self, id: ObjectId) {
+        self.positions.get(id).into_iter().for_each(|it| prefetch(&self.records[it.index()]));
+    }
+
+    /// A hint that `id` is about to be looked up many times.
+    #[inline]
+    pub fn focus_on(&mut self, id: ObjectId) {
+        self.focus = self.search(id).unwrap_or(self.focus);
+    }
+
+    #[inline]
+    fn find(&self, id: ObjectId) -> Option<usize> {
+        let is_in_focus = self.records.get(self.focus).is_some_and(|(other, _)| *other == id);
+        if is_in_focus { Some(self.focus) } else { self.search(id) }
+    }
+
+    #[inline(never)]
+    fn search(&self, id: ObjectId) -> Option<usize> {
+        self.positions.get(id).map(|position| position.index())
+    }
+
+    fn push(&mut self, id: ObjectId, record: Record) -> usize {
+        self.positions.insert(id, Position::new(self.records.len()));
+        self.records.push((id, record));
+        self.records.len() - 1
+    }
+}
+
+/// Replicas that hold the same records are the same, in whatever order they hold them.
+impl PartialEq for RecordTable {
+    fn eq(&self, other: &Self) -> bool {
+        self.records.len() == other.records.len()
+            && self.records.iter().all(|(id, record)| other.get(*id) == Some(record))
+    }
+}
+
+impl Eq for RecordTable {}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use meridian_world::Version;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn it_agrees_with_a_tree(steps in prop::collection::vec((0..10, 0..30_u64), 0..300)) {
+            let (mut table, mut tree) = (RecordTable::default(), BTreeMap::new());
+            for ((kind, id), version) in steps.into_iter().zip((0..).map(Version)) {
+                let (id, record) = (ObjectId(id), Record { version, ..Record::default() });
+                match kind {
+                    0 => {
+                        table.retain(|it| !it.version.0.is_multiple_of(5));
+                        tree.retain(|_, it: &mut Record| !it.version.0.is_multiple_of(5));
+                    }
+                    1..3 => table.focus_on(id),
+                    3..5 => prop_assert_eq!(table.remove(id), tree.remove(&id)),
+                    _ => {
+                        table.insert(id, record.clone());
+                        tree.insert(id, record);
+                    }
+                }
+                prop_assert_eq!(table.as_slice().len(), tree.len());
+                prop_assert!((0..30).map(ObjectId).all(|id| table.get(id) == tree.get(&id)));
+            }
+        }
+    }
+}
