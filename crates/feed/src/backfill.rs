@@ -1,27 +1,36 @@
-//! What one mirror has yet to be told of one region, after a snapshot or a change of interest.
+//! What a mirror has yet to be told of one region, after a snapshot or a change of interest.
 //!
 //! A crowded region told in one page would stop its owner for tens of milliseconds, and the mirror's
 //! viewers for hundreds. So it is told in slices, and the feed of changes goes on meanwhile. Each
 //! slice has the objects as they are by then. One that changes before its slice is told at once.
 
+use std::collections::VecDeque;
+
 use meridian_region::{Region, Transition};
-use meridian_world::{HashSet, ObjectId};
+use meridian_world::{Bounds, HashSet, ObjectId};
 
-use crate::{Interest, interest::Ruler, message::Event};
+use crate::message::Event;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Backfill {
     /// The mirror may lack these objects, or have them though they no longer reach it.
     untold: HashSet<ObjectId>,
     /// The roots of their groups. A group is told whole, and so is any change to it meanwhile.
-    roots: Vec<ObjectId>,
+    roots: VecDeque<ObjectId>,
+    /// How many roots have had their turn.
+    position: u64,
 }
 
 impl Backfill {
+    /// Makes room for so many objects in all. Growing by degrees would take as long as listing them.
+    pub fn make_room(&mut self, objects: usize) {
+        self.untold.reserve(objects.saturating_sub(self.untold.len()));
+    }
+
     /// Leaves an object for a later slice.
     pub fn defer(&mut self, object: &Transition<'_>) {
         if self.untold.insert(object.id) && is_root(object) {
-            self.roots.push(object.id);
+            self.roots.push_back(object.id);
         }
     }
 
@@ -39,23 +48,33 @@ impl Backfill {
         self.roots.is_empty()
     }
 
+    /// How far the slices have come.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// By this position, all that has been deferred so far will have been told.
+    pub fn end(&self) -> u64 {
+        self.position + self.roots.len() as u64
+    }
+
     /// The next events, until they are over `most_bytes`.
     pub fn slice(
         &mut self,
         region: &Region,
-        (interest, ruler): (&Interest, Ruler),
+        reaches: impl Fn(Option<Bounds>) -> bool,
         most_bytes: usize,
     ) -> Vec<u8> {
         let mut events = Vec::new();
         while events.len() <= most_bytes
-            && let Some(root) = self.roots.pop()
+            && let Some(root) = self.roots.pop_front()
         {
+            self.position += 1;
             if !self.untold.contains(&root) {
                 continue;
             }
             for object in region.owned_under(root).filter(|it| self.untold.remove(&it.id)) {
-                let reach = object.bounds_after().map(|it| ruler.reach(it));
-                Event::restate(&object, interest.is_reached_by(reach), &mut events);
+                Event::restate(&object, reaches(object.bounds_after()), &mut events);
             }
         }
         debug_assert!(!self.is_done() || self.untold.is_empty(), "a group changed unannounced");

@@ -2,14 +2,16 @@
 //!
 //! Whatever happens inside a region reaches every subscriber whose interest covers that region, as
 //! those of a crowd's helpers do. So they share those events, which are encoded and kept once.
+//! The region's [cohort](crate::cohort), which is still being brought up to date, shares events of its own.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
 use meridian_region::{Admission, Answer, Effects, InGroup, Transition};
 use meridian_world::{Area, Bounds, Emitted, Land, ObjectId, RegionId, ServerId};
 
 use crate::{
+    backfill::Backfill,
     interest::{Reach, Ruler},
     large_objects::LargeObjects,
     message::Event,
@@ -24,8 +26,10 @@ pub(crate) struct Audience {
     /// Each one's squared distance and position, nearest first. A cup's change looks at the first
     /// one or two, however large the cluster.
     by_distance: Vec<(u64, usize)>,
-    /// How many of the first share their events.
-    sharing: usize,
+    /// The ranks of those who are up to date and share their events, which come first.
+    sharing: Range<usize>,
+    /// Those of the cohort, which come next.
+    cohort: Range<usize>,
     has_backfills: bool,
 }
 
@@ -39,12 +43,22 @@ impl Audience {
         };
         let covers =
             |them: &Subscriber| them.interest().covers(area) && !them.is_backfilling(region);
-        let mut by_distance = Vec::from_iter(subscribers.iter().map(gap).zip(0..));
-        by_distance.sort_unstable_by_key(|&(gap, at)| (gap, !covers(&subscribers[at]), at));
         let covering = subscribers.iter().filter(|them| covers(them)).count();
-        let sharing = if covering > 1 { covering } else { 0 };
+        let sharing = 0..if covering > 1 { covering } else { 0 };
+        let is_member = |them: &Subscriber| them.is_in_cohort(region);
+        let cohort =
+            sharing.end..sharing.end + subscribers.iter().filter(|it| is_member(it)).count();
+        let mut by_distance = Vec::from_iter(subscribers.iter().map(gap).zip(0..));
+        by_distance.sort_unstable_by_key(|&(gap, at)| {
+            let them = &subscribers[at];
+            (gap, sharing.is_empty() || !covers(them), !is_member(them), at)
+        });
         let has_backfills = subscribers.iter().any(|them| them.is_backfilling(region));
-        Self { region, area, by_distance, sharing, has_backfills }
+        Self { region, area, by_distance, sharing, cohort, has_backfills }
+    }
+
+    pub fn has_cohort(&self) -> bool {
+        !self.cohort.is_empty()
     }
 
     /// The positions of the nearest `count`.
@@ -62,7 +76,7 @@ impl Audience {
     /// Whether there are some who share, and each of these reaches them for certain.
     #[inline]
     fn shares(&self, reaches: [Option<Reach>; 2]) -> bool {
-        self.sharing > 0 && reaches.into_iter().flatten().all(|it| it.starts_in(self.area))
+        self.cohort.end > 0 && reaches.into_iter().flatten().all(|it| it.starts_in(self.area))
     }
 }
 
@@ -73,8 +87,8 @@ pub struct Edition<'a> {
     audience: &'a Audience,
     subscribers: &'a mut [Subscriber],
     large_objects: &'a mut LargeObjects,
-    /// The latest events of those who share.
-    shared: Vec<u8>,
+    cohort: Option<&'a mut Backfill>,
+    shared: Shared,
     encoded: Vec<u8>,
     reached: usize,
 }
@@ -83,10 +97,10 @@ impl<'a> Edition<'a> {
     pub(crate) fn new(
         ruler: Ruler,
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
-        large_objects: &'a mut LargeObjects,
+        (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Backfill>),
     ) -> Self {
-        let (shared, encoded) = (Vec::new(), Vec::new());
-        Self { ruler, audience, subscribers, large_objects, shared, encoded, reached: 0 }
+        let (shared, encoded) = (Shared::default(), Vec::new());
+        Self { ruler, audience, subscribers, large_objects, cohort, shared, encoded, reached: 0 }
     }
 
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
@@ -119,17 +133,27 @@ impl<'a> Edition<'a> {
                 Event::repeat(transition, events);
             }
         };
+        let is_new_to_cohort = self.cohort.as_mut().is_some_and(|it| it.take(transition.id));
         let first = if self.audience.shares([before, after]) {
-            tell(before.is_some(), after.is_some(), &mut self.shared);
-            self.audience.sharing
+            if !self.audience.sharing.is_empty() {
+                tell(before.is_some(), after.is_some(), &mut self.shared.up_to_date);
+            }
+            if is_new_to_cohort {
+                Event::restate(transition, after.is_some(), &mut self.shared.cohort);
+            } else if self.audience.has_cohort() {
+                tell(before.is_some(), after.is_some(), &mut self.shared.cohort);
+            }
+            self.audience.cohort.end
         } else {
-            hand_out(&mut self.shared, self.audience, self.subscribers);
+            self.shared.hand_out(self.audience, self.subscribers);
             0
         };
         for (rank, at) in self.audience.within(first, farthest) {
             let them = &mut self.subscribers[at];
             let reaches = them.interest().is_reached_by(after);
-            if self.audience.has_backfills && them.take_untold(self.audience.region, transition) {
+            if is_new_to_cohort && self.audience.cohort.contains(&rank)
+                || self.audience.has_backfills && them.take_untold(self.audience.region, transition)
+            {
                 Event::restate(transition, reaches, them.events());
             } else {
                 tell(them.interest().is_reached_by(before), reaches, them.events());
@@ -158,26 +182,32 @@ impl<'a> Edition<'a> {
         let limit =
             |it: &Reach| if it.starts_in(self.audience.area) { it.squared } else { u64::MAX };
         let farthest = reaches.iter().flatten().map(limit).max().unwrap_or(0);
-        let first = if self.audience.shares(reaches) {
-            if published.is_none() {
-                Event::repeat_all(id, earlier, &mut self.shared);
+        let tell = |is_untold: bool, events: &mut Vec<u8>| {
+            if is_untold {
+                Event::repeat_all(id, earlier, events);
             }
-            event.append_to(&mut self.shared);
-            self.audience.sharing
+            event.append_to(events);
+        };
+        let is_new_to_cohort = self.cohort.as_ref().is_some_and(|it| it.has(id));
+        let first = if self.audience.shares(reaches) {
+            if !self.audience.sharing.is_empty() {
+                tell(published.is_none(), &mut self.shared.up_to_date);
+            }
+            if self.audience.has_cohort() {
+                tell(published.is_none() || is_new_to_cohort, &mut self.shared.cohort);
+            }
+            self.audience.cohort.end
         } else {
-            hand_out(&mut self.shared, self.audience, self.subscribers);
+            self.shared.hand_out(self.audience, self.subscribers);
             0
         };
         for (rank, at) in self.audience.within(first, farthest) {
             let them = &mut self.subscribers[at];
             let [reached, reaches] = reaches.map(|it| them.interest().is_reached_by(it));
             if reached || reaches {
-                if !reached
-                    || self.audience.has_backfills && them.is_untold(self.audience.region, id)
-                {
-                    Event::repeat_all(id, earlier, them.events());
-                }
-                event.append_to(them.events());
+                let is_waiting = is_new_to_cohort && self.audience.cohort.contains(&rank)
+                    || self.audience.has_backfills && them.is_untold(self.audience.region, id);
+                tell(!reached || is_waiting, them.events());
                 self.reached = self.reached.max(rank + 1);
             }
         }
@@ -197,8 +227,8 @@ impl<'a> Edition<'a> {
 
     /// How far into the audience the entry reached, for [`Publisher::publish`](crate::Publisher::publish).
     pub fn finish(mut self) -> usize {
-        hand_out(&mut self.shared, self.audience, self.subscribers);
-        self.reached.max(self.audience.sharing)
+        self.shared.hand_out(self.audience, self.subscribers);
+        self.reached.max(self.audience.cohort.end)
     }
 }
 
@@ -226,11 +256,23 @@ impl Effects for Edition<'_> {
     fn received(&mut self, _: RegionId, _: Admission) {}
 }
 
-/// Gives those who share the events that have gathered for them.
-fn hand_out(shared: &mut Vec<u8>, audience: &Audience, subscribers: &mut [Subscriber]) {
-    if !shared.is_empty() {
-        let events = Bytes::copy_from_slice(shared);
-        audience.nearest(audience.sharing).for_each(|at| subscribers[at].share(events.clone()));
-        shared.clear();
+/// The latest events of those who share.
+#[derive(Debug, Default)]
+struct Shared {
+    up_to_date: Vec<u8>,
+    cohort: Vec<u8>,
+}
+
+impl Shared {
+    /// Gives them the events that have gathered.
+    fn hand_out(&mut self, audience: &Audience, subscribers: &mut [Subscriber]) {
+        let both =
+            [(&mut self.up_to_date, &audience.sharing), (&mut self.cohort, &audience.cohort)];
+        for (gathered, ranks) in both.into_iter().filter(|(gathered, _)| !gathered.is_empty()) {
+            let events = Bytes::copy_from_slice(gathered);
+            let them = &audience.by_distance[ranks.clone()];
+            them.iter().for_each(|&(_, at)| subscribers[at].share(events.clone()));
+            gathered.clear();
+        }
     }
 }

@@ -15,6 +15,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod backfill;
+mod cohort;
 mod config;
 mod edition;
 #[cfg(test)]

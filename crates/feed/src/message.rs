@@ -247,8 +247,8 @@ impl<'a> Event<'a> {
 }
 
 impl Page {
-    pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: Vec<u8>) -> Self {
-        let parts = Vec::from_iter((!events.is_empty()).then(|| events.into()));
+    pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: impl Into<Bytes>) -> Self {
+        let parts = Vec::from_iter(Some(events.into()).filter(|it| !it.is_empty()));
         Self { region, stamp, kind, revision: 0, is_partial: false, parts, admitted: Vec::new() }
     }
 

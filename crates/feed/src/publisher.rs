@@ -131,7 +131,8 @@ impl Publisher {
     pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
         self.ticks += 1;
         self.snapshots.handle_tick();
-        let mut room_bytes = SLICES_A_TICK * self.config.slice_bytes;
+        let shared_bytes = self.send_shared_slices(&open);
+        let mut room_bytes = (SLICES_A_TICK * self.config.slice_bytes).saturating_sub(shared_bytes);
         for them in &mut self.subscribers {
             let Some(sent_bytes) = them.backfill(self.ruler, &open) else { continue };
             self.audiences.clear();
@@ -158,8 +159,14 @@ impl Publisher {
     pub fn edition(&mut self, region: RegionId) -> Edition<'_> {
         let new = || Audience::new(&self.land, region, &self.subscribers);
         let audience = self.audiences.entry(region).or_insert_with(new);
-        let large_objects = self.snapshots.large_objects(region);
-        Edition::new(self.ruler, (audience, &mut self.subscribers), large_objects)
+        if !audience.has_cohort() {
+            self.snapshots.cohorts().remove(&region);
+        }
+        Edition::new(
+            self.ruler,
+            (audience, &mut self.subscribers),
+            self.snapshots.listeners(region),
+        )
     }
 
     /// Turns the events of an edition into pages. `reached` is what [`Edition::finish`] returned.
@@ -189,7 +196,7 @@ impl Publisher {
         self.owed.extend(self.subscribers.iter().map(Subscriber::server));
     }
 
-    /// The deliveries that are due and have nothing but changes, which may go by a
+    /// The deliveries that are due and have nothing but changes and shared slices, which may go by a
     /// [`Tree`](crate::Tree). The rest must go straight to their servers: one that says only that
     /// nothing was lost, or is sent again, is of use only if it doesn't share the fate of the others.
     pub fn take_changes(&mut self) -> Bundle {
@@ -208,6 +215,23 @@ impl Publisher {
             let again = them.repeat().inspect(|_| _ = self.owed.insert(server));
             return Some((server, again.unwrap_or_else(|| them.deliver(self.ticks))));
         }
+    }
+
+    /// Sends each cohort its next slice, and returns the size of them all.
+    fn send_shared_slices<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) -> usize {
+        let mut sent_bytes = 0;
+        self.snapshots.cohorts().retain(|&id, cohort| {
+            let members = self.subscribers.iter_mut().filter(|them| them.is_in_cohort(id));
+            let mut members = Vec::from_iter(members);
+            if let Some(bytes) = open(id).and_then(|region| cohort.send_slice(region, &mut members))
+            {
+                sent_bytes += bytes;
+                self.owed_changes.extend(members.iter().map(|them| them.server()));
+                self.audiences.remove(&id);
+            }
+            members.iter().any(|them| them.is_in_cohort(id))
+        });
+        sent_bytes
     }
 
     fn send_events(&mut self, region: &Region, reached: usize, kind: PageKind) {

@@ -1,11 +1,15 @@
 //! The pages that begin to bring a mirror up to date, and how many of them an owner can afford.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use meridian_region::{Region, Transition};
 use meridian_world::{HashMap, Land, RegionId};
 
 use crate::{
     Interest,
     backfill::{Backfill, is_root},
+    cohort::{Cohort, Remainder},
     interest::Ruler,
     large_objects::LargeObjects,
     message::{Event, Page, PageKind},
@@ -28,6 +32,7 @@ pub(crate) struct Snapshots {
     ruler: Ruler,
     first_page_bytes: usize,
     large_objects: HashMap<RegionId, LargeObjects>,
+    cohorts: BTreeMap<RegionId, Cohort>,
     /// A page's size isn't known until it is made, so this may be overdrawn.
     allowance_bytes: i64,
 }
@@ -39,17 +44,25 @@ impl Snapshots {
             ruler,
             first_page_bytes: slice_bytes / FIRST_PAGES_A_SLICE,
             large_objects: HashMap::default(),
+            cohorts: BTreeMap::new(),
             allowance_bytes: SNAPSHOT_BYTES_AT_ONCE,
         }
     }
 
-    pub fn large_objects(&mut self, region: RegionId) -> &mut LargeObjects {
-        self.large_objects.entry(region).or_default()
+    /// What must hear of each of `region`'s transitions: its large objects, and its cohort's backfill.
+    pub fn listeners(&mut self, region: RegionId) -> (&mut LargeObjects, Option<&mut Backfill>) {
+        let cohort = self.cohorts.get_mut(&region).map(Cohort::rest);
+        (self.large_objects.entry(region).or_default(), cohort)
     }
 
-    /// `region` may change, or has changed, without its large objects hearing of it.
+    pub fn cohorts(&mut self) -> &mut BTreeMap<RegionId, Cohort> {
+        &mut self.cohorts
+    }
+
+    /// `region` may change, or has changed, without its listeners hearing of it.
     pub fn forget(&mut self, region: RegionId) {
         self.large_objects.remove(&region);
+        self.cohorts.remove(&region);
     }
 
     pub fn handle_tick(&mut self) {
@@ -61,29 +74,64 @@ impl Snapshots {
         self.allowance_bytes > 0
     }
 
-    /// Includes the outbox, so that an object in mid-handoff doesn't flicker. What doesn't fit the
-    /// page is left to the `rest`.
-    pub fn whole(&mut self, region: &Region, interest: &Interest, rest: &mut Backfill) -> Page {
-        let objects = self.that_may_reach(region, interest).chain(region.departed());
-        let events = self.events_between(objects, (None, interest), rest);
-        let kind = PageKind::Snapshot { lineage: region.lineage() };
-        Page::new(region.id(), region.stamp(), kind, events)
-    }
-
-    pub fn difference(
+    /// Begins to turn a mirror of `old` into a mirror of `new`, or with no `old` begins a snapshot.
+    /// What doesn't fit the page is added to the `rest`.
+    pub fn first_page(
         &mut self,
         region: &Region,
-        (old, new): (&Interest, &Interest),
-        rest: &mut Backfill,
+        (old, new): (Option<&Interest>, &Interest),
+        rest: &mut Remainder,
     ) -> Page {
-        let ruler = self.ruler;
-        // What has departed may be new to the mirror. That it is gone is not this region's to say.
-        let is_reached =
-            |it: &Transition| new.is_reached_by(it.bounds_after().map(|it| ruler.reach(it)));
-        let owned = self.that_may_reach(region, &old.contrast(new));
-        let objects = owned.chain(region.departed().filter(is_reached));
-        let events = self.events_between(objects, (Some(old), new), rest);
-        Page::new(region.id(), region.stamp(), PageKind::Changes, events)
+        let area = self.land.area_of(region.id());
+        let owned = match (old.is_some_and(|old| old.covers(area)), new.covers(area)) {
+            (true, true) => Bytes::new(),
+            (false, true) => self.join_cohort(region, new, rest),
+            (_, false) => self.tell_alone(region, (old, new), rest),
+        };
+        // An object in mid-handoff must not flicker. That it is gone is not this region's to say.
+        let mut departed = Vec::new();
+        for object in region.departed() {
+            let reach = object.bounds_after().map(|it| self.ruler.reach(it));
+            if new.is_reached_by(reach) && !old.is_some_and(|old| old.is_reached_by(reach)) {
+                Event::restate(&object, true, &mut departed);
+            }
+        }
+        self.allowance_bytes -= (owned.len() + departed.len()) as i64;
+        let snapshot = PageKind::Snapshot { lineage: region.lineage() };
+        let kind = if old.is_none() { snapshot } else { PageKind::Changes };
+        let mut page = Page::new(region.id(), region.stamp(), kind, owned);
+        page.parts.extend((!departed.is_empty()).then(|| departed.into()));
+        page
+    }
+
+    /// The cohort is told of every object, so whatever was left in `rest` can be dropped.
+    fn join_cohort(&mut self, region: &Region, interest: &Interest, rest: &mut Remainder) -> Bytes {
+        let mut cohort = self.cohorts.remove(&region.id()).unwrap_or_default();
+        let list = |rest: &mut _| self.events_between(region.owned(), (None, interest), rest);
+        let events = cohort.admit(region, list);
+        *rest = match cohort.rest().is_done() {
+            true => Remainder::default(),
+            false => Remainder::Shared { until: cohort.rest().end() },
+        };
+        self.cohorts.insert(region.id(), cohort);
+        events
+    }
+
+    fn tell_alone(
+        &mut self,
+        region: &Region,
+        (old, new): (Option<&Interest>, &Interest),
+        rest: &mut Remainder,
+    ) -> Bytes {
+        let mut backfill = match std::mem::take(rest) {
+            Remainder::Own(backfill) => backfill,
+            Remainder::Shared { .. } => self.cohorts.entry(region.id()).or_default().rest().clone(),
+        };
+        let ground = old.map_or_else(|| new.clone(), |old| old.contrast(new));
+        let objects = self.that_may_reach(region, &ground);
+        let events = self.events_between(objects, (old, new), &mut backfill);
+        *rest = Remainder::Own(backfill);
+        events.into()
     }
 
     /// Objects that `region` owns, among them all that reach `interest`.
@@ -93,7 +141,7 @@ impl Snapshots {
         interest: &Interest,
     ) -> Box<dyn Iterator<Item = Transition<'a>> + 'a> {
         let (ruler, area) = (self.ruler, self.land.area_of(region.id()));
-        let large_objects = self.large_objects(region.id()).list(region, ruler);
+        let large_objects = self.large_objects.entry(region.id()).or_default().list(region, ruler);
         if interest.is_reached_by(Some(ruler.reach_from(area, large_objects.others_size_mm))) {
             return Box::new(region.owned());
         }
@@ -116,17 +164,13 @@ impl Snapshots {
                 continue;
             }
             is_full |= events.len() > self.first_page_bytes && is_root(&object);
-            if object.departure.is_some() {
-                Event::restate(&object, reaches, &mut events);
-            } else if is_full {
+            if is_full {
                 self.allowance_bytes -= DEFERRAL_BYTES;
                 rest.defer(&object);
             } else {
-                rest.take(object.id);
                 Event::restate(&object, reaches, &mut events);
             }
         }
-        self.allowance_bytes -= events.len() as i64;
         events
     }
 }

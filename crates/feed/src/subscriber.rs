@@ -9,6 +9,7 @@ use meridian_world::{ObjectId, RegionId, ServerId, Stamp};
 use crate::{
     Ask, Delivery, Interest, Takeover,
     backfill::Backfill,
+    cohort::Remainder,
     history::History,
     interest::Ruler,
     message::{Page, PageKind},
@@ -22,7 +23,7 @@ pub(crate) struct Subscriber {
     /// The events of the entry being applied: the parts so far, and then its own latest.
     parts: Vec<Bytes>,
     events: Vec<u8>,
-    backfills: BTreeMap<RegionId, Backfill>,
+    backfills: BTreeMap<RegionId, Remainder>,
     /// How much of those the mirror has room for.
     granted_bytes: Option<usize>,
     /// The regions that this server has taken over, and has sent it no snapshot of since.
@@ -82,15 +83,20 @@ impl Subscriber {
         self.backfills.contains_key(&region)
     }
 
-    /// Whether an object that has changed was waiting for its slice. If so, it must be told in full.
-    #[inline]
-    pub fn take_untold(&mut self, region: RegionId, transition: &Transition<'_>) -> bool {
-        self.backfills.get_mut(&region).is_some_and(|backfill| backfill.take(transition.id))
+    pub fn is_in_cohort(&self, region: RegionId) -> bool {
+        matches!(self.backfills.get(&region), Some(Remainder::Shared { .. }))
     }
 
-    /// Whether the object still waits for its slice.
+    /// Whether an object that has changed was waiting in its own backfill. If so, it must be told in full.
+    #[inline]
+    pub fn take_untold(&mut self, region: RegionId, transition: &Transition<'_>) -> bool {
+        let Some(Remainder::Own(backfill)) = self.backfills.get_mut(&region) else { return false };
+        backfill.take(transition.id)
+    }
+
+    /// Whether the object still waits in its own backfill.
     pub fn is_untold(&self, region: RegionId, id: ObjectId) -> bool {
-        self.backfills.get(&region).is_some_and(|backfill| backfill.has(id))
+        matches!(self.backfills.get(&region), Some(Remainder::Own(backfill)) if backfill.has(id))
     }
 
     /// Says that this server owns the region, as of its own entry at `stamp`.
@@ -107,9 +113,9 @@ impl Subscriber {
     /// Starts the region's feed afresh.
     pub fn send_snapshot(&mut self, region: &Region, snapshots: &mut Snapshots) {
         self.continued.remove(&region.id());
-        let mut backfill = Backfill::default();
-        let page = snapshots.whole(region, &self.interest, &mut backfill);
-        self.send_slice(page, backfill);
+        let mut rest = Remainder::default();
+        let page = snapshots.first_page(region, (None, &self.interest), &mut rest);
+        self.send_slice(page, rest);
     }
 
     /// Takes a new interest, and sends the difference in each of the `owned` regions. Even an empty
@@ -123,9 +129,9 @@ impl Subscriber {
         let old = std::mem::replace(&mut self.interest, interest);
         self.next.revision = revision;
         for region in owned {
-            let mut backfill = self.backfills.remove(&region.id()).unwrap_or_default();
-            let page = snapshots.difference(region, (&old, &self.interest), &mut backfill);
-            self.send_slice(page, backfill);
+            let mut rest = self.backfills.remove(&region.id()).unwrap_or_default();
+            let page = snapshots.first_page(region, (Some(&old), &self.interest), &mut rest);
+            self.send_slice(page, rest);
         }
     }
 
@@ -134,27 +140,55 @@ impl Subscriber {
         self.granted_bytes = Some(bytes);
     }
 
-    /// Sends as much of the backfills as was granted, and returns its size if there was a grant.
+    pub fn granted_bytes(&self) -> Option<usize> {
+        self.granted_bytes
+    }
+
+    /// Sends a slice of the backfill of the region's cohort, which has come to `position` with it.
+    pub fn send_shared_slice(&mut self, region: &Region, events: Bytes, position: u64) {
+        self.granted_bytes = self.granted_bytes.and_then(|it| it.checked_sub(events.len()));
+        let rest = match self.backfills[&region.id()] {
+            Remainder::Shared { until } if position < until => Remainder::Shared { until },
+            _ => Remainder::default(),
+        };
+        self.send_slice(Page::new(region.id(), region.stamp(), PageKind::Changes, events), rest);
+    }
+
+    /// Leaves the region's cohort, with a copy of its backfill.
+    pub fn go_on_alone(&mut self, region: RegionId, backfill: Backfill) {
+        self.backfills.insert(region, Remainder::Own(backfill));
+    }
+
+    /// Sends as much of its own backfills as was granted, and returns its size if it sent any.
     /// `open` finds a region, if it is still open here.
     pub fn backfill<'a>(
         &mut self,
         ruler: Ruler,
         open: impl Fn(RegionId) -> Option<&'a Region>,
     ) -> Option<usize> {
-        let (granted_bytes, mut sent_bytes) = (self.granted_bytes.take()?, 0);
-        for region in Vec::from_iter(self.backfills.keys().filter_map(|&id| open(id))) {
+        let own = self.backfills.keys().filter(|&&id| !self.is_in_cohort(id));
+        let regions = Vec::from_iter(own.filter_map(|&id| open(id)));
+        // The grant may yet be needed for a cohort's slice.
+        let has_own = !regions.is_empty();
+        let is_spent = has_own || self.backfills.is_empty();
+        let (granted_bytes, mut sent_bytes) = (self.granted_bytes.take_if(|_| is_spent)?, 0);
+        for region in regions {
             let Some(room_bytes) = granted_bytes.checked_sub(sent_bytes) else { break };
-            let mut backfill = self.backfills.remove(&region.id())?;
-            let events = backfill.slice(region, (&self.interest, ruler), room_bytes);
+            let Some(Remainder::Own(mut backfill)) = self.backfills.remove(&region.id()) else {
+                break;
+            };
+            let reaches =
+                |bounds: Option<_>| self.interest.is_reached_by(bounds.map(|it| ruler.reach(it)));
+            let events = backfill.slice(region, reaches, room_bytes);
             sent_bytes += events.len();
             let page = Page::new(region.id(), region.stamp(), PageKind::Changes, events);
-            self.send_slice(page, backfill);
+            self.send_slice(page, Remainder::Own(backfill));
         }
-        Some(sent_bytes)
+        Some(sent_bytes).filter(|_| has_own)
     }
 
-    fn send_slice(&mut self, page: Page, rest: Backfill) {
-        match rest.is_done() {
+    fn send_slice(&mut self, page: Page, rest: Remainder) {
+        match rest.is_nothing() {
             true => self.backfills.remove(&page.region),
             false => self.backfills.insert(page.region, rest),
         };

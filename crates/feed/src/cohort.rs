@@ -1,0 +1,85 @@
+//! Mirrors that are being told all of one region at the same time, as a crowd's new helpers are.
+//!
+//! They share one [`Backfill`], so each slice and each change is encoded once for them all, and may
+//! go by the [tree](crate::Tree). A mirror that joins late has every object listed again. The others
+//! then hear of some objects twice, which does no harm, and each leaves once it has had them all.
+
+use bytes::Bytes;
+use meridian_region::Region;
+use meridian_world::Stamp;
+
+use crate::{backfill::Backfill, subscriber::Subscriber};
+
+/// The others wait so long for a member to make room for a slice. Then they go on without it.
+const PATIENCE_TICKS: u32 = 10;
+
+#[derive(Debug, Default)]
+pub(crate) struct Cohort {
+    rest: Backfill,
+    /// The events that didn't wait for a slice when the objects were last listed, and the region's
+    /// stamp then. The next to join can use them too, unless some of the rest has been told since.
+    first_page: Option<(Stamp, Bytes)>,
+    waited_ticks: u32,
+}
+
+impl Cohort {
+    /// What has yet to be told to some of the members.
+    pub fn rest(&mut self) -> &mut Backfill {
+        &mut self.rest
+    }
+
+    /// Makes ready for a new member, and returns the events of its first page. `list` returns those,
+    /// and defers every other object of the region.
+    pub fn admit(&mut self, region: &Region, list: impl FnOnce(&mut Backfill) -> Vec<u8>) -> Bytes {
+        self.first_page.take_if(|(stamp, _)| *stamp != region.stamp());
+        self.rest.make_room(region.id_count());
+        let listed = || (region.stamp(), list(&mut self.rest).into());
+        self.first_page.get_or_insert_with(listed).1.clone()
+    }
+
+    /// Sends the `members` a slice, if they all have room for one, and returns its size.
+    /// Those that are left have been sent it.
+    pub fn send_slice(
+        &mut self,
+        region: &Region,
+        members: &mut Vec<&mut Subscriber>,
+    ) -> Option<usize> {
+        let room_bytes = members.iter().filter_map(|them| them.granted_bytes()).min()?;
+        let is_behind = |them: &Subscriber| them.granted_bytes().is_none();
+        if members.iter().any(|them| is_behind(them)) && self.waited_ticks < PATIENCE_TICKS {
+            self.waited_ticks += 1;
+            return None;
+        }
+        for them in members.extract_if(.., |them| is_behind(them)) {
+            them.go_on_alone(region.id(), self.rest.clone());
+        }
+        (self.first_page, self.waited_ticks) = (None, 0);
+        let events = Bytes::from(self.rest.slice(region, |_| true, room_bytes));
+        for them in members {
+            them.send_shared_slice(region, events.clone(), self.rest.position());
+        }
+        Some(events.len())
+    }
+}
+
+/// What one mirror has yet to be told of one region.
+#[derive(Debug)]
+pub(crate) enum Remainder {
+    Own(Backfill),
+    /// The backfill of the region's cohort, up to this position.
+    Shared {
+        until: u64,
+    },
+}
+
+impl Remainder {
+    pub fn is_nothing(&self) -> bool {
+        matches!(self, Self::Own(backfill) if backfill.is_done())
+    }
+}
+
+impl Default for Remainder {
+    fn default() -> Self {
+        Self::Own(Backfill::default())
+    }
+}

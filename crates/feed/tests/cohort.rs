@@ -1,0 +1,219 @@
+//! Several mirrors take on all of one region at about the same time, and share its slices.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use meridian_feed::{
+    Bundle, Config, Interest, Mirror, Observation, Publisher, Scene, Source, ToPublisher,
+};
+use meridian_region::{Batch, Command, Entry, Operation, Region, Request, Submission, WriterId};
+use meridian_world::*;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+const OWNER: ServerId = ServerId(9);
+const MIRRORS: usize = 5;
+const OBJECTS: u64 = 60;
+
+#[derive(Default)]
+struct Shown(BTreeMap<ObjectId, Object>);
+
+impl Scene for Shown {
+    type Key = ObjectId;
+
+    fn insert(&mut self, object: Object, _: Source) -> ObjectId {
+        let id = object.id;
+        self.0.insert(id, object);
+        id
+    }
+
+    fn update(
+        &mut self,
+        id: ObjectId,
+        version: Version,
+        pose: &Pose,
+        new: Option<Data>,
+        _: Source,
+    ) {
+        let old = &self.0[&id];
+        assert!(old.version <= version);
+        let data = new.unwrap_or(old.data.clone());
+        self.0.insert(id, Object { id, version, pose: *pose, data });
+    }
+
+    fn remove(&mut self, id: ObjectId, _: Observation, _: Stamp) {
+        self.0.remove(&id);
+    }
+
+    fn set_passed(&mut self, _: RegionId, _: Stamp) {}
+}
+
+struct Stage {
+    land: Land,
+    region: Region,
+    publisher: Publisher,
+    mirrors: Vec<(Mirror<ObjectId>, Shown)>,
+    /// The mirrors that make no room for slices.
+    busy: BTreeSet<usize>,
+    now: Moment,
+    random: SmallRng,
+}
+
+impl Stage {
+    /// No mirror has any of the region's objects yet, and a slice holds about five.
+    fn new(seed: u64) -> Self {
+        let config = "name = 'one'\nregions = [1, 1]\nregion_side_m = 1\nthreshold = 0.5";
+        let world = World::from_toml(config).unwrap();
+        let mut stage = Self {
+            land: world.land,
+            region: Region::new(RegionId(0), world.land),
+            publisher: Publisher::new(&world, Config { slice_bytes: 120, fan_out: 8 }, 0),
+            mirrors: (0..MIRRORS).map(|_| (Mirror::new(&world, 0), Shown::default())).collect(),
+            busy: BTreeSet::new(),
+            now: Moment(0),
+            random: SmallRng::seed_from_u64(seed),
+        };
+        stage.mirrors.iter_mut().for_each(|(it, _)| it.set_publishers(Moment(0), &[OWNER]));
+        for id in (1..=OBJECTS).map(ObjectId) {
+            let pose = stage.some_pose();
+            stage.commit(id, Edit::Create(pose, Data::default()));
+        }
+        stage.step();
+        stage
+    }
+
+    fn some_pose(&mut self) -> Pose {
+        let place = Place::new(self.random.random_range(0..1000), 0, 0);
+        Pose { place, size_mm: self.random.random_range(1..100), ..Pose::default() }
+    }
+
+    fn commit(&mut self, id: ObjectId, edit: Edit) {
+        let (change, sent) = (Change { id, edit, expected: None }, self.region.stamp().next());
+        let operation = Operation::Change(Submission::new(change, sent.0));
+        let requests = vec![Request::new(WriterId(1), operation)];
+        let command = Command::Serve(Batch { gateway: OWNER, number: 0, sent, requests });
+        let mut edition = self.publisher.edition(RegionId(0));
+        self.region.apply(&Entry::encode(sent, &command.encode()), &mut edition);
+        let reached = edition.finish();
+        self.publisher.publish(&self.region, reached);
+    }
+
+    fn change_something(&mut self) {
+        let [id, other] = [(); 2].map(|()| ObjectId(self.random.random_range(1..=OBJECTS)));
+        let (pose, data) = (self.some_pose(), Data::from(&other.0.to_le_bytes()[..]));
+        let edit = match self.random.random_range(0..8) {
+            0 => Edit::Delete,
+            1 | 2 => Edit::Create(pose, data),
+            3 => Edit::Update(Patch::attach(other)),
+            4 => Edit::Update(Patch::detach()),
+            5 => Edit::Update(Patch { data: Some(data.bytes().clone()), ..Patch::default() }),
+            _ => Edit::Update(Patch { size_mm: Some(pose.size_mm), ..Patch::default() }),
+        };
+        self.commit(id, edit);
+    }
+
+    fn take_on(&mut self, mirror: usize, area: Area) {
+        self.mirrors[mirror].0.set_interest(Interest::new([area]));
+    }
+
+    /// Returns how many bytes the owner would write, if it sent all the changes and slices by a tree.
+    fn step(&mut self) -> usize {
+        self.now = self.now + timing::STEP;
+        let mut requests = Vec::new();
+        for (at, (mirror, _)) in self.mirrors.iter_mut().enumerate() {
+            let asked = mirror.poll_requests(self.now, Duration::MAX).into_iter();
+            let grants = mirror.grants().filter(|_| !self.busy.contains(&at));
+            requests.extend(asked.chain(grants).map(|(_, it)| (ServerId(at as u32), it)));
+        }
+        for (from, request) in requests {
+            match request {
+                ToPublisher::Subscribe { subscription, revision, interest } => {
+                    let owned = [&self.region].into_iter();
+                    self.publisher.subscribe(from, (subscription, revision, interest), owned);
+                }
+                ToPublisher::Grant { shared_by } => self.publisher.grant(from, shared_by),
+                ToPublisher::Ask(mut asks) => {
+                    _ = self.publisher.ask(from, &self.region, asks.remove(0).1)
+                }
+                ToPublisher::Rewind { .. } => panic!("nothing was lost"),
+            }
+        }
+        self.publisher.handle_tick(|_| Some(&self.region));
+        let Bundle(mut deliveries) = self.publisher.take_changes();
+        deliveries.extend(std::iter::from_fn(|| self.publisher.poll_delivery()));
+        for (to, delivery) in &deliveries {
+            let (mirror, shown) = &mut self.mirrors[to.0 as usize];
+            mirror.handle_delivery(self.now, OWNER, delivery, shown);
+        }
+        postcard::to_extend(&Bundle(deliveries), Vec::new()).unwrap().len()
+    }
+
+    /// Whether the mirror says that it is complete. If so, it must have every object as it is.
+    fn has_everything(&self, mirror: usize) -> bool {
+        let (mirror, Shown(shown)) = &self.mirrors[mirror];
+        let owned = self.region.owned().filter_map(|it| {
+            let (pose, data) = it.after?;
+            Some((it.id, Object { id: it.id, version: it.version, pose, data: data.clone() }))
+        });
+        assert!(!mirror.is_complete() || *shown == BTreeMap::from_iter(owned));
+        mirror.is_complete()
+    }
+}
+
+#[test]
+fn five_new_mirrors_cost_little_more_than_one() {
+    let [one, five] = [1, MIRRORS].map(|count| {
+        let mut stage = Stage::new(0);
+        (1..=OBJECTS).map(ObjectId).for_each(|id| {
+            let data = Some(Data::from(&[7; 1000][..]).bytes().clone());
+            stage.commit(id, Edit::Update(Patch { data, ..Patch::default() }));
+        });
+        (0..count).for_each(|mirror| stage.take_on(mirror, stage.land.area()));
+        let bytes = (0..OBJECTS).map(|_| (stage.change_something(), stage.step()).1).sum::<usize>();
+        assert!((0..count).all(|mirror| stage.has_everything(mirror)));
+        bytes
+    });
+    assert!(five < one + one / 4, "{five} bytes against {one}");
+}
+
+#[test]
+fn a_mirror_that_makes_no_room_is_sent_no_slice_and_holds_up_the_others_only_briefly() {
+    let mut stage = Stage::new(0);
+    stage.busy.insert(0);
+    (0..MIRRORS).for_each(|mirror| stage.take_on(mirror, stage.land.area()));
+    (0..25).for_each(|_| _ = stage.step());
+    assert!((1..MIRRORS).all(|mirror| stage.has_everything(mirror)));
+    assert!(stage.mirrors[0].0.object_count() < 5);
+    stage.busy.clear();
+    (0..15).for_each(|_| _ = stage.step());
+    assert!(stage.has_everything(0));
+}
+
+#[test]
+fn mirrors_that_join_leave_and_lag_at_any_time_are_exact_whenever_they_are_complete() {
+    for seed in 0..500 {
+        println!("seed {seed}");
+        let (mut stage, mut covering) = (Stage::new(seed), BTreeSet::new());
+        for round in 0..250 {
+            let mirror = stage.random.random_range(0..MIRRORS);
+            match stage.random.random_range(0..16) {
+                _ if round >= 200 => stage.busy.clear(),
+                0 | 1 => {
+                    stage.take_on(mirror, stage.land.area().widened(round));
+                    covering.insert(mirror);
+                }
+                2 => {
+                    stage.take_on(mirror, Area::under(Place::new(4 * round, 0, 0)));
+                    covering.remove(&mirror);
+                }
+                3 => _ = stage.busy.remove(&mirror) || stage.busy.insert(mirror),
+                _ => {}
+            }
+            (0..seed % 4).for_each(|_| stage.change_something());
+            stage.step();
+            let complete = covering.iter().filter(|&&mirror| stage.has_everything(mirror)).count();
+            assert!(round < 249 || complete == covering.len());
+        }
+    }
+}
