@@ -1,13 +1,18 @@
-//! Letting a faster follower lead a region that is too much for this host.
+//! Keeping a busy region with a replica whose host can lead it with ease.
 //!
 //! All of a region's replicas apply the same log, and its leader does under twice the work of a
-//! follower. So a follower that is less than half as busy as its leader would lead with more ease. The
-//! region's first choice of leader says in its heartbeats whom it has ceded the region to, and every
-//! replica follows that in place of the map's order.
+//! follower. So how busy their hosts are, which heartbeats say, shows who would lead it best. While
+//! they all have time to spare, the map's order of leaders holds. Otherwise:
+//!
+//! - A leader that is too busy cedes the region to a follower that is less than half as busy.
+//! - A leader doesn't hand the region to the map's first choice, if that would be the busier for it.
+//! - If the leader fails, a follower that is clearly busier than another stands for election later.
+//!
+//! Each server decides for itself, and no decision is sent to another.
 
 use std::collections::BTreeMap;
 
-use meridian_mesh::{Health, Load, Presence};
+use meridian_mesh::Load;
 use meridian_placement::Map;
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
@@ -15,65 +20,114 @@ use meridian_world::{Moment, RegionId, ServerId, timing};
 const TOO_BUSY: Load = Load(75);
 /// A follower that is no busier than this would be about half busy as the leader.
 const EASY: Load = Load(25);
+/// The part of a region's measure of work that each heartbeat leaves.
+const KEPT_A_BEAT: f32 = 0.8;
 
-#[derive(Default)]
 pub(crate) struct Ceding {
-    /// Each region that this server has ceded, and to whom.
-    ceded: BTreeMap<RegionId, ServerId>,
-    /// Since when this host has been too busy, and the work that each of its regions had done by then.
-    too_busy_since: Option<(Moment, BTreeMap<RegionId, u64>)>,
-    /// When it was last too busy to take its regions back.
-    uneasy_at: Moment,
+    me: ServerId,
+    led: BTreeMap<RegionId, Led>,
+    /// Since when this host has been too busy, and has ceded nothing.
+    too_busy_since: Option<Moment>,
 }
 
+/// A region that this server leads.
+#[derive(Default)]
+struct Led {
+    /// All the work that it had done by the last heartbeat, and how much it has done of late.
+    work: u64,
+    recent_work: f32,
+    /// The follower that it is being ceded to.
+    successor: Option<ServerId>,
+    /// Until then it stays here, rather than go to the map's first choice.
+    kept_until: Moment,
+}
+
+/// How busy the hosts of the healthy servers are. This server is among them, whatever its health.
+pub(crate) type Hosts = BTreeMap<ServerId, Load>;
+
 impl Ceding {
-    pub fn ceded(&self) -> impl Iterator<Item = (RegionId, ServerId)> {
-        self.ceded.iter().map(|(region, server)| (*region, *server))
+    pub fn new(me: ServerId) -> Self {
+        Self { me, led: BTreeMap::new(), too_busy_since: None }
     }
 
-    /// Call it once a heartbeat. `work` counts all that each region of this owner has done, and `said`
-    /// is what a peer last said, if it can be reached.
-    pub fn review<'a>(
+    /// Call it once a heartbeat. `work` counts all that each region of this owner has done.
+    ///
+    /// Returns the leaders that are to be preferred to the map's order, the best first.
+    pub fn review(
         &mut self,
         now: Moment,
-        me: ServerId,
-        busy: Load,
         map: &Map,
+        hosts: &Hosts,
         work: impl Iterator<Item = (RegionId, u64)>,
-        said: impl Fn(ServerId) -> Option<&'a Presence>,
-    ) {
-        let is_mine = |region| map.servers_of(region).first() == Some(&me);
-        let is_fit = |server| said(server).is_some_and(|it| it.health == Health::Healthy);
-        let idlest = |region| {
-            let followers = map.servers_of(region).iter().filter(|&&it| is_fit(it));
-            followers.filter_map(|&it| Some((said(it)?.host_busy, it))).min()
-        };
-        if busy > EASY {
-            self.uneasy_at = now;
+    ) -> Vec<(RegionId, ServerId)> {
+        self.measure(work);
+        self.cede(now, map, hosts);
+        self.keep(now, map, hosts);
+        let mut choices = Vec::new();
+        for region in map.world.land.regions().filter(|&it| map.servers_of(it).contains(&self.me)) {
+            if let Some(led) = self.led.get(&region) {
+                let choice = led.successor.or((now < led.kept_until).then_some(self.me));
+                choices.extend(choice.map(|server| (region, server)));
+            } else {
+                choices.extend(candidates(map.servers_of(region), hosts).map(|it| (region, it)));
+            }
         }
-        let is_needed = now - self.uneasy_at < timing::FIRST_REST_WHEN_SLOW;
-        self.ceded.retain(|&region, successor| {
-            let is_placed = map.servers_of(region).contains(successor) && is_fit(*successor);
-            let next = if is_placed { Some(*successor) } else { idlest(region).map(|it| it.1) };
-            next.inspect(|&next| *successor = next).is_some() && is_needed && is_mine(region)
-        });
+        choices
+    }
 
-        let work = work.filter(|(region, _)| is_mine(*region));
-        match self.too_busy_since.take().filter(|_| busy > TOO_BUSY) {
-            None => self.too_busy_since = (busy > TOO_BUSY).then(|| (now, work.collect())),
-            Some(since) if now - since.0 < timing::LOAD_MEMORY => self.too_busy_since = Some(since),
-            Some((_, before)) => {
-                let lately =
-                    |&(region, work): &(_, u64)| Some(work.saturating_sub(*before.get(&region)?));
-                if let Some((region, _)) = work.max_by_key(lately)
-                    && let Some((_, successor)) = idlest(region).filter(|it| 2 * it.0.0 < busy.0)
-                {
-                    tracing::info!(%region, server = %successor, "this host is too busy, so a faster one is to lead");
-                    self.ceded.insert(region, successor);
-                }
+    fn measure(&mut self, work: impl Iterator<Item = (RegionId, u64)>) {
+        let mut before = std::mem::take(&mut self.led);
+        for (region, work) in work {
+            let old = before.remove(&region).unwrap_or_default();
+            let recent_work = KEPT_A_BEAT * old.recent_work + work.saturating_sub(old.work) as f32;
+            self.led.insert(region, Led { work, recent_work, ..old });
+        }
+    }
+
+    /// While this host is too busy, gives up one region at a time, the busiest first.
+    fn cede(&mut self, now: Moment, map: &Map, hosts: &Hosts) {
+        let busy = hosts[&self.me];
+        let successor = |region| {
+            let replicas = map.servers_of(region).iter();
+            let idlest = replicas.filter_map(|&it| Some((*hosts.get(&it)?, it))).min();
+            idlest.filter(|(theirs, _)| 2 * theirs.0 < busy.0).map(|(_, server)| server)
+        };
+        for (&region, led) in &mut self.led {
+            led.successor = led.successor.and_then(|_| successor(region));
+        }
+        let since = self.too_busy_since.unwrap_or(now);
+        let is_due = busy > TOO_BUSY && now - since >= timing::LOAD_MEMORY;
+        self.too_busy_since = (busy > TOO_BUSY && !is_due).then_some(since);
+        let offers = self.led.iter_mut().filter(|(_, led)| is_due && led.successor.is_none());
+        let offers = offers.filter_map(|(&region, led)| Some((region, successor(region)?, led)));
+        if let Some((region, server, led)) = offers.max_by_key(|(.., it)| it.recent_work as u64) {
+            tracing::info!(%region, %server, "this host is too busy, so a faster one is to lead");
+            led.successor = Some(server);
+        }
+    }
+
+    fn keep(&mut self, now: Moment, map: &Map, hosts: &Hosts) {
+        let all_work: f32 = self.led.values().map(|led| led.recent_work).sum();
+        for (&region, led) in &mut self.led {
+            let first = map.servers_of(region).first().filter(|&&it| it != self.me);
+            let Some(&theirs) = first.and_then(|it| hosts.get(it)) else { continue };
+            // A region that is most of the work here would double the work there.
+            let factor = if 2.0 * led.recent_work > all_work { 2 } else { 1 };
+            if theirs > EASY && factor * theirs.0 > hosts[&self.me].0 {
+                led.kept_until = now + timing::SETTLING_AFTER_OVERLOAD;
             }
         }
     }
+}
+
+/// The replicas that aren't clearly busier than the idlest, unless that is all of them. The margin
+/// keeps two followers, which hear each other's measures late, from both deferring or both standing.
+fn candidates(replicas: &[ServerId], hosts: &Hosts) -> impl Iterator<Item = ServerId> {
+    let known = || replicas.iter().filter_map(|&it| Some((it, hosts.get(&it)?.0)));
+    let idlest = known().map(|(_, busy)| busy).min().unwrap_or(0);
+    let most = EASY.0.max(idlest + idlest / 5);
+    let has_busy = known().any(|(_, busy)| busy > most);
+    known().filter(move |&(_, busy)| has_busy && busy <= most).map(|(server, _)| server)
 }
 
 #[cfg(test)]
@@ -85,44 +139,59 @@ mod tests {
 
     use super::*;
 
-    /// Who server 0 has ceded its region to after each stage. A stage lasts so many seconds, and says
-    /// how busy servers 0, 1 and 2 are. One that is 0% busy can't be reached.
-    fn successors(stages: &[(u64, [u16; 3])]) -> Vec<Option<u32>> {
-        let world = "name = ''\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 0.02";
+    /// Whom server `me` prefers as the first region's leader after each stage. A stage lasts so many
+    /// seconds, and says how busy servers 0, 1 and 2 are. One that is 0% busy can't be reached.
+    /// It leads as many regions as there are `shares` of its work. The map wants server 0 to lead all.
+    fn choices(me: u32, shares: &[u64], stages: &[(u64, [u16; 3])]) -> Vec<Option<u32>> {
+        let world = "name = ''\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02";
         let member = |id: u32| {
             let [peer_address, client_url, domain] = [id; 3].map(|id| id.to_string());
             (ServerId(id), Member { peer_address, client_url, domain, standing: Standing::Serving })
         };
         let members = (0..3).map(member).collect();
         let map = Map::found(1, World::from_toml(world).unwrap(), members, BTreeMap::new());
-        let map = Map { placement: vec![(0..3).map(ServerId).collect()], ..map };
-        let (mut ceding, mut now) = (Ceding::default(), Moment(0));
+        let map = Map { placement: vec![(0..3).map(ServerId).collect(); 2], ..map };
+        let (mut ceding, mut now) = (Ceding::new(ServerId(me)), Moment(0));
         let play = |&(seconds, busy): &(u64, [u16; 3])| {
-            let healthy = Presence { health: Health::Healthy, ..Presence::default() };
-            let all = busy.map(|it| Presence { host_busy: Load(it), ..healthy.clone() });
-            let said =
-                |id: ServerId| all.get(id.0 as usize).filter(|it| id.0 > 0 && it.host_busy.0 > 0);
-            for _ in 0..10 * seconds {
+            let hosts =
+                (0..).map(ServerId).zip(busy.map(Load)).filter(|(_, it)| it.0 > 0).collect();
+            let beats = (0..10 * seconds).map(|_| {
                 now = now + Duration::from_millis(100);
-                let work = [(RegionId(0), now.0)].into_iter();
-                ceding.review(now, ServerId(0), Load(busy[0]), &map, work, said);
-            }
-            ceding.ceded().next().map(|(_, server)| server.0)
+                let work = (0..).map(RegionId).zip(shares.iter().map(|share| share * now.0));
+                ceding.review(now, &map, &hosts, work)
+            });
+            let last = Vec::from_iter(beats).pop()?;
+            last.iter().find(|(region, _)| region.0 == 0).map(|(_, server)| server.0)
         };
         stages.iter().map(play).collect()
     }
 
     #[test]
     fn a_region_goes_only_to_a_follower_that_would_lead_it_with_more_ease() {
-        assert_eq!(
-            successors(&[(5, [70, 20, 20]), (5, [95, 60, 55]), (1, [95, 60, 33])]),
-            [None, None, Some(2)]
-        );
+        let stages = [(5, [70, 20, 20]), (5, [95, 60, 55]), (1, [95, 60, 33])];
+        assert_eq!(choices(0, &[1], &stages), [None, None, Some(2)]);
     }
 
     #[test]
-    fn it_stays_away_until_the_load_has_gone_even_if_its_new_leader_fails() {
-        let stages = [(1, [95, 35, 33]), (60, [60, 35, 55]), (1, [60, 55, 0]), (31, [10, 5, 5])];
-        assert_eq!(successors(&stages), [Some(2), Some(2), Some(1), None]);
+    fn a_slow_server_that_has_won_an_election_cedes_the_region_too() {
+        assert_eq!(choices(1, &[1], &[(1, [0, 95, 33])]), [Some(2)]);
+    }
+
+    #[test]
+    fn it_stays_away_from_a_slow_first_choice_until_the_load_has_gone_even_if_that_restarts() {
+        let stages = [(60, [50, 35, 55]), (5, [0, 35, 55]), (1, [50, 35, 55]), (4, [10, 5, 5])];
+        assert_eq!(choices(2, &[1], &stages), [Some(2), None, Some(2), None]);
+    }
+
+    #[test]
+    fn an_ordinary_region_goes_back_to_a_first_choice_that_is_no_busier() {
+        let stages = [(1, [100, 50, 55]), (4, [45, 50, 55])];
+        assert_eq!(choices(2, &[1, 2], &stages), [Some(2), None]);
+    }
+
+    #[test]
+    fn a_clearly_faster_follower_stands_for_election_first() {
+        let stages = [(1, [20, 22, 11]), (1, [58, 47, 38]), (1, [58, 40, 38])];
+        assert_eq!(choices(1, &[], &stages), [None, Some(2), Some(1)]);
     }
 }

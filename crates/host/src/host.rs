@@ -151,7 +151,7 @@ impl Host {
             announced_at: now,
             reachable: Vec::new(),
             reach: Reach::default(),
-            ceding: Ceding::default(),
+            ceding: Ceding::new(settings.me),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
@@ -414,7 +414,6 @@ impl Host {
             health,
             load,
             host_busy,
-            ceded: self.ceding.ceded().collect(),
             millicores: self.lateness.millicores(),
             ..self.presence.clone()
         });
@@ -450,13 +449,13 @@ impl Host {
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
 
-    /// Cedes a region that is too much for this host, and follows the others that have done so.
+    /// Keeps busy regions with hosts that have the time to lead them.
     fn choose_leaders(&mut self, busy: Load, peers: &[(ServerId, ServerId, Presence)]) {
-        let said = |id| peers.binary_search_by_key(&id, |it| it.0).ok().map(|at| &peers[at].2);
+        let healthy = peers.iter().filter(|(.., said)| said.health >= Health::OnProbation);
+        let hosts = healthy.map(|(id, _, said)| (*id, said.host_busy));
+        let hosts = hosts.chain([(self.settings.me, busy)]).collect();
         let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
-        self.ceding.review(self.now, self.settings.me, busy, &self.map, work, said);
-        let by_others = peers.iter().flat_map(|(.., said)| said.ceded.iter().copied());
-        self.replicas.set_first_choices(by_others.chain(self.ceding.ceded()));
+        self.replicas.set_first_choices(self.ceding.review(self.now, &self.map, &hosts, work));
     }
 
     /// Retries back off in case silence means overload. After a known loss they needn't.

@@ -34,8 +34,6 @@ pub struct Presence {
     pub front_busy: Load,
     /// The same for its host.
     pub host_busy: Load,
-    /// The regions that it should lead and is too busy for, each with the follower that is to lead instead.
-    pub ceded: Vec<(RegionId, ServerId)>,
     /// How many thousandths of a core it has been using.
     pub millicores: u16,
     /// Whether it is too overloaded for new players.

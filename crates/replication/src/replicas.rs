@@ -136,7 +136,7 @@ impl Replicas {
         self.context.unready = servers.into_iter().collect();
     }
 
-    /// Names some regions' first choices of leader, in place of the first in each placement.
+    /// Names some regions' first choices of leader, in order. Those of the placement come after them.
     pub fn set_first_choices(&mut self, choices: impl IntoIterator<Item = (RegionId, ServerId)>) {
         self.context.first_choices = choices.into_iter().collect();
     }

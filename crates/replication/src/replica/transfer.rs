@@ -103,15 +103,13 @@ impl Replica {
         self.leader_state.iter_mut().for_each(|leader_state| leader_state.transfer = transfer);
     }
 
-    /// The placement's servers, in the order in which they should lead. One that has ceded the region comes last.
+    /// The servers in the order in which they should lead. Some may come twice.
     pub(super) fn choices_of_leader<'a>(
         &'a self,
         cx: &'a Context,
     ) -> impl Iterator<Item = &'a ServerId> {
-        let chosen = cx.first_choices.iter().find(|(region, _)| *region == self.region);
-        let (ceding, others) =
-            self.placement.split_at(self.placement.len().min(chosen.is_some().into()));
-        chosen.map(|(_, server)| server).into_iter().chain(others).chain(ceding)
+        let chosen = cx.first_choices.iter().filter(|(region, _)| *region == self.region);
+        chosen.map(|(_, server)| server).chain(&self.placement)
     }
 
     /// The placement's first choice, or any of its choices if this server shouldn't or can't go on.
