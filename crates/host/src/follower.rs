@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_region::{Region, Unheard};
-use meridian_world::Moment;
+use meridian_world::{Moment, timing};
 
 /// A few milliseconds of work, which is what this adds to a change of owner.
 const BATCH_BYTES: usize = 384 << 10;
@@ -19,6 +19,9 @@ const KEPT_BYTES: usize = 128 << 10;
 /// The election of a new owner commits all that the old one had left open. Mirrors have none of that,
 /// but for more than this a snapshot is no dearer.
 const KEPT_BYTES_WHEN_ELECTED: usize = 4 << 20;
+/// From a failure until the next owner leads, with a margin. Mirrors have had any older entry.
+const RECENT: Duration =
+    timing::ELECTION_TIMEOUT.saturating_add(timing::HEARTBEAT.saturating_mul(4));
 /// Or the copy of a quiet region would put its collections off for days.
 const MAX_AGE: Duration = Duration::from_secs(20);
 
@@ -26,9 +29,9 @@ const MAX_AGE: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(crate) struct Unapplied {
     entries: Vec<Bytes>,
+    /// When each of them came.
+    arrivals: Vec<Moment>,
     size_bytes: usize,
-    /// When the first of them came.
-    since: Option<Moment>,
 }
 
 impl Unapplied {
@@ -36,27 +39,31 @@ impl Unapplied {
     pub fn push(&mut self, now: Moment, entry: Bytes, is_elected: bool) -> Option<Self> {
         self.size_bytes += size_of_entry(&entry);
         self.entries.push(entry);
+        self.arrivals.push(now);
         let kept_bytes = if is_elected { KEPT_BYTES_WHEN_ELECTED } else { KEPT_BYTES };
-        let is_old = now - *self.since.get_or_insert(now) > MAX_AGE && !is_elected;
         if self.size_bytes >= BATCH_BYTES + kept_bytes {
-            Some(self.take_older(now, kept_bytes))
+            // The fewest of the newest entries that make up `kept_bytes` stay.
+            let mut left_bytes = self.size_bytes;
+            let older = self.entries.iter().take_while(|entry| {
+                left_bytes -= size_of_entry(entry);
+                left_bytes >= kept_bytes
+            });
+            Some(self.take_first(older.count()))
         } else {
-            is_old.then(|| self.take_older(now, 1))
+            (now - self.arrivals[0] > MAX_AGE).then(|| self.take_all_but_recent(now))
         }
     }
 
-    /// Removes all but the fewest entries that make up `kept_bytes`.
-    fn take_older(&mut self, now: Moment, kept_bytes: usize) -> Self {
-        let (mut count, mut size_bytes) = (0, 0);
-        for next_bytes in self.entries.iter().map(size_of_entry) {
-            if self.size_bytes - size_bytes - next_bytes < kept_bytes {
-                break;
-            }
-            (count, size_bytes) = (count + 1, size_bytes + next_bytes);
-        }
+    /// Removes the entries that a new owner needn't publish again.
+    pub fn take_all_but_recent(&mut self, now: Moment) -> Self {
+        self.take_first(self.arrivals.partition_point(|&came| now - came > RECENT))
+    }
+
+    fn take_first(&mut self, count: usize) -> Self {
+        let entries = Vec::from_iter(self.entries.drain(..count));
+        let size_bytes = entries.iter().map(size_of_entry).sum();
         self.size_bytes -= size_bytes;
-        let entries = self.entries.drain(..count).collect();
-        Self { entries, size_bytes, since: self.since.replace(now) }
+        Self { entries, arrivals: self.arrivals.drain(..count).collect(), size_bytes }
     }
 
     /// Oldest first.
@@ -94,6 +101,14 @@ mod tests {
     #[test]
     fn a_follower_applies_entries_in_batches_but_never_the_newest() {
         assert_eq!(backlogs(false), [1, 2, 3, 4, 5, 2, 3, 4, 5, 2]);
+    }
+
+    #[test]
+    fn a_new_owner_publishes_only_the_last_second_again() {
+        let mut unapplied = Unapplied::default();
+        (0..50).for_each(|at| _ = unapplied.push(Moment(at * 100_000), Bytes::new(), false));
+        unapplied.take_all_but_recent(Moment(5_600_000));
+        assert_eq!(unapplied.entries().len(), 4);
     }
 
     #[test]

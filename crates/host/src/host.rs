@@ -440,7 +440,9 @@ impl Host {
         // A slow leader hands its regions over, but may be too slow even for that.
         self.replicas.set_deaf(self.mesh.deaf().chain(slow().filter(|_| !is_slow)));
         let linked = peers.iter().filter(|(id, hop, said)| id == hop && said.health > Health::Slow);
-        self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, said.load >= Load::BEHIND)));
+        // A server that has just returned is catching up on its logs.
+        let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
+        self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, is_behind(said))));
         self.publisher.keep_alive();
         let (host_load, median_load) = (self.lateness.own_load(), self.mesh.median_load(load));
         let news =

@@ -104,6 +104,9 @@ impl Host {
                 // across a forced recovery. In any other case they may need the last entries.
                 if was_handed_over || lineage > self.regions[&region].lineage() {
                     self.bring_up_to_date(region);
+                } else if let Some(unapplied) = self.unapplied.get_mut(&region) {
+                    let older = unapplied.take_all_but_recent(self.now);
+                    self.apply_unheard(region, older);
                 }
                 let mut ownership = Ownership::new(
                     (self.now, self.timeouts.real_now()),
