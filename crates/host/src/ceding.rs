@@ -4,7 +4,8 @@
 //! follower. So how busy their hosts are, which heartbeats say, shows who would lead it best. While
 //! they all have time to spare, the map's order of leaders holds. Otherwise:
 //!
-//! - A leader that is too busy cedes the region to a follower that is less than half as busy.
+//! - A leader that is too busy cedes the region to a follower that is less than half as busy. It rests
+//!   there for a while, since a region may be too much for every host.
 //! - A leader doesn't hand the region to the map's first choice, if that would be the busier for it.
 //! - If the leader fails, a follower that is clearly busier than another stands for election later.
 //!
@@ -25,6 +26,8 @@ const KEPT_A_BEAT: f32 = 0.8;
 
 pub(crate) struct Ceding {
     me: ServerId,
+    /// As of the last heartbeat.
+    hosts: Hosts,
     led: BTreeMap<RegionId, Led>,
     /// Since when this host has been too busy, and has ceded nothing.
     too_busy_since: Option<Moment>,
@@ -40,6 +43,8 @@ struct Led {
     successor: Option<ServerId>,
     /// Until then it stays here, rather than go to the map's first choice.
     kept_until: Moment,
+    /// Until then it isn't ceded either.
+    rests_until: Moment,
 }
 
 /// How busy the hosts of the healthy servers are. This server is among them, whatever its health.
@@ -47,7 +52,17 @@ pub(crate) type Hosts = BTreeMap<ServerId, Load>;
 
 impl Ceding {
     pub fn new(me: ServerId) -> Self {
-        Self { me, led: BTreeMap::new(), too_busy_since: None }
+        Self { me, hosts: Hosts::new(), led: BTreeMap::new(), too_busy_since: None }
+    }
+
+    /// One of the region's other `replicas` has handed it to this server.
+    pub fn handle_handover(&mut self, now: Moment, region: RegionId, replicas: &[ServerId]) {
+        let others = replicas.iter().filter(|&&it| it != self.me);
+        if others.filter_map(|it| self.hosts.get(it)).any(|&busy| busy > TOO_BUSY) {
+            let until = now + timing::FIRST_REST_WHEN_SLOW;
+            self.led
+                .insert(region, Led { kept_until: until, rests_until: until, ..Led::default() });
+        }
     }
 
     /// Call it once a heartbeat. `work` counts all that each region of this owner has done.
@@ -57,19 +72,21 @@ impl Ceding {
         &mut self,
         now: Moment,
         map: &Map,
-        hosts: &Hosts,
+        hosts: Hosts,
         work: impl Iterator<Item = (RegionId, u64)>,
     ) -> Vec<(RegionId, ServerId)> {
         self.measure(work);
-        self.cede(now, map, hosts);
-        self.keep(now, map, hosts);
+        self.hosts = hosts;
+        self.cede(now, map);
+        self.keep(now, map);
         let mut choices = Vec::new();
         for region in map.world.land.regions().filter(|&it| map.servers_of(it).contains(&self.me)) {
             if let Some(led) = self.led.get(&region) {
                 let choice = led.successor.or((now < led.kept_until).then_some(self.me));
                 choices.extend(choice.map(|server| (region, server)));
             } else {
-                choices.extend(candidates(map.servers_of(region), hosts).map(|it| (region, it)));
+                choices
+                    .extend(candidates(map.servers_of(region), &self.hosts).map(|it| (region, it)));
             }
         }
         choices
@@ -85,8 +102,8 @@ impl Ceding {
     }
 
     /// While this host is too busy, gives up one region at a time, the busiest first.
-    fn cede(&mut self, now: Moment, map: &Map, hosts: &Hosts) {
-        let busy = hosts[&self.me];
+    fn cede(&mut self, now: Moment, map: &Map) {
+        let (hosts, busy) = (&self.hosts, self.hosts[&self.me]);
         let successor = |region| {
             let replicas = map.servers_of(region).iter();
             let idlest = replicas.filter_map(|&it| Some((*hosts.get(&it)?, it))).min();
@@ -98,7 +115,8 @@ impl Ceding {
         let since = self.too_busy_since.unwrap_or(now);
         let is_due = busy > TOO_BUSY && now - since >= timing::LOAD_MEMORY;
         self.too_busy_since = (busy > TOO_BUSY && !is_due).then_some(since);
-        let offers = self.led.iter_mut().filter(|(_, led)| is_due && led.successor.is_none());
+        let may_go = |led: &Led| is_due && led.successor.is_none() && now >= led.rests_until;
+        let offers = self.led.iter_mut().filter(|(_, led)| may_go(led));
         let offers = offers.filter_map(|(&region, led)| Some((region, successor(region)?, led)));
         if let Some((region, server, led)) = offers.max_by_key(|(.., it)| it.recent_work as u64) {
             tracing::info!(%region, %server, "this host is too busy, so a faster one is to lead");
@@ -106,15 +124,15 @@ impl Ceding {
         }
     }
 
-    fn keep(&mut self, now: Moment, map: &Map, hosts: &Hosts) {
+    fn keep(&mut self, now: Moment, map: &Map) {
         let all_work: f32 = self.led.values().map(|led| led.recent_work).sum();
         for (&region, led) in &mut self.led {
             let first = map.servers_of(region).first().filter(|&&it| it != self.me);
-            let Some(&theirs) = first.and_then(|it| hosts.get(it)) else { continue };
+            let Some(&theirs) = first.and_then(|it| self.hosts.get(it)) else { continue };
             // A region that is most of the work here would double the work there.
             let factor = if 2.0 * led.recent_work > all_work { 2 } else { 1 };
-            if theirs > EASY && factor * theirs.0 > hosts[&self.me].0 {
-                led.kept_until = now + timing::SETTLING_AFTER_OVERLOAD;
+            if theirs > EASY && factor * theirs.0 > self.hosts[&self.me].0 {
+                led.kept_until = led.kept_until.max(now + timing::SETTLING_AFTER_OVERLOAD);
             }
         }
     }
@@ -143,6 +161,14 @@ mod tests {
     /// seconds, and says how busy servers 0, 1 and 2 are. One that is 0% busy can't be reached.
     /// It leads as many regions as there are `shares` of its work. The map wants server 0 to lead all.
     fn choices(me: u32, shares: &[u64], stages: &[(u64, [u16; 3])]) -> Vec<Option<u32>> {
+        choices_of(Ceding::new(ServerId(me)), shares, stages)
+    }
+
+    fn choices_of(
+        mut ceding: Ceding,
+        shares: &[u64],
+        stages: &[(u64, [u16; 3])],
+    ) -> Vec<Option<u32>> {
         let world = "name = ''\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02";
         let member = |id: u32| {
             let [peer_address, client_url, domain] = [id; 3].map(|id| id.to_string());
@@ -151,14 +177,14 @@ mod tests {
         let members = (0..3).map(member).collect();
         let map = Map::found(1, World::from_toml(world).unwrap(), members, BTreeMap::new());
         let map = Map { placement: vec![(0..3).map(ServerId).collect(); 2], ..map };
-        let (mut ceding, mut now) = (Ceding::new(ServerId(me)), Moment(0));
+        let mut now = Moment(0);
         let play = |&(seconds, busy): &(u64, [u16; 3])| {
-            let hosts =
+            let hosts: Hosts =
                 (0..).map(ServerId).zip(busy.map(Load)).filter(|(_, it)| it.0 > 0).collect();
             let beats = (0..10 * seconds).map(|_| {
                 now = now + Duration::from_millis(100);
                 let work = (0..).map(RegionId).zip(shares.iter().map(|share| share * now.0));
-                ceding.review(now, &map, &hosts, work)
+                ceding.review(now, &map, hosts.clone(), work)
             });
             let last = Vec::from_iter(beats).pop()?;
             last.iter().find(|(region, _)| region.0 == 0).map(|(_, server)| server.0)
@@ -178,7 +204,16 @@ mod tests {
     }
 
     #[test]
-    fn it_stays_away_from_a_slow_first_choice_until_the_load_has_gone_even_if_that_restarts() {
+    fn a_region_that_is_too_much_for_every_host_does_not_go_round_and_round() {
+        let mut ceding = Ceding::new(ServerId(2));
+        ceding.hosts.insert(ServerId(0), Load(80));
+        ceding.handle_handover(Moment(0), RegionId(0), &[0, 1, 2].map(ServerId));
+        assert_eq!(choices_of(ceding, &[1], &[(29, [24, 24, 80])]), [Some(2)]);
+    }
+
+    #[test]
+    fn a_region_stays_away_from_a_slow_first_choice_until_the_load_has_gone_even_if_that_restarts()
+    {
         let stages = [(60, [50, 35, 55]), (5, [0, 35, 55]), (1, [50, 35, 55]), (4, [10, 5, 5])];
         assert_eq!(choices(2, &[1], &stages), [Some(2), None, Some(2), None]);
     }

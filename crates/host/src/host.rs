@@ -457,7 +457,7 @@ impl Host {
         let hosts = healthy.map(|(id, _, said)| (*id, said.host_busy));
         let hosts = hosts.chain([(self.settings.me, busy)]).collect();
         let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
-        self.replicas.set_first_choices(self.ceding.review(self.now, &self.map, &hosts, work));
+        self.replicas.set_first_choices(self.ceding.review(self.now, &self.map, hosts, work));
     }
 
     /// Retries back off in case silence means overload. After a known loss they needn't.

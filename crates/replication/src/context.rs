@@ -62,6 +62,10 @@ impl Context {
         limit.mul_f64(self.rng.random())
     }
 
+    pub fn first_choices_of(&self, region: RegionId) -> impl Iterator<Item = &ServerId> {
+        self.first_choices.iter().filter(move |(of, _)| *of == region).map(|(_, server)| server)
+    }
+
     /// Whether any other server would make a better leader.
     pub fn is_unfit_to_lead(&self) -> bool {
         self.is_disk_behind() || self.slow.contains(&self.config.me)

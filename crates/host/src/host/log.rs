@@ -100,6 +100,9 @@ impl Host {
             }
             Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
+                if was_handed_over {
+                    self.ceding.handle_handover(self.now, region, self.map.servers_of(region));
+                }
                 // Mirrors have all that an owner committed before it handed over, and can't carry on
                 // across a forced recovery. In any other case they may need the last entries.
                 if was_handed_over || lineage > self.regions[&region].lineage() {

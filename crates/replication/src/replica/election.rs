@@ -14,6 +14,8 @@ const MAX_DOUBLINGS: u32 = 3;
 pub(super) struct ElectionTimer {
     /// The last leader heard, and when.
     heard: Option<(ServerId, Moment)>,
+    /// The first choice to succeed it, as of then. Once it is silent, no host looks busy any more.
+    chosen: Option<ServerId>,
     /// When the wait for the next election began. None: don't wait.
     waiting_since: Option<Moment>,
     jitter: Duration,
@@ -23,7 +25,7 @@ pub(super) struct ElectionTimer {
 impl ElectionTimer {
     pub fn new(cx: &mut Context) -> Self {
         let jitter = cx.up_to(cx.config.heartbeat);
-        Self { heard: None, waiting_since: Some(cx.now), jitter, failed_elections: 0 }
+        Self { heard: None, chosen: None, waiting_since: Some(cx.now), jitter, failed_elections: 0 }
     }
 
     /// A new region has no leader to wait for, so the server that should lead stands at once.
@@ -45,6 +47,8 @@ impl Replica {
     pub(super) fn note_word_from(&mut self, cx: &Context, from: ReplicaId, kind: MessageType) {
         if from.0 == self.raft.leader_id && !cx.deaf.contains(&from.server()) {
             self.election_timer.heard = Some((from.server(), cx.now));
+            self.election_timer.chosen =
+                cx.first_choices_of(self.region).find(|it| **it != from.server()).copied();
             self.election_timer.waiting_since = Some(cx.now);
             self.election_timer.failed_elections = 0;
             self.search.end();
@@ -75,10 +79,11 @@ impl Replica {
         }
     }
 
-    /// The placement's next choice stands first and the others later, so votes rarely split.
+    /// The next choice of leader stands first and the others later, so votes rarely split.
     fn patience(&self, cx: &Context) -> Duration {
         let lost = self.election_timer.heard.map(|(server, _)| server);
-        let standby = self.choices_of_leader(cx).find(|server| Some(**server) != lost);
+        let next = self.placement.iter().find(|server| Some(**server) != lost);
+        let standby = self.election_timer.chosen.as_ref().or(next);
         let deference = if standby == Some(&cx.config.me) { 0 } else { 2 };
         let wait = cx.config.election_timeout
             + cx.config.heartbeat * deference

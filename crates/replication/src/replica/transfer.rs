@@ -104,12 +104,8 @@ impl Replica {
     }
 
     /// The servers in the order in which they should lead. Some may come twice.
-    pub(super) fn choices_of_leader<'a>(
-        &'a self,
-        cx: &'a Context,
-    ) -> impl Iterator<Item = &'a ServerId> {
-        let chosen = cx.first_choices.iter().filter(|(region, _)| *region == self.region);
-        chosen.map(|(_, server)| server).chain(&self.placement)
+    fn choices_of_leader<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a ServerId> {
+        cx.first_choices_of(self.region).chain(&self.placement)
     }
 
     /// The placement's first choice, or any of its choices if this server shouldn't or can't go on.

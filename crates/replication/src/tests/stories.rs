@@ -88,6 +88,19 @@ fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
 }
 
 #[test]
+fn or_the_one_that_was_the_first_choice_while_the_leader_still_spoke() {
+    let mut cluster = running(&[0, 1, 2]);
+    (1..3).for_each(|it| cluster.replicas(it).set_first_choices([(RegionId(0), ServerId(2))]));
+    cluster.run(200);
+    cluster.kill(0);
+    cluster.run(300);
+    (1..3).for_each(|it| cluster.replicas(it).set_first_choices([]));
+    cluster.run(1_700);
+    assert_eq!(cluster.status(2, 0).unwrap().role, Role::Leader);
+    assert!(cluster.longest_pause_ms < 1_000, "{}", cluster.longest_pause_ms);
+}
+
+#[test]
 fn a_leader_that_is_known_to_be_deaf_is_replaced_as_soon_as_a_dead_one() {
     let mut cluster = running(&[0, 1, 2]);
     for follower in 1..3 {
