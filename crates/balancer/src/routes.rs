@@ -125,6 +125,13 @@ impl Routes {
         (other.room.0 > least && !other.is_behind).then_some(other.server)
     }
 
+    /// Another of `region`'s servers for a view that this one has had no time to begin, if `lot` finds
+    /// one that is better off.
+    pub fn readier(&self, region: RegionId, lot: u64) -> Option<ServerId> {
+        let (own, other) = (self.own_part(region)?, draw(self.crowds.get(&region)?, lot));
+        (other.weight > 2 * own.weight).then_some(other.server)
+    }
+
     fn own_part(&self, region: RegionId) -> Option<Member> {
         self.crowds.get(&region)?.iter().copied().find(|it| it.server == self.me)
     }
@@ -156,8 +163,11 @@ fn members(
     let servers = helpers.iter().copied().filter(|&it| Some(it) != usual).chain(usual);
     let mut members = Vec::from_iter(servers.filter_map(member));
     // The usual server is also the owner, so it keeps its time for the changes that all the views wait for.
-    let offer =
-        |it: &Member| it.room.0.saturating_sub(i16::from(Some(it.server) == usual) * HELPERS_ROOM);
+    // One that is behind would keep a view waiting, so it is the last resort.
+    let offer = |it: &Member| {
+        let reserve = i16::from(Some(it.server) == usual) * HELPERS_ROOM;
+        if it.is_behind { i16::MIN } else { it.room.0.saturating_sub(reserve) }
+    };
     let best = members.iter().map(offer).max().unwrap_or(0);
     for member in &mut members {
         let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);

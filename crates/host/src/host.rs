@@ -243,6 +243,7 @@ impl Host {
             }
             Instruction::Announce(presence, load) => {
                 self.lateness.note_front(now, load);
+                self.mesh.announce_teams(&presence);
                 (self.presence, self.announced_at) = (presence, self.now)
             }
             Instruction::Owners { owners, are_new } => {
@@ -384,9 +385,12 @@ impl Host {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
             servers.into_iter().for_each(ask);
         }
+        let has_heard_of_teams = self.mesh.take_has_heard_of_teams();
         if self.now >= self.next_beat {
             self.next_beat = self.now + (self.mesh.beat_interval() - timing::STEP / 2);
             self.beat();
+        } else if has_heard_of_teams {
+            self.tell_front_of(self.peers());
         }
     }
 
@@ -417,8 +421,7 @@ impl Host {
             millicores: self.lateness.millicores(),
             ..self.presence.clone()
         });
-        let peers: Vec<_> =
-            self.mesh.reachable().map(|(id, hop, said)| (id, hop, said.clone())).collect();
+        let peers = self.peers();
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
         for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
             tracing::warn!(server = %lost, "lost touch with a server");
@@ -444,11 +447,23 @@ impl Host {
         let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
         self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, is_behind(said))));
         self.publisher.keep_alive();
-        let (host_load, median_load) = (self.lateness.own_load(), self.mesh.median_load(load));
-        let news =
-            News::Peers(Peers { reachable: peers, host_load, host_busy, median_load, is_slow });
-        self.to_front.push_back(ToFront { clock: self.clock, news });
+        self.tell_front_of(peers);
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
+    }
+
+    fn peers(&self) -> Vec<(ServerId, ServerId, Presence)> {
+        self.mesh.reachable().map(|(id, hop, said)| (id, hop, said.clone())).collect()
+    }
+
+    fn tell_front_of(&mut self, reachable: Vec<(ServerId, ServerId, Presence)>) {
+        let news = News::Peers(Peers {
+            reachable,
+            host_load: self.lateness.own_load(),
+            host_busy: self.lateness.busy(),
+            median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
+            is_slow: self.outlier.is_slow(),
+        });
+        self.to_front.push_back(ToFront { clock: self.clock, news });
     }
 
     /// Keeps busy regions with hosts that have the time to lead them.

@@ -114,6 +114,7 @@ pub struct Mesh<M> {
     beat: Beat,
     owed_a_beat: BTreeSet<ServerId>,
     owed_an_envelope: BTreeSet<ServerId>,
+    has_heard_of_teams: bool,
     packets: VecDeque<(ServerId, Bytes)>,
     /// Packets carried between two servers that had lost each other.
     pub relayed: u64,
@@ -131,6 +132,7 @@ impl<M: Payload> Mesh<M> {
             beat: Beat::default(),
             owed_a_beat: BTreeSet::new(),
             owed_an_envelope: BTreeSet::new(),
+            has_heard_of_teams: false,
             packets: VecDeque::new(),
             relayed: 0,
         }
@@ -176,8 +178,26 @@ impl<M: Payload> Mesh<M> {
         let cut_from = those(&|peer| !self.is_linked(peer));
         self.beat =
             Beat { deaf_to, cut_from, missed: those(&|peer| peer.loss_credit > 0), presence };
+        self.tell_all();
+    }
+
+    /// If `presence` has other teams than the last heartbeat had, repeats that heartbeat with them.
+    pub fn announce_teams(&mut self, presence: &Presence) {
+        if presence.has_other_teams(&self.beat.presence) {
+            self.beat.presence.teams.clone_from(&presence.teams);
+            self.beat.presence.helping.clone_from(&presence.helping);
+            self.tell_all();
+        }
+    }
+
+    fn tell_all(&mut self) {
         self.owed_a_beat.extend(self.peers.keys());
         self.owed_an_envelope.extend(self.peers.keys());
+    }
+
+    /// Whether a peer has told of other teams since the last call.
+    pub fn take_has_heard_of_teams(&mut self) -> bool {
+        std::mem::take(&mut self.has_heard_of_teams)
     }
 
     /// The servers that can be reached, each with the first hop toward it and what it last announced.
@@ -233,6 +253,7 @@ impl<M: Payload> Mesh<M> {
             peer.loss_credit = LOSS_BEATS + 1;
         }
         if let Some(beat) = envelope.beat {
+            self.has_heard_of_teams |= beat.presence.has_other_teams(&peer.beat.presence);
             peer.beat = beat;
         }
         peer.incarnation = Some(envelope.incarnation);

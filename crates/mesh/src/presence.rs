@@ -61,10 +61,24 @@ impl Presence {
         self.helping.iter().find(|(it, _)| *it == region).map(|(_, share)| *share)
     }
 
+    /// Whether it names other helpers for its own regions than it did `before`, or is ready to help with
+    /// other regions. A rush of viewers is waiting for such news, so that can't wait for a heartbeat.
+    pub fn has_other_teams(&self, before: &Self) -> bool {
+        !(self.helped().eq(before.helped()) && self.own_teams().eq(before.own_teams()))
+    }
+
+    fn helped(&self) -> impl Iterator<Item = RegionId> {
+        self.helping.iter().map(|(region, _)| *region)
+    }
+
+    fn own_teams(&self) -> impl Iterator<Item = &(RegionId, Vec<ServerId>)> {
+        self.teams.iter().filter(|(region, _)| self.ready.contains(region))
+    }
+
     /// Whether its regions are on the land.
     pub fn is_sound(&self, land: &Land) -> bool {
-        let helped = self.helping.iter().map(|(region, _)| region);
-        let crowded = self.teams.iter().map(|(region, _)| region);
-        self.ready.iter().chain(&self.loading).chain(helped).chain(crowded).all(|&it| land.has(it))
+        let served = self.ready.iter().chain(&self.loading).copied();
+        let crowded = self.teams.iter().map(|(region, _)| *region);
+        served.chain(self.helped()).chain(crowded).all(|it| land.has(it))
     }
 }

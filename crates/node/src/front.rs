@@ -116,6 +116,7 @@ impl<O: Outlet> Front<O> {
         relay.set_routes(now, peers.iter().map(|(server, first_hop, _)| (*server, *first_hop)));
         let was_cut_off = balancer.is_cut_off();
         balancer.set_peers(peers.into_iter().map(|(server, _, said)| (server, said)).collect());
+        to_views.push_back(Request::Assign(balancer.mirrored_regions().collect()));
         if was_cut_off && !balancer.is_cut_off() {
             gateway.forget_outages();
         }
@@ -249,8 +250,9 @@ impl<O: Outlet> Front<O> {
         let Parts { me, mirror, balancer, gateway, sessions, map, overload, to_views, .. } =
             &mut self.parts;
         // A server that has just woken must not repeat the offer that it made before its pause.
-        let is_review_due =
-            self.steps % STEPS_PER_REVIEW == 1 || balancer.health() < balancer.presence().health;
+        let is_review_due = self.steps % STEPS_PER_REVIEW == 1
+            || balancer.health() < balancer.presence().health
+            || balancer.has_help_to_offer(&mirror.report.mirrored);
         if is_review_due {
             balancer.review(now, &mirror.report.mirrored, &mirror.report.weights);
             to_views.push_back(Request::Assign(balancer.mirrored_regions().collect()));

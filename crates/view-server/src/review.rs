@@ -54,7 +54,10 @@ impl<'a> Review<'a> {
                 *tally.entry(region).or_default() += weight;
                 let is_shed =
                     is_drawn(self.excess_share) && now - view.opened_at() > timing::SETTLING_IN;
-                self.routes.roomier(region, lot).filter(|_| is_shed || view.is_kept_waiting())
+                match view.is_kept_waiting() {
+                    true => self.routes.readier(region, lot),
+                    false => self.routes.roomier(region, lot).filter(|_| is_shed),
+                }
             }
             verdict => {
                 coverage.keep(now, view.place());
