@@ -2,7 +2,7 @@
 
 use meridian_world::{Layer, Place, Threshold};
 
-use crate::{Key, Round, Square, columns::NO_SIGHT, grid::Reach, groups::Link, prefetch};
+use crate::{Key, Mask, Round, Square, columns::NO_SIGHT, grid::Reach, groups::Link, prefetch};
 
 /// An object, in half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +43,8 @@ pub(crate) struct Bodies {
     links: Vec<Link>,
     /// By key, as far as the last that has been on a private layer.
     layers: Vec<Layer>,
+    /// The keys that are on one now. Few are, and this stays in the cache where the layers would not.
+    private: Mask,
     /// The last round for which any object changed its layer.
     relayered: Round,
     /// The last round to begin. Changes now belong to the next.
@@ -51,8 +53,8 @@ pub(crate) struct Bodies {
 
 impl Bodies {
     pub fn new(threshold: Threshold) -> Self {
-        let (bodies, changed, links, layers) = Default::default();
-        Self { threshold, bodies, changed, links, layers, relayered: 0, round: 0 }
+        let (bodies, changed, links, layers, private) = Default::default();
+        Self { threshold, bodies, changed, links, layers, private, relayered: 0, round: 0 }
     }
 
     pub fn threshold(&self) -> Threshold {
@@ -61,7 +63,7 @@ impl Bodies {
 
     #[inline]
     pub fn layer(&self, key: Key) -> Layer {
-        self.layers.get(key as usize).copied().unwrap_or(Layer::PUBLIC)
+        if self.private.contains(key as usize) { self.layers[key as usize] } else { Layer::PUBLIC }
     }
 
     #[inline]
@@ -69,6 +71,10 @@ impl Bodies {
         if layer != self.layer(key) {
             self.layers.resize(self.layers.len().max(key as usize + 1), Layer::PUBLIC);
             (self.layers[key as usize], self.relayered) = (layer, self.round + 1);
+            match layer {
+                Layer::PUBLIC => self.private.remove(key as usize),
+                _ => self.private.insert(key as usize),
+            }
         }
     }
 
@@ -77,7 +83,7 @@ impl Bodies {
     }
 
     pub fn clear(&mut self) {
-        (self.bodies, self.changed, self.links, self.layers) = Default::default();
+        (self.bodies, self.changed, self.links, self.layers, self.private) = Default::default();
     }
 
     pub fn len(&self) -> usize {

@@ -1,6 +1,9 @@
 //! For each grid edge, the objects that appear and vanish across it.
 
-use std::collections::hash_map::Entry;
+use std::{
+    collections::hash_map::Entry,
+    hash::{Hash, Hasher},
+};
 
 use meridian_world::{Area, HashMap};
 
@@ -15,14 +18,23 @@ use crate::{
 ///
 /// So an edge is two of these, back to back: what vanishes on the way out of one cell, and what
 /// appears on the way into the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Face {
     level: u8,
     square: Square,
     side: Side,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// As one number, which takes one round of hashing.
+impl Hash for Face {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let [column, row] = self.square.map(u64::from);
+        hasher.write_u64(column << 32 | row << 16 | u64::from(self.level) << 8 | self.side as u64);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Side {
     West,
     East,

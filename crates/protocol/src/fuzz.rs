@@ -25,9 +25,12 @@ fn messages_for(decode: impl Fn(&[u8]) -> bool) -> Vec<Vec<u8>> {
 fn requests() {
     let land = Land { columns: 2, rows: 1, region_side_mm: 256_000 };
     let decode = |input: &[u8]| {
-        let Ok(wire::Request { kind: Some(kind) }) = wire::Request::decode(input) else {
-            return false;
-        };
+        let kind = wire::Request::decode(input).ok().and_then(|request| request.kind);
+        if let Some(read_directly) = crate::Submit::read(input) {
+            let Some(Kind::Submit(submit)) = kind.clone() else { panic!("it is no Submit") };
+            assert_eq!(submit.try_into(), Ok(read_directly));
+        }
+        let Some(kind) = kind else { return false };
         let Kind::Submit(submit) = kind else { return true };
         for change in submit.changes.into_iter().flat_map(Change::try_from) {
             _ = change.validate(&land);

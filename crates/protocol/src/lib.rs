@@ -8,9 +8,11 @@ pub mod frame;
 #[cfg(test)]
 mod fuzz;
 mod message;
+mod submit;
 
 pub use features::Features;
 pub use message::{Malformed, join_notice, split_message};
+pub use submit::Submit;
 
 /// The version of the protocol that this crate speaks.
 pub const PROTOCOL: u32 = 2;

@@ -97,6 +97,6 @@ fn make(
         }
     }
     let outcome = commit.make(attempt, permit);
-    alone.into_iter().for_each(|change| commit.publish(change));
+    alone.iter().for_each(|change| commit.publish(change));
     outcome
 }

@@ -10,6 +10,9 @@ use crate::{
     handoff::MAX_HANDOFFS,
 };
 
+/// A little more than a plain move takes.
+const USUAL_REQUEST_BYTES: usize = 32;
+
 /// One log entry: a stamp, the mark of its format, and all the commands of one slot.
 ///
 /// Commands stay as their senders encoded them.
@@ -89,7 +92,8 @@ pub enum Command {
 impl Command {
     /// This command as a part of an [`Entry`].
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
+        let requests = if let Self::Serve(batch) = self { batch.requests.len() } else { 0 };
+        let mut bytes = Vec::with_capacity(requests * USUAL_REQUEST_BYTES);
         crate::append(self, &mut bytes);
         bytes
     }

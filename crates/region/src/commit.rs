@@ -176,19 +176,21 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Publishes changes to one object that have left its group as it was. If the object or its
     /// group now belongs elsewhere, that is handed off.
-    pub fn publish(&mut self, Unpublished { id, before, sets_data, root_layer }: Unpublished) {
+    pub fn publish(&mut self, changes: &Unpublished) {
+        let Unpublished { id, ref before, sets_data, root_layer } = *changes;
         let record = &self.forest[id];
         if record.parent().is_some() {
             let root = self.forest.root_of(id);
             let old =
                 Shape { root: root.id, bounds: root.record.bounds(), layer: root.record.layer() };
             self.forest.widen_for(id);
-            let step = Transition { before, sets_data, ..self.forest[id].arrival(id, None) };
+            let step =
+                Transition { before: *before, sets_data, ..self.forest[id].arrival(id, None) };
             return tell_of_group(self.forest, self.land, old, step, self.effects);
         }
         let residence = record.residence(id, &self.land).unwrap_or(self.here);
         let departure = self.exchange.departure_to(residence, self.stamp);
-        let step = || Transition { before, sets_data, ..record.arrival(id, departure) };
+        let step = || Transition { before: *before, sets_data, ..record.arrival(id, departure) };
         if let Some(layer) = root_layer {
             let old = Shape { root: id, bounds: before.map(|pose| record.bounds_at(pose)), layer };
             tell_of_group(self.forest, self.land, old, step(), self.effects);

@@ -81,7 +81,7 @@ pub(crate) fn call_roll(
         } else {
             let deletion = Unpublished::of(id, record);
             record.delete();
-            commit.publish(deletion);
+            commit.publish(&deletion);
         }
     }
 }

@@ -82,7 +82,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn publish(&mut self) {
-        self.unpublished.take().into_iter().for_each(|run| self.commit.publish(run));
+        self.unpublished.iter().for_each(|run| self.commit.publish(run));
+        self.unpublished = None;
     }
 
     fn answer(&mut self, request: &Request) -> Answer {

@@ -2,7 +2,10 @@
 
 use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
-use meridian_protocol::wire::{self, Notice, close::Reason};
+use meridian_protocol::{
+    Submit,
+    wire::{self, Notice, close::Reason},
+};
 use meridian_region::{Contents, Operation, Pace, Player, Submission};
 use meridian_world::{
     Change, ControlChange, Edit, Layers, Moment, Object, ObjectId, Outcome, Patch, Refusal,
@@ -58,7 +61,7 @@ impl Requests {
     pub fn accept(
         &mut self,
         who: &Identity,
-        submit: wire::Submit,
+        submit: Submit,
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(Envelope, Vec<(u64, Change)>), Farewell> {
@@ -81,12 +84,11 @@ impl Requests {
             return Err(Farewell::malformed("the first Submit on a connection names a timestamp"));
         }
         *cx.clock = timestamp.unwrap_or_default().max(*cx.clock);
-        let mut changes = Vec::with_capacity(submit.changes.len());
-        for change in submit.changes {
-            if change.sequence <= std::mem::replace(&mut self.last_sequence, change.sequence) {
+        let changes = submit.changes;
+        for &(sequence, _) in &changes {
+            if sequence <= std::mem::replace(&mut self.last_sequence, sequence) {
                 return Err(Farewell::malformed("sequence numbers must rise, starting from 1"));
             }
-            changes.push((change.sequence, Change::try_from(change)?));
         }
         shared.accounts.charge_changes(cx.now, who, changes.iter().map(|(_, change)| change))?;
         shared.spare_intake = shared.spare_intake.saturating_sub(changes.len());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_protocol::{
-    Malformed,
+    Malformed, Submit,
     wire::{self, Notice, close::Reason, request::Kind},
 };
 use meridian_region::{Answer, Found, Operation, Submission};
@@ -96,8 +96,26 @@ impl Session {
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
         shared.accounts.charge_message(cx.now, &self.who, bytes.len())?;
-        match (self.decode(bytes)?, &mut self.viewing) {
-            (Some(Kind::Submit(submit)), _) => self.submit(submit, &mut line.notice, cx, shared)?,
+        match self.has_room_for(bytes).then(|| Submit::read(bytes)).flatten() {
+            Some(submit) => self.submit(submit, &mut line.notice, cx, shared)?,
+            None => self.serve_request(self.decode(bytes)?, line, cx, shared)?,
+        }
+        // A teleport can't wait for the next review, or for its own commit.
+        self.viewing.iter_mut().for_each(|viewing| viewing.steer(line.is_backed_up(), cx, shared));
+        Ok(())
+    }
+
+    fn serve_request<O: Outlet>(
+        &mut self,
+        request: Option<Kind>,
+        line: &mut Line<O>,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), Farewell> {
+        match (request, &mut self.viewing) {
+            (Some(Kind::Submit(submit)), _) => {
+                self.submit(submit.try_into()?, &mut line.notice, cx, shared)?
+            }
             (Some(Kind::Read(read)), _) => self.read(read, &mut line.notice, cx, shared)?,
             (Some(Kind::Scan(scan)), _) => self.scan(scan, &mut line.notice, cx, shared)?,
             (Some(Kind::Renew(renew)), _) => self.renew(&renew.token, cx, shared)?,
@@ -120,14 +138,16 @@ impl Session {
                 return Err(Farewell::malformed("a request is empty, or of an unknown kind"));
             }
         }
-        // A teleport can't wait for the next review, or for its own commit.
-        self.viewing.iter_mut().for_each(|viewing| viewing.steer(line.is_backed_up(), cx, shared));
         Ok(())
     }
 
     /// Nothing that a player sends may be long, but for its one Watch.
+    fn has_room_for(&self, request: &[u8]) -> bool {
+        request.len() <= MAX_PLAYER_REQUEST_BYTES || !self.who.is_player()
+    }
+
     fn decode(&self, bytes: &[u8]) -> Result<Option<Kind>, Farewell> {
-        if bytes.len() <= MAX_PLAYER_REQUEST_BYTES || !self.who.is_player() {
+        if self.has_room_for(bytes) {
             return Ok(wire::Request::decode(bytes).map_err(Malformed::from)?.kind);
         }
         if !matches!(self.viewing().map(Viewing::link), Some(ViewLink::Unwatched { .. })) {
@@ -147,7 +167,7 @@ impl Session {
 
     fn submit(
         &mut self,
-        submit: wire::Submit,
+        submit: Submit,
         notice: &mut Notice,
         cx: &mut Context,
         shared: &mut Shared,

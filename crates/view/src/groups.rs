@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_index::Index;
+use meridian_index::{Index, prefetch};
 use meridian_world::{
     HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, Threshold,
     Transform,
@@ -179,6 +179,7 @@ impl Groups {
                 None => (Transform::of_root(&pose), MAX_GROUP_DEPTH),
                 Some((_, transform, room)) => (transform.of_child(&pose), room),
             };
+            self.prefetch_children(id, room, index);
             let ride = self.carry_children((key, id), &own, room, index);
             self.longest_ride = self.longest_ride.max(ride);
         }
@@ -197,6 +198,16 @@ impl Groups {
         }
     }
 
+    /// Sends for all that carrying an object's descendants will need, so many `levels` down.
+    fn prefetch_children(&self, id: ObjectId, levels: usize, index: &Index) {
+        let Some(children) = self.children.get(&id).filter(|_| levels > 0) else { return };
+        let parents = || children.iter().filter(|child| child.has_children);
+        // A level at a time, so that one list's cache misses overlap with the next one's.
+        parents().filter_map(|it| self.children.get(&it.id)?.first()).for_each(prefetch);
+        children.iter().for_each(|child| index.prefetch(child.key));
+        parents().for_each(|child| self.prefetch_children(child.id, levels - 1, index));
+    }
+
     /// Places the children of an object below which there is `room` for so many levels. Returns the
     /// square of the longest way that an avatar was carried.
     fn carry_children(
@@ -207,7 +218,6 @@ impl Groups {
         index: &mut Index,
     ) -> u64 {
         let (children, layer, mut ride) = (&self.children[&id], index.layer(parent), 0);
-        children.iter().for_each(|child| index.prefetch(child.key));
         for child in children {
             if room == 0 {
                 self.remove_tree(child.key, child.id, MAX_GROUP_DEPTH, index);

@@ -505,7 +505,11 @@ impl Scene for View {
         if !if parent.is_some() { pose.fits_a_child() } else { self.land.contains(pose.place) } {
             return;
         }
-        let is_later = source.stamp > std::mem::replace(&mut entry.source, source).stamp;
+        // Field by field, since one wide read of what the caller has only just written would stall.
+        if entry.source.region != source.region {
+            entry.source.region = source.region;
+        }
+        let is_later = source.stamp > std::mem::replace(&mut entry.source.stamp, source.stamp);
         // Only a forced recovery takes an object back. Viewers must follow it there.
         if to > entry.object.version || (is_later && entry.differs(to, pose, data.as_ref())) {
             let is_jump = entry.object.pose.place.distance_squared(pose.place) > JUMP_MM.pow(2);

@@ -112,6 +112,10 @@ pub fn run(args: &Args) -> Result<()> {
         feed_bytes as f64 / changes as f64,
     );
     times.report();
+    let mut snapshot = Vec::new();
+    let took = time_cold(&mut swept, || snapshot = owner.snapshot());
+    let (ms, mb) = (took.as_secs_f64() * 1e3, snapshot.len() as f64 / 1e6);
+    println!("{ms:6.1} ms on one thread: a snapshot of {mb:.1} MB");
     Ok(())
 }
 
