@@ -35,23 +35,26 @@ pub(crate) struct Unapplied {
 }
 
 impl Unapplied {
-    /// Adds an entry. If it is time to apply the older ones, removes and returns those.
-    pub fn push(&mut self, now: Moment, entry: Bytes, is_elected: bool) -> Option<Self> {
+    pub fn push(&mut self, now: Moment, entry: Bytes) {
         self.size_bytes += size_of_entry(&entry);
         self.entries.push(entry);
         self.arrivals.push(now);
+    }
+
+    /// Removes some of the older entries, if it is time to apply them.
+    pub fn take_batch(&mut self, now: Moment, is_elected: bool) -> Option<Self> {
         let kept_bytes = if is_elected { KEPT_BYTES_WHEN_ELECTED } else { KEPT_BYTES };
-        if self.size_bytes >= BATCH_BYTES + kept_bytes {
-            // The fewest of the newest entries that make up `kept_bytes` stay.
-            let mut left_bytes = self.size_bytes;
-            let older = self.entries.iter().take_while(|entry| {
-                left_bytes -= size_of_entry(entry);
-                left_bytes >= kept_bytes
-            });
-            Some(self.take_first(older.count()))
-        } else {
-            (now - self.arrivals[0] > MAX_AGE).then(|| self.take_all_but_recent(now))
+        if self.size_bytes < BATCH_BYTES + kept_bytes {
+            return (now - *self.arrivals.first()? > MAX_AGE)
+                .then(|| self.take_all_but_recent(now));
         }
+        let mut taken_bytes = 0;
+        let batch = self.entries.iter().take_while(|entry| {
+            let has_room = taken_bytes < BATCH_BYTES;
+            taken_bytes += size_of_entry(entry);
+            has_room && self.size_bytes - taken_bytes >= kept_bytes
+        });
+        Some(self.take_first(batch.count()))
     }
 
     /// Removes the entries that a new owner needn't publish again.
@@ -92,7 +95,8 @@ mod tests {
     fn backlogs(is_elected: bool) -> Vec<usize> {
         let mut unapplied = Unapplied::default();
         let push = |_| {
-            unapplied.push(Moment(0), vec![0; 100_000].into(), is_elected);
+            unapplied.push(Moment(0), vec![0; 100_000].into());
+            unapplied.take_batch(Moment(0), is_elected);
             unapplied.entries().len()
         };
         (0..10).map(push).collect()
@@ -104,9 +108,17 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_is_applied_a_batch_at_a_time() {
+        let mut unapplied = Unapplied::default();
+        (0..12).for_each(|_| unapplied.push(Moment(0), vec![0; 100_000].into()));
+        let batches = std::iter::from_fn(|| unapplied.take_batch(Moment(0), false));
+        assert!(batches.map(|it| it.entries().len()).eq([4, 4]));
+    }
+
+    #[test]
     fn a_new_owner_publishes_only_the_last_second_again() {
         let mut unapplied = Unapplied::default();
-        (0..50).for_each(|at| _ = unapplied.push(Moment(at * 100_000), Bytes::new(), false));
+        (0..50).for_each(|at| unapplied.push(Moment(at * 100_000), Bytes::new()));
         unapplied.take_all_but_recent(Moment(5_600_000));
         assert_eq!(unapplied.entries().len(), 4);
     }

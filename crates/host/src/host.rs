@@ -1,5 +1,6 @@
 //! The half of a server that keeps regions.
 
+mod copies;
 mod log;
 
 use std::{
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
-use meridian_region::{Region, SnapshotPart};
+use meridian_region::{PartialSnapshot, Region, SnapshotPart};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
@@ -64,7 +65,9 @@ pub struct Host {
     replicas: Replicas,
     regions: HashMap<RegionId, Region>,
     /// For regions that others own, what has yet to be applied.
-    unapplied: HashMap<RegionId, Unapplied>,
+    unapplied: BTreeMap<RegionId, Unapplied>,
+    /// For those, the snapshots that are under way.
+    partial_snapshots: BTreeMap<RegionId, PartialSnapshot>,
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
@@ -140,7 +143,8 @@ impl Host {
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
-            unapplied: HashMap::default(),
+            unapplied: BTreeMap::new(),
+            partial_snapshots: BTreeMap::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             successions: Successions::default(),
@@ -370,6 +374,7 @@ impl Host {
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.replicas.handle_timeout(self.now);
         self.catch_up();
+        self.tend_copies();
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());

@@ -4,8 +4,8 @@ use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 use crate::{
-    Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, SnapshotPart, Transition,
-    WriterId, append,
+    Affected, Command, Contents, Effects, Entry, HolderCheck, PartialSnapshot, Shipment,
+    SnapshotPart, Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
@@ -118,10 +118,31 @@ impl Region {
         if let Some(old) = &self.old {
             return old.snapshot();
         }
-        // The fields in order, as `Deserialize` expects them.
+        let mut bytes = self.snapshot_head();
+        snapshot::append_forest(&self.forest, &mut bytes, share_out);
+        self.end_snapshot(bytes)
+    }
+
+    /// Does a few milliseconds of that work, and returns the snapshot if it is now whole. No entry may
+    /// be applied between the first call and the last.
+    pub fn continue_snapshot(&self, partial: &mut PartialSnapshot) -> Option<Vec<u8>> {
+        if let Some(old) = &self.old {
+            return Some(old.snapshot());
+        } else if partial.bytes.is_empty() {
+            partial.bytes = self.snapshot_head();
+        }
+        let is_whole = partial.append_part(&self.forest);
+        is_whole.then(|| self.end_snapshot(std::mem::take(partial).bytes))
+    }
+
+    /// The fields before the forest. They are all in order, as `Deserialize` expects them.
+    fn snapshot_head(&self) -> Vec<u8> {
         let mut bytes = MARK.to_vec();
         append(&(self.id, self.land, self.stamp), &mut bytes);
-        snapshot::append_forest(&self.forest, &mut bytes, share_out);
+        bytes
+    }
+
+    fn end_snapshot(&self, mut bytes: Vec<u8>) -> Vec<u8> {
         append(&(&self.exchange, &self.horizon, &self.duplicates), &mut bytes);
         bytes
     }

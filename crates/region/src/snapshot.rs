@@ -1,4 +1,5 @@
-//! A region's records as bytes. Its commits wait while this is done, so the work can be shared out.
+//! A region's records as bytes. Its commits wait while this is done, so the work can be shared out,
+//! or else spread over time.
 
 use std::hint::black_box;
 
@@ -24,6 +25,29 @@ impl SnapshotPart<'_> {
         let data = self.records.iter().filter_map(|(_, record)| record.body.as_ref()?.data.first());
         black_box(data.max());
         self.records.iter().for_each(|record| append(record, &mut self.bytes));
+    }
+}
+
+/// A snapshot that is being taken a part at a time.
+#[derive(Debug, Default)]
+pub struct PartialSnapshot {
+    pub(crate) bytes: Vec<u8>,
+    records: usize,
+}
+
+impl PartialSnapshot {
+    /// Appends the next part of what [`append_forest`] would, and returns whether it was the last.
+    pub(crate) fn append_part(&mut self, forest: &Forest) -> bool {
+        let (all, count) = (forest.records(), forest.iter().len());
+        if self.records == 0 {
+            self.bytes.reserve(count * USUAL_RECORD_BYTES);
+            append(&count, &mut self.bytes);
+        }
+        let records = &all[self.records..count.min(self.records + PART_RECORDS)];
+        let mut part = SnapshotPart { records, bytes: std::mem::take(&mut self.bytes) };
+        part.encode();
+        (self.bytes, self.records) = (part.bytes, self.records + records.len());
+        self.records == count
     }
 }
 
@@ -53,13 +77,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parts_encoded_in_any_order_restore_the_records() {
+    fn parts_encoded_in_any_order_or_one_by_one_restore_the_records() {
         let record = |id| (ObjectId(id), Record { version: Version(id * 7), ..Record::default() });
         let (forest, mut snapshot) = (Forest::from_iter((1..=20_000).map(record)), Vec::new());
         append_forest(&forest, &mut snapshot, |parts| {
             assert_eq!(parts.len(), 3);
             parts.iter_mut().rev().for_each(SnapshotPart::encode);
         });
+        let mut partial = PartialSnapshot::default();
+        assert_eq!([(); 3].map(|()| partial.append_part(&forest)), [false, false, true]);
+        assert_eq!(partial.bytes, snapshot);
         assert_eq!(postcard::from_bytes(&snapshot), Ok(forest));
     }
 }

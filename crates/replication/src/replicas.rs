@@ -33,7 +33,7 @@ pub enum Event {
         /// What some leader gave to [`Replicas::propose`].
         entry: Bytes,
     },
-    /// Call [`Replicas::handle_snapshot`] before polling another event.
+    /// Call [`Replicas::handle_snapshot`], before acting on any later event of the region.
     WantSnapshot {
         /// Which region.
         region: RegionId,
@@ -228,7 +228,7 @@ impl Replicas {
         self.replicas.get_mut(&region).into_iter().for_each(Replica::hasten_snapshot);
     }
 
-    /// Answers [`Event::WantSnapshot`] with the state after all the events polled so far.
+    /// Answers [`Event::WantSnapshot`] with the state after the events before it.
     pub fn handle_snapshot(&mut self, region: RegionId, state: Bytes) {
         // A caller that is behind with its events may be answering a copy that has since been deleted.
         let is_newer_want =

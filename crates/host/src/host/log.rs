@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use meridian_region::{Command, Entry, Region};
+use meridian_region::{Command, Entry, PartialSnapshot, Region};
 use meridian_replication::Event;
 use meridian_trace::Commit;
 use meridian_world::{Moment, ObjectId, RegionId, Version, timing};
@@ -11,7 +11,6 @@ use meridian_world::{Moment, ObjectId, RegionId, Version, timing};
 use super::Host;
 use crate::{
     ForFront, ForHost, Message,
-    follower::Unapplied,
     ownership::{Consequences, Ownership, log_duplicate},
 };
 
@@ -72,16 +71,19 @@ impl Host {
 
     pub(super) fn handle_replication(&mut self, event: Event) {
         self.commits.extend(self.settings.keeps_commits.then(|| event.clone()));
+        if let Event::Restored { region, .. }
+        | Event::Leading { region, .. }
+        | Event::Removed { region } = event
+        {
+            self.finish_snapshot(region);
+        }
         match event {
             Event::Committed { region, entry } if self.owned.contains_key(&region) => {
                 self.apply(region, &entry);
             }
             Event::Committed { region, entry } => {
-                let is_elected = self.replicas.leader(region) == Some(self.settings.me);
-                let unapplied = self.unapplied.entry(region).or_default();
-                if let Some(older) = unapplied.push(self.now, entry, is_elected) {
-                    self.apply_unheard(region, older);
-                }
+                self.unapplied.entry(region).or_default().push(self.now, entry);
+                self.apply_batch(region);
             }
             Event::Restored { region, state } => {
                 self.unapplied.remove(&region);
@@ -94,9 +96,11 @@ impl Host {
             }
             Event::WantSnapshot { region } => {
                 self.bring_up_to_date(region);
-                let snapshot = (self.take_snapshot)(&self.regions[&region]);
-                self.replicas.handle_snapshot(region, snapshot.into());
-                self.snapshot_ids.insert(region, self.regions[&region].id_count());
+                if self.owned.contains_key(&region) {
+                    self.save_snapshot(region, (self.take_snapshot)(&self.regions[&region]));
+                } else {
+                    self.partial_snapshots.insert(region, PartialSnapshot::default());
+                }
             }
             Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
@@ -167,19 +171,6 @@ impl Host {
         }
     }
 
-    fn bring_up_to_date(&mut self, id: RegionId) {
-        if let Some(unapplied) = self.unapplied.remove(&id) {
-            self.apply_unheard(id, unapplied);
-        }
-    }
-
-    fn apply_unheard(&mut self, id: RegionId, entries: Unapplied) {
-        let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
-        self.applied_bytes += entries.size_bytes();
-        entries.apply_to(region);
-        self.notice_shrinkage(id);
-    }
-
     fn apply(&mut self, id: RegionId, entry: &[u8]) {
         self.applied_bytes += entry.len();
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
@@ -237,7 +228,7 @@ impl Host {
     }
 
     /// A log is cut once it has outgrown its snapshot. That of a region that has shrunk might never.
-    fn notice_shrinkage(&mut self, region: RegionId) {
+    pub(super) fn notice_shrinkage(&mut self, region: RegionId) {
         if 2 * self.regions[&region].id_count() < self.snapshot_ids[&region] {
             self.replicas.hasten_snapshot(region);
         }
