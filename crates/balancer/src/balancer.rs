@@ -10,7 +10,7 @@ use meridian_placement::Map;
 use meridian_world::{Moment, Place, RegionId, ServerId};
 
 use crate::{
-    Busy, Routes, TeamCounters,
+    Busy, Routes, TeamCounters, Weight,
     assignment::Assignment,
     availability::{Availability, serves},
     routes::Heard,
@@ -95,15 +95,13 @@ impl Balancer {
         &mut self,
         now: Moment,
         mirrored: &[RegionId],
-        views: &BTreeMap<RegionId, usize>,
+        views: &BTreeMap<RegionId, Weight>,
     ) {
         let (me, health, usual) = (self.me, self.health(), self.routes.usual());
         let is_served = |region: RegionId| usual[region.index()].is_some();
         self.assignment.review((&self.map, health), &self.heard, is_served);
         self.writers.review();
-        let (all, busy) = (views.values().sum::<usize>(), usize::from(self.busy.on_views().0));
-        let share = |count: usize| Load((busy * count).div_ceil(all).max(1) as u16);
-        let shares = BTreeMap::from_iter(views.iter().map(|(it, count)| (*it, share(*count))));
+        let shares = self.busy.by_region(views);
         if health == Health::Healthy {
             self.teams.decide(now, me, usual, &shares, &self.heard);
         }

@@ -1,7 +1,10 @@
 //! How much room a server has, given how busy its threads are. Time is the only measure, so a slow
 //! machine offers less than a fast one without being told that it is slow.
 
+use std::collections::BTreeMap;
+
 use meridian_mesh::{Load, Room};
+use meridian_world::RegionId;
 
 /// A server aims to have no thread busier than this, in percent. The other half is slack: for a rush
 /// of logins, for the viewers of a server that fails, and for the time that a new helper needs.
@@ -37,6 +40,15 @@ pub struct Busy {
     pub load: Load,
 }
 
+/// How much of a server's views is there on account of one region, in any unit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weight {
+    /// Of all those views.
+    pub all: usize,
+    /// Of those that have only just opened.
+    pub new: usize,
+}
+
 impl Busy {
     /// The share of its views that a server should pass to roomier ones in each second.
     /// A rush of new views passes by itself, and the host has no part in serving them, so neither counts.
@@ -57,8 +69,23 @@ impl Busy {
 
     /// The share of its time that a server is about to need for its views. The front has other work too,
     /// so it is left out.
-    pub(crate) fn on_views(self) -> Load {
+    fn on_views(self) -> Load {
         Load(self.frames.0 + WORK_AFTER_ARRIVAL * self.arrivals.0)
+    }
+
+    /// Each region's part of that share. A rush is put down to the region that it comes to.
+    pub(crate) fn by_region(
+        self,
+        weights: &BTreeMap<RegionId, Weight>,
+    ) -> BTreeMap<RegionId, Load> {
+        let (all, new) = weights.values().fold((0, 0), |sum, it| (sum.0 + it.all, sum.1 + it.new));
+        let part = |Load(of): Load, own: usize, sum: usize| {
+            (usize::from(of) * own).div_ceil(sum.max(1)) as u16
+        };
+        let share = |it: &Weight| {
+            part(self.frames, it.all, all) + WORK_AFTER_ARRIVAL * part(self.arrivals, it.new, new)
+        };
+        weights.iter().map(|(region, weight)| (*region, Load(share(weight).max(1)))).collect()
     }
 }
 
@@ -76,6 +103,14 @@ mod tests {
         let rooms = [[40, 5, 5, 5], [5, 70, 5, 5], [5, 5, 10, 20]].map(|it| room(it, 0));
         assert_eq!(rooms, [10, -20, 20]);
         assert_eq!(room([5, 5, 5, 5], 300), -50);
+    }
+
+    #[test]
+    fn a_rush_counts_against_the_region_that_it_comes_to() {
+        let busy = Busy { frames: Load(20), arrivals: Load(10), ..Busy::default() };
+        let weights = [Weight { all: 900, new: 0 }, Weight { all: 100, new: 100 }];
+        let shares = busy.by_region(&(0..).map(RegionId).zip(weights).collect());
+        assert!(shares.into_values().eq([Load(18), Load(42)]));
     }
 
     #[test]

@@ -18,7 +18,7 @@ mod teams;
 mod writers;
 
 pub use balancer::Balancer;
-pub use busy::Busy;
+pub use busy::{Busy, Weight};
 pub use margins::Margins;
 pub use overload::{Overload, OverloadLevel};
 pub use routes::{Routes, Verdict};

@@ -125,11 +125,11 @@ impl Routes {
         (other.room.0 > least && !other.is_behind).then_some(other.server)
     }
 
-    /// Another of `region`'s servers for a view that this one has had no time to begin, if `lot` finds
-    /// one that is better off.
+    /// Another of `region`'s servers for a view that this one has had no time to begin, if this one is
+    /// behind and `lot` finds one that is not.
     pub fn readier(&self, region: RegionId, lot: u64) -> Option<ServerId> {
         let (own, other) = (self.own_part(region)?, draw(self.crowds.get(&region)?, lot));
-        (other.weight > 2 * own.weight).then_some(other.server)
+        (own.is_behind && !other.is_behind).then_some(other.server)
     }
 
     fn own_part(&self, region: RegionId) -> Option<Member> {

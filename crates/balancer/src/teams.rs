@@ -164,7 +164,7 @@ fn is_healthy(said: &Presence) -> bool {
 }
 
 /// What a member adds to its team's room, given the `share` of its time that the region's views take.
-/// However busy it is, helpers can spare it no more than that.
+/// It may be busy for other reasons, so it asks the others to take no more than half of that.
 fn room_for_team(room: Room, share: Load) -> i32 {
-    i32::from(room.0).max(-i32::from(share.0))
+    i32::from(room.0).max(-i32::from(share.0) / 2)
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_balancer::{Busy, Routes};
+use meridian_balancer::{Busy, Routes, Weight};
 use meridian_feed::Move;
 use meridian_mesh::{Health, Load};
 use meridian_region::Found;
@@ -97,7 +97,7 @@ pub(crate) struct Report {
     /// Whether that is all that is to be mirrored.
     pub is_complete: bool,
     /// The weight of the views that are here on account of each region.
-    pub weights: BTreeMap<RegionId, usize>,
+    pub weights: BTreeMap<RegionId, Weight>,
     /// Each region's owner, if it has one that can be reached.
     pub owners: Vec<Option<ServerId>>,
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_balancer::{Routes, Verdict};
+use meridian_balancer::{Routes, Verdict, Weight};
 use meridian_world::{Moment, RegionId, ServerId, limits, timing};
 
 use crate::{coverage::Coverage, hosted_view::HostedView};
@@ -43,7 +43,7 @@ impl<'a> Review<'a> {
         now: Moment,
         view: &HostedView,
         coverage: &mut Coverage,
-        tally: &mut BTreeMap<RegionId, usize>,
+        tally: &mut BTreeMap<RegionId, Weight>,
     ) -> Option<ServerId> {
         let (lot, weight) = (view.lot(now), view.viewer().set_size().max(LEAST_WEIGHT));
         let is_drawn = |share: f32| {
@@ -51,9 +51,12 @@ impl<'a> Review<'a> {
         };
         let to = match self.routes.judge(view.place(), lot) {
             Verdict::Belongs(region) => {
-                *tally.entry(region).or_default() += weight;
-                let is_shed =
-                    is_drawn(self.excess_share) && now - view.opened_at() > timing::SETTLING_IN;
+                let (sum, is_new) = (
+                    tally.entry(region).or_default(),
+                    now - view.opened_at() <= timing::SETTLING_IN,
+                );
+                (sum.all, sum.new) = (sum.all + weight, sum.new + weight * usize::from(is_new));
+                let is_shed = is_drawn(self.excess_share) && !is_new;
                 match view.is_kept_waiting() {
                     true => self.routes.readier(region, lot),
                     false => self.routes.roomier(region, lot).filter(|_| is_shed),

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use meridian_balancer::Weight;
 use meridian_feed::{Delivery, Mirror, Move, ToPublisher};
 use meridian_mesh::Health;
 use meridian_region::{Found, WriterId};
@@ -78,8 +79,8 @@ pub struct ViewServer {
     unserved: usize,
     oldest_login: Option<Moment>,
     /// The weight of the views that are here for each region: as last counted, and being counted.
-    weights: BTreeMap<RegionId, usize>,
-    tally: BTreeMap<RegionId, usize>,
+    weights: BTreeMap<RegionId, Weight>,
+    tally: BTreeMap<RegionId, Weight>,
     /// Whether any view may have lost its footing since the last step.
     has_coverage_changed: bool,
     outbox: VecDeque<Letter>,
@@ -231,7 +232,7 @@ impl ViewServer {
     }
 
     /// The weight of the views that are here on account of each region.
-    pub fn weights(&self) -> &BTreeMap<RegionId, usize> {
+    pub fn weights(&self) -> &BTreeMap<RegionId, Weight> {
         &self.weights
     }
 

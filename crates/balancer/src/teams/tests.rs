@@ -21,7 +21,7 @@ impl Stage {
         let idle = Presence { health: Health::Healthy, room: Room(50), ..Presence::default() };
         let mut heard = Heard::from_iter((0..10).map(|id| (ServerId(id), idle.clone())));
         heard.entry(DECIDER).and_modify(|it| it.room = Room(room));
-        Self { teams: Teams::default(), heard, now: Moment(0), own_share: Load(60) }
+        Self { teams: Teams::default(), heard, now: Moment(0), own_share: Load(100) }
     }
 
     /// Returns the helpers after so many reviews.
@@ -56,7 +56,7 @@ fn a_server_with_room_gets_no_help_and_one_without_gets_only_what_it_lacks() {
 fn a_team_that_is_swamped_more_than_doubles() {
     let mut stage = Stage::new(-50);
     stage.review(1);
-    stage.help(90, -50);
+    stage.help(100, -50);
     assert_eq!(stage.review(1).len(), 8);
 }
 
