@@ -94,7 +94,7 @@ impl Teams {
             let work = i32::from(own_share.0) + helpers.iter().map(share_of).sum::<i32>();
             // Moving views is work too, so a team shrinks only once its members have little to do.
             let is_idle = work < (1 + helpers.len() as i32) * i32::from(HELPERS_ROOM / 2);
-            let spare = helpers.iter().copied().min_by_key(share_of).filter(|it| {
+            let spare = helpers.iter().copied().min_by_key(room_of).filter(|it| {
                 // Sending the frames takes about twice as long as writing them.
                 is_idle && room - room_of(it) > 2 * (share_of(it) + i32::from(NOISE))
             });
