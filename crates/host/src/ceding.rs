@@ -7,9 +7,8 @@
 //! - A leader that is too busy cedes the region to a follower that is less than half as busy. It rests
 //!   there for a while, since a region may be too much for every host.
 //! - A leader doesn't hand the region to the map's first choice, if that would be the busier for it.
-//! - If the leader fails, a follower that is clearly busier than another stands for election later.
 //!
-//! Each server decides for itself, and no decision is sent to another.
+//! Only the leader decides, and it tells nobody.
 
 use std::collections::BTreeMap;
 
@@ -67,7 +66,7 @@ impl Ceding {
 
     /// Call it once a heartbeat. `work` counts all that each region of this owner has done.
     ///
-    /// Returns the leaders that are to be preferred to the map's order, the best first.
+    /// Returns the leaders that are to be preferred to the map's first choices.
     pub fn review(
         &mut self,
         now: Moment,
@@ -79,17 +78,10 @@ impl Ceding {
         self.hosts = hosts;
         self.cede(now, map);
         self.keep(now, map);
-        let mut choices = Vec::new();
-        for region in map.world.land.regions().filter(|&it| map.servers_of(it).contains(&self.me)) {
-            if let Some(led) = self.led.get(&region) {
-                let choice = led.successor.or((now < led.kept_until).then_some(self.me));
-                choices.extend(choice.map(|server| (region, server)));
-            } else {
-                choices
-                    .extend(candidates(map.servers_of(region), &self.hosts).map(|it| (region, it)));
-            }
-        }
-        choices
+        let choice = |led: &Led| led.successor.or((now < led.kept_until).then_some(self.me));
+        let placed =
+            self.led.iter().filter(|(region, _)| map.servers_of(**region).contains(&self.me));
+        placed.filter_map(|(&region, led)| Some((region, choice(led)?))).collect()
     }
 
     fn measure(&mut self, work: impl Iterator<Item = (RegionId, u64)>) {
@@ -136,16 +128,6 @@ impl Ceding {
             }
         }
     }
-}
-
-/// The replicas that aren't clearly busier than the idlest, unless that is all of them. The margin
-/// keeps two followers, which hear each other's measures late, from both deferring or both standing.
-fn candidates(replicas: &[ServerId], hosts: &Hosts) -> impl Iterator<Item = ServerId> {
-    let known = || replicas.iter().filter_map(|&it| Some((it, hosts.get(&it)?.0)));
-    let idlest = known().map(|(_, busy)| busy).min().unwrap_or(0);
-    let most = EASY.0.max(idlest + idlest / 5);
-    let has_busy = known().any(|(_, busy)| busy > most);
-    known().filter(move |&(_, busy)| has_busy && busy <= most).map(|(server, _)| server)
 }
 
 #[cfg(test)]
@@ -222,11 +204,5 @@ mod tests {
     fn an_ordinary_region_goes_back_to_a_first_choice_that_is_no_busier() {
         let stages = [(1, [100, 50, 55]), (4, [45, 50, 55])];
         assert_eq!(choices(2, &[1, 2], &stages), [Some(2), None]);
-    }
-
-    #[test]
-    fn a_clearly_faster_follower_stands_for_election_first() {
-        let stages = [(1, [20, 22, 11]), (1, [58, 47, 38]), (1, [58, 40, 38])];
-        assert_eq!(choices(1, &[], &stages), [None, Some(2), Some(1)]);
     }
 }

@@ -1,6 +1,7 @@
 //! The half of a server that keeps regions.
 
 mod copies;
+mod leaders;
 mod log;
 
 use std::{
@@ -22,7 +23,7 @@ use meridian_world::{
 
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
-    expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership,
+    expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership, pace::Paces,
     succession::Successions,
 };
 
@@ -81,6 +82,7 @@ pub struct Host {
     reachable: Vec<ServerId>,
     reach: Reach,
     ceding: Ceding,
+    paces: Paces,
     to_front: VecDeque<ToFront>,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
@@ -156,6 +158,7 @@ impl Host {
             reachable: Vec::new(),
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
+            paces: Paces::default(),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
@@ -234,6 +237,7 @@ impl Host {
     /// The host's thread has worked for so long, since it last waited.
     pub fn handle_turn_time(&mut self, took: Duration) {
         self.lateness.note_turn(took);
+        self.paces.note_turn(self.now, took);
     }
 
     /// This server's front or its views have something to say.
@@ -423,6 +427,7 @@ impl Host {
             health,
             load,
             host_busy,
+            paces: self.paces.recent(self.now),
             millicores: self.lateness.millicores(),
             ..self.presence.clone()
         });
@@ -469,15 +474,6 @@ impl Host {
             is_slow: self.outlier.is_slow(),
         });
         self.to_front.push_back(ToFront { clock: self.clock, news });
-    }
-
-    /// Keeps busy regions with hosts that have the time to lead them.
-    fn choose_leaders(&mut self, busy: Load, peers: &[(ServerId, ServerId, Presence)]) {
-        let healthy = peers.iter().filter(|(.., said)| said.health >= Health::OnProbation);
-        let hosts = healthy.map(|(id, _, said)| (*id, said.host_busy));
-        let hosts = hosts.chain([(self.settings.me, busy)]).collect();
-        let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
-        self.replicas.set_first_choices(self.ceding.review(self.now, &self.map, hosts, work));
     }
 
     /// Retries back off in case silence means overload. After a known loss they needn't.

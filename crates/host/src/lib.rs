@@ -14,6 +14,7 @@ mod host;
 mod lateness;
 mod message;
 mod ownership;
+mod pace;
 mod succession;
 
 pub use expiry::{RollCall, RollCallAnswer};

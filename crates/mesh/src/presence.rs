@@ -34,6 +34,8 @@ pub struct Presence {
     pub front_busy: Load,
     /// The same for its host.
     pub host_busy: Load,
+    /// For each busy region that it follows, the microseconds in which it applies a megabyte of the log.
+    pub paces: Vec<(RegionId, u32)>,
     /// How many thousandths of a core it has been using.
     pub millicores: u16,
     /// Whether it is too overloaded for new players.

@@ -24,6 +24,7 @@ impl Host {
         let is_free = !self.partial_snapshots.contains_key(&region);
         let unapplied = self.unapplied.get_mut(&region).filter(|_| is_free);
         if let Some(batch) = unapplied.and_then(|it| it.take_batch(self.now, is_elected)) {
+            self.paces.note_batch(region, batch.size_bytes());
             self.apply_unheard(region, batch);
         }
     }

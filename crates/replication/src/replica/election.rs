@@ -14,7 +14,7 @@ const MAX_DOUBLINGS: u32 = 3;
 pub(super) struct ElectionTimer {
     /// The last leader heard, and when.
     heard: Option<(ServerId, Moment)>,
-    /// The first choice to succeed it, as of then. Once it is silent, no host looks busy any more.
+    /// The first choice to succeed it, as of then. Once it is silent, there is no work to judge by.
     chosen: Option<ServerId>,
     /// When the wait for the next election began. None: don't wait.
     waiting_since: Option<Moment>,

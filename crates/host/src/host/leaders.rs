@@ -1,0 +1,33 @@
+//! Whom this server prefers as the leaders of busy regions, from what the others' heartbeats say.
+
+use meridian_mesh::{Health, Load, Presence};
+use meridian_world::ServerId;
+
+use super::Host;
+use crate::pace::fast_followers;
+
+impl Host {
+    /// Keeps the regions that it leads with hosts that have time for them. For those that it follows,
+    /// settles who is to stand first if the leader fails.
+    pub(super) fn choose_leaders(&mut self, busy: Load, peers: &[(ServerId, ServerId, Presence)]) {
+        let me = self.settings.me;
+        let healthy = || peers.iter().filter(|(.., said)| said.health >= Health::OnProbation);
+        let hosts = healthy().map(|(id, _, said)| (*id, said.host_busy)).chain([(me, busy)]);
+        let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
+        let mut choices = self.ceding.review(self.now, &self.map, hosts.collect(), work);
+
+        let own = self.paces.recent(self.now);
+        for &(region, _) in own.iter().filter(|(region, _)| !self.owned.contains_key(region)) {
+            let pace = |&server: &ServerId| {
+                let paces = match server == me {
+                    true => &own,
+                    false => &healthy().find(|(id, ..)| *id == server)?.2.paces,
+                };
+                paces.iter().find(|(of, _)| *of == region).map(|&(_, pace)| (server, pace))
+            };
+            let paces = Vec::from_iter(self.map.servers_of(region).iter().filter_map(pace));
+            choices.extend(fast_followers(&paces).map(|server| (region, server)));
+        }
+        self.replicas.set_first_choices(choices);
+    }
+}
