@@ -19,7 +19,7 @@ for 80 ms and every front for 50. That is most of the slack, at a moment that no
 
 The last (eb3e6b4). The old owner signs off with its stamp. The new one's first page names the stamp that it follows, and the revision of the
 interest that it was made for. A mirror that has exactly those goes on. Any other treats the page as a gap, and subscribes afresh, so a lost sign-off costs time
-and nothing else. An owner that was elected after a failure still sends snapshots, since its mirrors are rarely level with it.
+and nothing else. An owner that was elected after a failure still sends snapshots, since its mirrors are rarely level with it. ([Since changed](failover.md).)
 
 In `simulate 9200000 --count 6000`, with all its faults, mirrors took 33,499 such pages and refused 444.
 

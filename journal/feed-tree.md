@@ -58,7 +58,7 @@ Until the last slice of a snapshot, the mirror doesn't count the region's feed a
 
 Three mechanisms went: the limit of 16 on a team, the extra load that an owner counted for each helper past the eighth, and the refusal of logins while a crowd's region answered late.
 
-**What still grows** with the number of watchers is a delivery's header, of about 40 bytes, and a test of each giant's change against each watcher's interest. A region's eight neighbours get pages of their own. After a failover each helper gets its own slices.
+**What still grows** with the number of watchers is a delivery's header, of about 40 bytes, and a test of each giant's change against each watcher's interest. A region's eight neighbours get pages of their own. After a failover each helper gets its own slices. ([Since changed](failover.md).)
 
 ## Moving a crowd's views
 

@@ -545,3 +545,15 @@ It now keeps that version if an unanswered grant or revocation had been schedule
 - Of its three lucks, luck 0 had a pair that grazed for 502 ms, and was ignored for a few commits. It passes since other changes to the servers, with no known cure, and runs again.
 
 Not yet read by a second person.
+
+## Tests of a change of owner
+
+A new owner no longer sends snapshots unasked ([why](failover.md)), so the tests that expected them changed with it.
+
+- `feed/tests/handover.rs` was rewritten. A mirror that can't carry on must now get one snapshot with no gap, where it had to start its whole stream again. One that has only missed entries that the new owner publishes again must get none.
+- Two tests of the allowance for snapshots now ask for them. The one that checked the queue of waiting snapshots, which is gone, now checks that a mirror that keeps asking gets exactly one.
+- `host/src/ceding.rs` tests the new leader's decision to keep a region, in place of the old leader's memory of having ceded it.
+- `stories/failover.rs` is new. At first it allowed no server a snapshot. It now leaves out the one server that takes on the failed server's land, which needs objects that it never had.
+- The fault target `busiest-owner` now strikes the region's real owner. Before, it struck the map's first choice, which might be only a follower.
+
+Not yet read by a second person.

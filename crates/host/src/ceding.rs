@@ -64,7 +64,8 @@ impl Ceding {
         }
     }
 
-    /// Call it once a heartbeat. `work` counts all that each region of this owner has done.
+    /// Call it once a heartbeat. `work` counts all that each region of this owner has done,
+    /// and `slow_in` names the followers that are clearly slower than a region's others.
     ///
     /// Returns the leaders that are to be preferred to the map's first choices.
     pub fn review(
@@ -73,10 +74,11 @@ impl Ceding {
         map: &Map,
         hosts: Hosts,
         work: impl Iterator<Item = (RegionId, u64)>,
+        slow_in: impl Fn(RegionId) -> Vec<ServerId>,
     ) -> Vec<(RegionId, ServerId)> {
         self.measure(work);
         self.hosts = hosts;
-        self.cede(now, map);
+        self.cede(now, map, slow_in);
         self.keep(now, map);
         let choice = |led: &Led| led.successor.or((now < led.kept_until).then_some(self.me));
         let placed =
@@ -94,10 +96,11 @@ impl Ceding {
     }
 
     /// While this host is too busy, gives up one region at a time, the busiest first.
-    fn cede(&mut self, now: Moment, map: &Map) {
+    fn cede(&mut self, now: Moment, map: &Map, slow_in: impl Fn(RegionId) -> Vec<ServerId>) {
         let (hosts, busy) = (&self.hosts, self.hosts[&self.me]);
         let successor = |region| {
-            let replicas = map.servers_of(region).iter();
+            let slow = slow_in(region);
+            let replicas = map.servers_of(region).iter().filter(|it| !slow.contains(it));
             let idlest = replicas.filter_map(|&it| Some((*hosts.get(&it)?, it))).min();
             idlest.filter(|(theirs, _)| 2 * theirs.0 < busy.0).map(|(_, server)| server)
         };
@@ -166,7 +169,7 @@ mod tests {
             let beats = (0..10 * seconds).map(|_| {
                 now = now + Duration::from_millis(100);
                 let work = (0..).map(RegionId).zip(shares.iter().map(|share| share * now.0));
-                ceding.review(now, &map, hosts.clone(), work)
+                ceding.review(now, &map, hosts.clone(), work, |_| Vec::new())
             });
             let last = Vec::from_iter(beats).pop()?;
             last.iter().find(|(region, _)| region.0 == 0).map(|(_, server)| server.0)

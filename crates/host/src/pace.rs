@@ -12,7 +12,7 @@ const LEAST_BYTES: usize = 128 << 10;
 /// The weight of the newest turn.
 const WEIGHT: f32 = 0.125;
 /// Followers hear each other's paces late. With no margin, both might defer or both stand.
-const CLEARLY_SLOWER: f32 = 1.3;
+const CLEARLY_SLOWER: f32 = 1.2;
 
 #[derive(Default)]
 pub(crate) struct Paces {
@@ -43,11 +43,11 @@ impl Paces {
     }
 }
 
-/// The followers that should stand for election first, given the paces of all in the map's order.
-pub(crate) fn fast_followers(paces: &[(ServerId, u32)]) -> impl Iterator<Item = ServerId> {
-    let best = paces.iter().map(|&(_, pace)| pace).min().filter(|_| paces.len() > 1);
-    let is_fast = move |pace| best.is_some_and(|best| pace as f32 <= CLEARLY_SLOWER * best as f32);
-    paces.iter().filter(move |&&(_, pace)| is_fast(pace)).map(|&(server, _)| server)
+/// Those of a region's followers that are clearly slower than another.
+pub(crate) fn slow_followers(paces: &[(ServerId, u32)]) -> Vec<ServerId> {
+    let best = paces.iter().map(|&(_, pace)| pace).min().unwrap_or_default();
+    let slow = paces.iter().filter(|&&(_, pace)| pace as f32 > CLEARLY_SLOWER * best as f32);
+    slow.map(|&(server, _)| server).collect()
 }
 
 #[cfg(test)]
@@ -65,11 +65,13 @@ mod tests {
     }
 
     #[test]
-    fn a_follower_stands_first_out_of_the_maps_order_only_if_it_is_clearly_faster() {
-        let first = |paces: &[u32]| {
-            fast_followers(&Vec::from_iter((0..).map(ServerId).zip(paces.iter().copied()))).next()
+    fn a_follower_is_slow_only_if_another_is_clearly_faster() {
+        let slow = |paces: &[u32]| {
+            slow_followers(&Vec::from_iter((0..).map(ServerId).zip(paces.iter().copied())))
         };
-        let firsts = [&[20, 10][..], &[11, 10], &[20]].map(first);
-        assert_eq!(firsts, [Some(ServerId(1)), Some(ServerId(0)), None]);
+        assert_eq!(
+            [&[20, 10][..], &[11, 10], &[20]].map(slow),
+            [vec![ServerId(0)], vec![], vec![]]
+        );
     }
 }

@@ -4,7 +4,7 @@ use meridian_mesh::{Health, Load, Presence};
 use meridian_world::ServerId;
 
 use super::Host;
-use crate::pace::fast_followers;
+use crate::pace::slow_followers;
 
 impl Host {
     /// Keeps the regions that it leads with hosts that have time for them. For those that it follows,
@@ -12,12 +12,8 @@ impl Host {
     pub(super) fn choose_leaders(&mut self, busy: Load, peers: &[(ServerId, ServerId, Presence)]) {
         let me = self.settings.me;
         let healthy = || peers.iter().filter(|(.., said)| said.health >= Health::OnProbation);
-        let hosts = healthy().map(|(id, _, said)| (*id, said.host_busy)).chain([(me, busy)]);
-        let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
-        let mut choices = self.ceding.review(self.now, &self.map, hosts.collect(), work);
-
         let own = self.paces.recent(self.now);
-        for &(region, _) in own.iter().filter(|(region, _)| !self.owned.contains_key(region)) {
+        let slow_in = |region| {
             let pace = |&server: &ServerId| {
                 let paces = match server == me {
                     true => &own,
@@ -25,8 +21,15 @@ impl Host {
                 };
                 paces.iter().find(|(of, _)| *of == region).map(|&(_, pace)| (server, pace))
             };
-            let paces = Vec::from_iter(self.map.servers_of(region).iter().filter_map(pace));
-            choices.extend(fast_followers(&paces).map(|server| (region, server)));
+            slow_followers(&Vec::from_iter(self.map.servers_of(region).iter().filter_map(pace)))
+        };
+        let hosts = healthy().map(|(id, _, said)| (*id, said.host_busy)).chain([(me, busy)]);
+        let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
+        let mut choices = self.ceding.review(self.now, &self.map, hosts.collect(), work, slow_in);
+        for &(region, _) in own.iter().filter(|(region, _)| !self.owned.contains_key(region)) {
+            let slow = slow_in(region);
+            let others = self.map.servers_of(region).iter().filter(|it| !slow.contains(it));
+            choices.extend(others.map(|&server| (region, server)));
         }
         self.replicas.set_first_choices(choices);
     }
