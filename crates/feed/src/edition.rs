@@ -89,7 +89,6 @@ pub struct Edition<'a> {
     large_objects: &'a mut LargeObjects,
     cohort: Option<&'a mut Backfill>,
     shared: Shared,
-    encoded: Vec<u8>,
     reached: usize,
 }
 
@@ -99,8 +98,8 @@ impl<'a> Edition<'a> {
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
         (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Backfill>),
     ) -> Self {
-        let (shared, encoded) = (Shared::default(), Vec::new());
-        Self { ruler, audience, subscribers, large_objects, cohort, shared, encoded, reached: 0 }
+        let shared = Shared::default();
+        Self { ruler, audience, subscribers, large_objects, cohort, shared, reached: 0 }
     }
 
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
@@ -115,17 +114,10 @@ impl<'a> Edition<'a> {
             true => u64::MAX,
             false => before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0),
         };
-        self.encoded.clear();
-        let mut tell = |reached, reaches, events: &mut Vec<u8>| {
+        let tell = |reached, reaches, events: &mut Vec<u8>| {
             match (reached, reaches) {
                 (false, false) => return,
                 (true, true) if is_unchanged && transition.departure.is_none() => return,
-                (true, true) => {
-                    if self.encoded.is_empty() {
-                        Event::of(transition, true, true).append_to(&mut self.encoded);
-                    }
-                    events.extend_from_slice(&self.encoded);
-                }
                 _ => Event::of(transition, reached, reaches).append_to(events),
             }
             // A mirror that first heard of these at a later handoff would take them for news.

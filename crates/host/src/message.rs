@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{RollCall, RollCallAnswer};
 
+const USUAL_ANSWER_BYTES: usize = 8;
+
 /// From any server to any other, or to itself. Any one may be lost.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -23,6 +25,20 @@ impl Payload for Message {
     /// An old subscription would displace a newer one.
     fn needs_order(&self) -> bool {
         matches!(self, Self::Host(ForHost::Feed(_)) | Self::Front(ForFront::Feed(_)))
+    }
+
+    fn bulk_bytes(&self) -> usize {
+        match self {
+            Self::Host(ForHost::Replication(message)) => message.payload_bytes(),
+            Self::Host(ForHost::Propose(_, commands) | ForHost::PassOn(_, commands)) => {
+                commands.len()
+            }
+            // What deliveries share is counted for each, but room that is never written costs little.
+            Self::Host(ForHost::Bundle(_, bundle)) => bundle.0.iter().map(|it| it.1.bytes()).sum(),
+            Self::Front(ForFront::Feed(delivery)) => delivery.bytes(),
+            Self::Front(ForFront::Answers { answers, .. }) => answers.len() * USUAL_ANSWER_BYTES,
+            _ => 0,
+        }
     }
 }
 

@@ -74,6 +74,12 @@ impl Index {
         }
     }
 
+    /// Whether an object has a [cover](Index::set_cover).
+    #[inline]
+    pub fn has_cover(&self, key: Key) -> bool {
+        self.bodies.link(key).is_some_and(|link| link.cover_mm > 0)
+    }
+
     /// An object of a group has changed. It must then be carried or removed.
     pub fn note_edit(&mut self, key: Key) {
         self.bodies.link_mut(key).edited = self.bodies.coming_round();

@@ -18,6 +18,9 @@ use crate::{Arrival, DuplicateFilter, Load, Presence};
 /// A lost envelope is reported for this many heartbeats, since the report may be lost too.
 const LOSS_BEATS: u32 = 3;
 
+/// Room for an envelope, or for what a message has besides its bulk.
+const USUAL_BYTES: usize = 256;
+
 /// The time between heartbeats. It grows with the cluster, so that their cost to a server doesn't.
 pub fn beat_interval(servers: usize) -> Duration {
     Duration::from_micros(1500 * servers as u64).max(timing::HEARTBEAT)
@@ -27,6 +30,11 @@ pub fn beat_interval(servers: usize) -> Duration {
 pub trait Payload: Serialize + DeserializeOwned {
     /// Whether it is better lost than delivered after one that was sent later.
     fn needs_order(&self) -> bool;
+
+    /// About how many bytes it takes, if that is many. A packet is then not copied as it grows.
+    fn bulk_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// What goes over one link.
@@ -305,7 +313,12 @@ impl<M: Payload> Mesh<M> {
     }
 
     fn post(&mut self, to: ServerId, packet: &Packet<M>) {
-        let bytes = postcard::to_stdvec(packet).expect("a packet is plain data");
+        let (Packet::Direct(envelope)
+        | Packet::Relay { envelope, .. }
+        | Packet::Relayed { envelope, .. }) = packet;
+        let room = envelope.messages.iter().map(|message| message.bulk_bytes() + USUAL_BYTES);
+        let bytes = Vec::with_capacity(USUAL_BYTES + room.sum::<usize>());
+        let bytes = postcard::to_io(packet, bytes).expect("a packet is plain data");
         self.packets.push_back((to, bytes.into()));
     }
 

@@ -10,8 +10,9 @@ use crate::{
     packing::{Item, Move},
 };
 
-/// How postcard numbers [`Command::Serve`](crate::Command::Serve), and two kinds of [`Item`].
+/// How postcard numbers [`Command::Serve`](crate::Command::Serve), and three kinds of [`Item`].
 const SERVE: u8 = 0;
+const WRITER: u8 = 0;
 const MOVE: u8 = 1;
 const REPLACED: u8 = 3;
 /// So many requests are read at a time.
@@ -62,6 +63,9 @@ impl<'a> BatchReader<'a> {
             {
                 self.rest = numbers.0;
                 requests.push(Request::new(writer, plain.into_operation()));
+            } else if let Some(id) = self.rest.strip_prefix(&[WRITER]) {
+                let (writer, rest) = postcard::take_from_bytes(id).map_err(|_| Garbled)?;
+                (self.writer, self.rest) = (Some(writer), rest);
             } else {
                 let item: Item;
                 (item, self.rest) = postcard::take_from_bytes(self.rest).map_err(|_| Garbled)?;

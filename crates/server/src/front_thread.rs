@@ -120,7 +120,7 @@ impl FrontThread {
         }
         let now = shared.clock.now();
         while let Some((to, packet)) = self.front.poll_packet() {
-            self.peers.send(now, to, &packet);
+            self.peers.send(now, to, packet);
         }
         self.peers.flush(now, pool);
         self.clients.flush(now, &mut self.front, pool);

@@ -14,12 +14,7 @@ mod link;
 mod tests;
 
 use std::{
-    collections::BTreeMap,
-    io::{self, IoSlice},
-    mem,
-    net::TcpListener,
-    sync::mpsc::sync_channel,
-    time::Duration,
+    collections::BTreeMap, io, mem, net::TcpListener, sync::mpsc::sync_channel, time::Duration,
 };
 
 use bytes::Bytes;
@@ -33,7 +28,7 @@ use self::{
     address::Address,
     greeting::{Greeting, Mismatch},
     inlet::{Inlet, Lane},
-    link::{Link, MAX_PACKET_BYTES, Stage, append_packet},
+    link::{Batch, Link, MAX_PACKET_BYTES, Stage},
 };
 use crate::listener::Listener;
 
@@ -74,7 +69,7 @@ struct Peer {
     address: Address,
     /// Its open links, oldest first.
     links: Vec<usize>,
-    batch: Vec<u8>,
+    batch: Batch,
     batch_began: Moment,
     next_dial: Moment,
     redial: Duration,
@@ -194,19 +189,19 @@ impl Peers {
     }
 
     /// Adds a packet to the peer's batch, or drops it if the peer is far behind.
-    pub fn send(&mut self, now: Moment, to: ServerId, packet: &[u8]) {
+    pub fn send(&mut self, now: Moment, to: ServerId, packet: Bytes) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let backlog = peer.links.last().map_or(0, |&key| self.links[key].stream.backlog_bytes());
-        if backlog + peer.batch.len() > limits::MAX_PEER_BACKLOG_BYTES
+        if backlog + peer.batch.size_bytes() > limits::MAX_PEER_BACKLOG_BYTES
             || packet.len() > MAX_PACKET_BYTES
         {
             return;
         }
-        if peer.batch.is_empty() {
+        if peer.batch.size_bytes() == 0 {
             peer.batch_began = now;
             self.unsent.push(to);
         }
-        append_packet(&mut peer.batch, packet);
+        peer.batch.push(packet);
     }
 
     /// Writes each peer's batch with one system call, and dials those that have no link.
@@ -217,7 +212,7 @@ impl Peers {
             if let Some(&key) = peer.links.last() {
                 batches.insert(key, mem::take(&mut peer.batch));
             } else if now - peer.batch_began > MAX_WAIT {
-                peer.batch = Vec::new();
+                peer.batch = Batch::default();
             } else {
                 self.unsent.push(id);
                 if now >= peer.next_dial
@@ -239,7 +234,7 @@ impl Peers {
             &mut vec![(); workers.count()],
             |_| 1,
             |(), sends| {
-                sends.iter_mut().for_each(|(link, batch)| link.stream.send(&[IoSlice::new(batch)]));
+                sends.iter_mut().for_each(|(link, batch)| link.stream.send(&batch.parts()));
             },
         );
     }

@@ -221,7 +221,7 @@ impl HostThread {
             _ = self.to_disk.send(write);
         }
         while let Some((to, packet)) = self.host.poll_packet() {
-            self.peers.send(now, to, &packet);
+            self.peers.send(now, to, packet);
         }
         self.peers.flush(now, &Inline);
         // Neither is woken: they could do nothing with these before their next steps.

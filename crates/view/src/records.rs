@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use meridian_index::prefetch;
 use meridian_protocol::frame::{Drift, Record};
+use meridian_world::Object;
 
 use crate::{Config, Key, Step, objects::Entry};
 
@@ -28,7 +29,7 @@ pub(crate) enum Age {
 ///
 /// For each bounded age, time is cut into epochs of that length. The changes of this epoch and the
 /// one before reach back far enough, and no list of changes need be kept.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct History {
     /// When it last changed, or 0.
     pub changed: Step,
@@ -59,6 +60,15 @@ impl Table {
     #[inline]
     fn is_kept(&self) -> bool {
         self.steps_left > 0
+    }
+
+    /// With no `drift`, no record can serve all viewers.
+    #[inline(always)]
+    fn encode(&mut self, key: Key, object: &Object, drift: Option<Drift>) {
+        if self.is_kept() {
+            let record = drift.map(|drift| Record::new(key, object, drift));
+            self.records[key as usize] = record.unwrap_or_default();
+        }
     }
 
     fn begin_step(&mut self, patience: Step) {
@@ -151,38 +161,31 @@ impl Records {
         (drift, has_data): (Drift, bool),
         now: Step,
     ) {
-        // It is worked on as a copy. To read back a part of what was just written would stall.
-        let mut history = entry.history;
-        for ([last, this], began) in history.epochs.iter_mut().zip(self.epochs) {
-            if history.changed < began[1] {
-                let before = std::mem::take(this);
-                *last = if history.changed < began[0] { Drift::default() } else { before };
-            }
-            *this = this.and(drift);
-        }
-        history.ever = history.ever.and(drift);
-        history.changed = now;
-        if has_data {
-            history.data_changed = now;
-        }
-        entry.history = history;
-        for age in [Age::Tick, Age::Seconds, Age::Any] {
-            let table = &mut self.tables[age as usize];
-            if !table.is_kept() {
-                continue;
-            }
-            // Only a viewer itself knows whether it has had the new data.
-            let covered_from = self.epochs.get(age as usize).map_or(0, |began| began[0]);
-            let is_shared = history.data_changed < covered_from.max(1);
-            let record = is_shared.then(|| Record::new(key, &entry.object, history.drift(age)));
-            table.records[key as usize] = record.unwrap_or_default();
-        }
+        // Nothing is read back once it is written: a wide read of narrow writes would stall.
+        let history = &mut entry.history;
+        let advance = |[last, this]: [Drift; 2], began: [Step; 2]| match history.changed {
+            changed if changed >= began[1] => [last, this.and(drift)],
+            changed if changed >= began[0] => [this, drift],
+            _ => [Drift::default(), drift],
+        };
+        let tick = advance(history.epochs[0], self.epochs[0]);
+        let seconds = advance(history.epochs[1], self.epochs[1]);
+        let ever = history.ever.and(drift);
+        let data_changed = if has_data { now } else { history.data_changed };
+        *history = History { changed: now, data_changed, epochs: [tick, seconds], ever };
+        // Only a viewer itself knows whether it has had the new data.
+        let shared =
+            |drift, covered_from: Step| (data_changed < covered_from.max(1)).then_some(drift);
+        let ([of_tick, of_seconds, of_any], object) = (&mut self.tables, &entry.object);
+        of_tick.encode(key, object, shared(tick[0].and(tick[1]), self.epochs[0][0]));
+        of_seconds.encode(key, object, shared(seconds[0].and(seconds[1]), self.epochs[1][0]));
+        of_any.encode(key, object, shared(ever, 0));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{Data, Object, ObjectId, Pose, Stamp, Version};
+    use meridian_world::{Data, ObjectId, Pose, Stamp, Version};
 
     use super::*;
     use crate::Source;

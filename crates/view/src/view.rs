@@ -536,7 +536,11 @@ impl Scene for View {
             if parent != old_parent {
                 self.reparent(key, old_parent);
             }
-            self.place(key);
+            // An object with children has a cover once it has been placed, which spares a search.
+            match parent.is_some() || self.index.has_cover(key) {
+                true => self.place(key),
+                false => self.index.set(key, pose.place, pose.size_mm),
+            }
         }
     }
 

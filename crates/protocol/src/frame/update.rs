@@ -108,7 +108,7 @@ impl Record {
     /// The update to `object`'s version and pose, for clients whose state `drift` covers.
     ///
     /// The rare update that needs over 15 bytes gives an empty record.
-    #[inline]
+    #[inline(always)]
     pub fn new(handle: Handle, object: &Object, drift: Drift) -> Self {
         let mut short = Short::default();
         pack(&mut short, handle, object, drift, false);
@@ -130,7 +130,7 @@ impl Record {
 }
 
 /// Packs all of an update but its data.
-#[inline]
+#[inline(always)]
 pub(super) fn pack(
     packer: &mut impl Pack,
     handle: Handle,

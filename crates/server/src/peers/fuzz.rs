@@ -4,7 +4,7 @@ use meridian_world::{ServerId, World};
 use super::{
     greeting::Greeting,
     inlet::Lane,
-    link::{append_packet, take_packets},
+    link::{Batch, take_packets},
 };
 
 #[test]
@@ -16,9 +16,10 @@ fn links_and_greetings() {
         from: ServerId(0),
         lane: Lane::Hosts,
     };
-    let mut valid = Vec::new();
-    append_packet(&mut valid, &Greeting { from: ServerId(1), ..ours.clone() }.encode());
-    append_packet(&mut valid, b"a packet");
+    let mut batch = Batch::default();
+    batch.push(Greeting { from: ServerId(1), ..ours.clone() }.encode().into());
+    batch.push("a packet".into());
+    let valid = Vec::from_iter(batch.parts().iter().flat_map(|part| part.iter().copied()));
     fuzz_decoder("links and greetings", Grammar::Varints, &[valid], |input| {
         let (mut partial, mut packets) = (Vec::new(), Vec::new());
         for read in input.chunks(29) {

@@ -42,9 +42,9 @@ impl Link {
     ) -> io::Result<Self> {
         give_up_after(&tcp, timing::LINK_PATIENCE)?;
         let mut stream = Stream::new(tcp, Some(tls))?;
-        let mut first = Vec::new();
-        append_packet(&mut first, greeting);
-        stream.send(&[IoSlice::new(&first)]);
+        let mut first = Batch::default();
+        first.push(Bytes::copy_from_slice(greeting));
+        stream.send(&first.parts());
         Ok(Self { stream, stage, is_connected: false, partial: Vec::new() })
     }
 
@@ -87,7 +87,27 @@ pub fn take_packets(partial: &mut Vec<u8>) -> Result<Vec<Bytes>, Ended> {
     Ok(packets)
 }
 
-pub fn append_packet(batch: &mut Vec<u8>, packet: &[u8]) {
-    batch.extend_from_slice(&(packet.len() as u32).to_le_bytes());
-    batch.extend_from_slice(packet);
+/// Packets to be sent together. They aren't joined, since encrypting them makes a copy anyway.
+#[derive(Default)]
+pub struct Batch {
+    /// Each after its length.
+    packets: Vec<([u8; 4], Bytes)>,
+    size_bytes: usize,
+}
+
+impl Batch {
+    pub fn push(&mut self, packet: Bytes) {
+        let length = (packet.len() as u32).to_le_bytes();
+        self.size_bytes += length.len() + packet.len();
+        self.packets.push((length, packet));
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub fn parts(&self) -> Vec<IoSlice<'_>> {
+        let parts = self.packets.iter().flat_map(|(length, packet)| [&length[..], &packet[..]]);
+        parts.map(IoSlice::new).collect()
+    }
 }

@@ -61,7 +61,7 @@ impl End {
     }
 
     fn send(&mut self, packet: &[u8]) {
-        self.peers.send(self.clock.now(), self.other, packet);
+        self.peers.send(self.clock.now(), self.other, packet.to_vec().into());
     }
 
     fn turn(&mut self) {
@@ -135,12 +135,12 @@ fn no_packet_is_lost_as_a_link_is_handed_to_the_front() {
     let (mut a_front, mut b_front) = (a.front(&map), b.front(&map));
     // Written behind the greeting, so that the host's first read ends in the middle of a packet.
     let packets: Vec<Bytes> = (0..100).map(|number| vec![number; 10_000].into()).collect();
-    let mut batch = Vec::new();
-    packets.iter().for_each(|packet| append_packet(&mut batch, packet));
+    let mut batch = Batch::default();
+    packets.iter().for_each(|packet| batch.push(packet.clone()));
     run(&mut a_front, &mut b_front, |a_front, _| {
         a_front.peers.dial(a_front.clock.now(), a_front.other).is_ok()
     });
-    a_front.peers.links[0].stream.send(&[IoSlice::new(&batch)]);
+    a_front.peers.links[0].stream.send(&batch.parts());
     run(&mut a_front, &mut b_front, |_, b_front| {
         b.turn();
         b_front.received.len() >= packets.len()
