@@ -95,18 +95,18 @@ impl Edges {
     /// Moves `key` from the outline of `old` to that of `new`, touching only what differs.
     pub fn register(&mut self, grid: &Grid, key: Key, old: Reach, new: Reach) {
         let [old, new] = [old, new].map(|reach| Outline::new(grid, reach));
-        for face in old.faces().filter(|&face| !new.has(face)) {
+        old.for_faces_not_in(new, |face| {
             if let Entry::Occupied(mut keys) = self.faces.entry(face) {
                 keys.get_mut().remove(key);
                 if keys.get().is_empty() {
                     keys.remove();
                 }
             }
-        }
-        for face in new.faces().filter(|&face| !old.has(face)) {
+        });
+        new.for_faces_not_in(old, |face| {
             self.top_level = self.top_level.max(face.level);
             self.faces.entry(face).or_default().insert(key);
-        }
+        });
     }
 
     /// Turns the candidates of the cell beyond `side` of `square` into those of `square`.
@@ -152,8 +152,13 @@ impl Edges {
             }
             Edge { line, level: face.level }
         };
-        let lists_key = |face: &Face| self.faces.get(face).is_some_and(|keys| keys.contains(key));
-        Outline::new(grid, reach).faces().filter(lists_key).map(edge).collect()
+        let mut edges = Vec::new();
+        Outline::new(grid, reach).for_faces_not_in(Outline(None), |face| {
+            if self.faces.get(&face).is_some_and(|keys| keys.contains(key)) {
+                edges.push(edge(face));
+            }
+        });
+        edges
     }
 
     fn on(&mut self, face: Face) -> impl DoubleEndedIterator<Item = Key> {
@@ -171,19 +176,16 @@ impl Outline {
         Self(level.map(|level| (level, reach.at_level(level))))
     }
 
-    fn faces(self) -> impl Iterator<Item = Face> {
-        self.0.into_iter().flat_map(|(level, reach)| {
-            let along = move |side: Side| {
-                side.rim(reach).squares().map(move |square| Face { level, square, side })
-            };
-            Side::ALL.into_iter().flat_map(along)
-        })
-    }
-
-    fn has(self, face: Face) -> bool {
-        self.0.is_some_and(|(level, reach)| {
-            level == face.level && face.side.rim(reach).covers(face.square)
-        })
+    /// Visits each of its faces that the `other` lacks. A nest of iterators was much slower.
+    #[inline]
+    fn for_faces_not_in(self, other: Self, mut visit: impl FnMut(Face)) {
+        let Some((level, reach)) = self.0 else { return };
+        let other = other.0.filter(|it| it.0 == level);
+        for side in Side::ALL {
+            let shared = other.map_or(Reach::NOWHERE, |(_, other)| side.rim(other));
+            let squares = side.rim(reach).squares().filter(|&square| !shared.covers(square));
+            squares.for_each(|square| visit(Face { level, square, side }));
+        }
     }
 }
 

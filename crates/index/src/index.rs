@@ -58,7 +58,7 @@ impl Index {
     /// Puts an object of a group where it is in the world. That doesn't count as a change to it.
     ///
     /// Before the next round its parent must be in the index too, with a [cover](Index::set_cover).
-    #[inline]
+    #[inline(always)]
     pub fn carry(&mut self, key: Key, parent: Option<Key>, place: Place, size_mm: u32) {
         let link = self.bodies.link_mut(key);
         link.set_parent(parent);
@@ -107,7 +107,7 @@ impl Index {
         std::iter::successors(Some(key), |&key| self.bodies.link(key)?.parent())
     }
 
-    #[inline]
+    #[inline(always)]
     fn put(&mut self, key: Key, place: Place, size_mm: u32, cover_mm: u32) {
         let body = self.bodies.set(key, place, size_mm);
         let radius_mm = body.radius_mm.max(cover_mm);

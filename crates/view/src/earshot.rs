@@ -10,8 +10,8 @@
 
 use std::cell::OnceCell;
 
-use meridian_index::{Eye, Index};
-use meridian_world::{Area, Bounds, HashSet, ObjectId, Place, Viewpoint};
+use meridian_index::{Eye, Index, Mask};
+use meridian_world::{Area, Bounds, ObjectId, Place, Viewpoint};
 
 use crate::{
     Key, Source, Step,
@@ -41,8 +41,8 @@ pub(crate) struct Earshot<'a> {
     pub moves: &'a Moves,
     /// An object that enters with this frame brings only the events that came after this step.
     pub latecomer_until: Step,
-    /// What enters, and all that has or had a handle. Few frames need either.
-    pub lists: [OnceCell<HashSet<Key>>; 2],
+    /// What enters, and all that has or had a handle, by key. Few frames need either.
+    pub lists: [OnceCell<Mask>; 2],
 }
 
 impl Earshot<'_> {
@@ -152,12 +152,19 @@ impl Earshot<'_> {
     }
 
     fn enters(&self, key: Key) -> bool {
-        self.lists[0].get_or_init(|| self.moves.enters.iter().copied().collect()).contains(&key)
+        let all = || mask_of(self.moves.enters.iter().copied());
+        self.lists[0].get_or_init(all).contains(key as usize)
     }
 
     fn has_handle(&self, key: Key) -> bool {
         let seen = self.eye.seen().iter().map(|slot| self.eye.key(slot));
-        let all = || seen.chain(self.moves.leaves.iter().copied()).collect();
-        self.lists[1].get_or_init(all).contains(&key)
+        let all = || mask_of(seen.chain(self.moves.leaves.iter().copied()));
+        self.lists[1].get_or_init(all).contains(key as usize)
     }
+}
+
+fn mask_of(keys: impl Iterator<Item = Key>) -> Mask {
+    let mut mask = Mask::default();
+    keys.for_each(|key| mask.insert(key as usize));
+    mask
 }
