@@ -322,7 +322,7 @@ impl Host {
             self.catch_up();
             self.replicas.poll_write()
         });
-        write.inspect(|_| self.lateness.note_write(self.timeouts.real_now()))
+        write.inspect(|it| self.lateness.note_write(self.timeouts.real_now(), it.data_bytes()))
     }
 
     /// The next thing to tell this server's front.

@@ -9,6 +9,9 @@ use meridian_world::{Moment, timing};
 /// uses less than this, is being kept waiting.
 const STARVED_BELOW_CORES: f32 = 0.5;
 
+/// A sound disk writes at least this fast. A crowd's snapshot may then take a good part of a second.
+const LEAST_BYTES_PER_S: f32 = 20e6;
+
 /// All its moments are the steady clock's.
 pub(crate) struct Lateness {
     tick: Duration,
@@ -18,7 +21,7 @@ pub(crate) struct Lateness {
     /// How long the host has worked since its last tick.
     worked: Duration,
     disk: LoadMeter,
-    /// When the write that is under way began.
+    /// When the write that is under way began, plus the time that its size excuses.
     saving_since: Option<Moment>,
     last_save: Duration,
     /// What the front last said, and when.
@@ -47,8 +50,10 @@ impl Lateness {
         }
     }
 
-    pub fn note_write(&mut self, now: Moment) {
-        self.saving_since.get_or_insert(now);
+    /// A write of so many `bytes` begins.
+    pub fn note_write(&mut self, now: Moment, bytes: usize) {
+        self.saving_since
+            .get_or_insert(now + Duration::from_secs_f32(bytes as f32 / LEAST_BYTES_PER_S));
     }
 
     pub fn note_saved(&mut self, now: Moment) {
@@ -113,5 +118,24 @@ impl Lateness {
         // The thread that writes to the disk needs a CPU too, so a machine that is full has a slow disk.
         let are_threads_behind = self.host.load().max(self.front.0) >= Load::BEHIND;
         if are_threads_behind { for_cpu } else { for_disk.or(for_cpu) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The highest load during one write of so many `bytes`, which takes 400 ms.
+    fn load_during_write(bytes: usize) -> Load {
+        let mut lateness = Lateness::new(Moment(0), timing::STEP);
+        lateness.note_write(Moment(0), bytes);
+        (1..=20).for_each(|tick| lateness.note_tick(Moment(0) + timing::STEP * tick));
+        lateness.own_load()
+    }
+
+    #[test]
+    fn a_large_snapshot_does_not_pass_for_a_slow_disk() {
+        assert!(load_during_write(100_000) >= Load::OVERLOADED);
+        assert!(load_during_write(8_000_000) < Load::FULL);
     }
 }
