@@ -189,10 +189,11 @@ impl Views {
         }
     }
 
-    /// When to begin on the feeds, so as to have taken most of them in by the next step.
+    /// When to begin on the feeds, so as to have taken most of them in by the next step. That will likely
+    /// begin as long after its beat as the last one did, since both wait for the front.
     pub fn next_feeding(&self) -> Moment {
-        let lead = self.config.step_length() * self.meters.feeds.busy().0.into() / 100;
-        Moment(self.beat.0.saturating_sub(lead.as_micros() as u64))
+        let unfed_percent = Load::FULL.0.saturating_sub(self.meters.feeds.busy().0);
+        self.began + self.config.step_length() * unfed_percent.into() / 100
     }
 
     /// Takes in the deliveries that have come. It may be called at any time between two steps too.

@@ -12,6 +12,7 @@ use std::{
 use anyhow::Result;
 use meridian_node::{FromViews, StepTimes, ToFront, ToHost, ToViews, Views};
 use meridian_trace::{Task, Thread};
+use meridian_world::Moment;
 use mio::Waker;
 
 use crate::{
@@ -45,7 +46,8 @@ impl ViewsThread {
         let mut stopwatch = Stopwatch::new(&shared.tracer, Thread::Views);
         let mut feeding = None;
         while !shared.is_stopping.load(Relaxed) {
-            thread::park_timeout(feeding.unwrap_or(self.views.next_step()) - shared.clock.now());
+            let due = feeding.into_iter().fold(self.views.next_step(), Moment::min);
+            thread::park_timeout(due - shared.clock.now());
             let woke = shared.clock.now();
             self.from_front.try_iter().flatten().for_each(|it| self.views.handle_front(woke, it));
             self.give_output(shared)?;
