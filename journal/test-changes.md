@@ -556,4 +556,9 @@ A new owner no longer sends snapshots unasked ([why](failover.md)), so the tests
 - `stories/failover.rs` is new. At first it allowed no server a snapshot. It now leaves out the one server that takes on the failed server's land, which needs objects that it never had.
 - The fault target `busiest-owner` now strikes the region's real owner. Before, it struck the map's first choice, which might be only a follower.
 
+## Shorter events make simulated feeds cheaper
+
+No test was changed. But the simulator charges for a feed by the byte, and a plain move now takes about a quarter fewer. So with `--overload`, publishing and mirroring a move are charged a quarter less than before.
+The real costs [fell by more than that](cost-of-a-change.md). Of `simulate --overload 0 --count 200`, ten seeds missed a deadline before and ten after, six of them the same.
+
 Not yet read by a second person.
