@@ -12,8 +12,6 @@ use toml::Spanned;
 
 const BUILT_IN: [(&str, &str); 21] = [
     ("kill", include_str!("../../plans/kill.toml")),
-    ("kill-any", include_str!("../../plans/kill-any.toml")),
-    ("kill-crowd", include_str!("../../plans/kill-crowd.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
     ("wipe", include_str!("../../plans/wipe.toml")),
@@ -32,6 +30,8 @@ const BUILT_IN: [(&str, &str); 21] = [
     ("long-split", include_str!("../../plans/long-split.toml")),
     ("long-stop", include_str!("../../plans/long-stop.toml")),
     ("two-slow", include_str!("../../plans/two-slow.toml")),
+    ("kill-any", include_str!("../../plans/kill-any.toml")),
+    ("kill-crowd", include_str!("../../plans/kill-crowd.toml")),
 ];
 /// The proxy needs threads for every pair of servers.
 const MAX_SERVERS_TO_PARTITION: usize = 32;
