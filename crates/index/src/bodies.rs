@@ -95,6 +95,12 @@ impl Bodies {
         &self.bodies[key as usize]
     }
 
+    /// By key.
+    #[inline]
+    pub fn all(&self) -> &[Body] {
+        &self.bodies
+    }
+
     /// Where an object is, if it is in the index.
     #[inline]
     pub fn place_of(&self, key: Key) -> Option<Place> {

@@ -146,6 +146,7 @@ impl Cell {
         let has_changed = bodies.changed_after(self.refreshed);
         let (keys, _) = self.keys.as_chunks::<WORD>();
         let mut words = Vec::with_capacity(keys.len());
+        let (origin, square, all) = (self.origin, self.square, bodies.all());
         prefetch(keys);
         // The first pass only finds the changes, and sends for the memory that the second needs.
         for (at, (keys, taken)) in keys.iter().zip(&self.taken.words).enumerate() {
@@ -153,14 +154,15 @@ impl Cell {
                 keys.iter().rfold(0, |word, &key| word << 1 | u64::from(has_changed(key)));
             words.push(changed & taken);
             self.columns.prefetch(at);
-            slots(0, changed & taken).for_each(|bit| bodies.prefetch(keys[bit % WORD]));
+            slots(0, changed & taken).for_each(|bit| prefetch(&all[keys[bit % WORD] as usize]));
         }
         for (at, (keys, &changed)) in keys.iter().zip(&words).enumerate() {
-            let mut away = self.away.words[at] & !changed;
+            let (mut block, mut away) =
+                (self.columns.block_mut(at), self.away.words[at] & !changed);
             for bit in slots(0, changed) {
-                let body = bodies.get(keys[bit % WORD]);
-                self.columns.set(at * WORD + bit, offset(body.place, self.origin), body.sight);
-                away |= u64::from(!body.is_candidate_in(self.square)) << bit;
+                let body = &all[keys[bit % WORD] as usize];
+                block.set(bit, offset(body.place, origin), body.sight);
+                away |= u64::from(!body.is_candidate_in(square)) << bit;
             }
             self.away.words[at] = away;
             self.long_away.words[at] &= away;

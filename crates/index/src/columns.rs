@@ -60,6 +60,18 @@ impl Block<'_> {
     }
 }
 
+/// The same, to be written to.
+pub(crate) struct BlockMut<'a>([&'a mut Strip; 4]);
+
+impl BlockMut<'_> {
+    #[inline(always)]
+    pub fn set(&mut self, bit: usize, [x, y, z]: Offset, sight: f32) {
+        for (strip, number) in self.0.iter_mut().zip([x, y, z, sight]) {
+            strip.0[bit % WORD] = number;
+        }
+    }
+}
+
 impl<L: Lanes> Row<L> {
     #[inline(always)]
     pub fn distances_squared(self, lanes: L, [x, y, z]: Offset) -> Floats<L> {
@@ -113,15 +125,20 @@ impl Columns {
     }
 
     #[inline(always)]
-    pub fn set(&mut self, slot: Slot, [x, y, z]: Offset, sight: f32) {
-        for (column, number) in self.columns.iter_mut().zip([x, y, z, sight]) {
-            column[slot / WORD].0[slot % WORD] = number;
-        }
+    pub fn set(&mut self, slot: Slot, place: Offset, sight: f32) {
+        self.block_mut(slot / WORD).set(slot % WORD, place, sight);
+    }
+
+    #[inline(always)]
+    pub fn block_mut(&mut self, word: usize) -> BlockMut<'_> {
+        let [x, y, z, sight] = &mut self.columns;
+        BlockMut([&mut x[word], &mut y[word], &mut z[word], &mut sight[word]])
     }
 
     /// Finds what is visible `from` a place, asking `is_visible` where floating point can't tell.
     ///
     /// Given a squared distance, it also finds which of those are as `close` as that.
+    /// It waits for no memory itself, so it has the `upcoming` masks fetched, a line at a time.
     #[inline(always)]
     pub fn see<L: Lanes>(
         &self,
@@ -130,6 +147,7 @@ impl Columns {
         is_visible: impl Fn(usize) -> bool,
         seen: &mut Mask,
         close: Option<(f32, &mut Mask)>,
+        upcoming: [&Mask; 2],
     ) {
         seen.words.resize(self.words, 0);
         let (cutoff, close) = close.map_or((0.0, &mut [][..]), |(cutoff, close)| {
@@ -137,17 +155,18 @@ impl Columns {
             (cutoff, &mut close.words[..])
         });
         for (at, (block, word)) in self.blocks().zip(&mut seen.words).enumerate() {
-            let (mut visible, mut within, mut closest) = (0, 0, lanes.splat(f32::MIN));
+            upcoming.iter().for_each(|mask| mask.prefetch_line(at));
+            let (mut visible, mut within, mut least_margin) = (0, 0, lanes.splat(f32::MAX));
             for lane in (0..WORD).step_by(L::F32_LANES) {
                 let row = block.row(lanes, lane);
                 let distances = row.distances_squared(lanes, from);
                 visible |= distances.at_most(row.sight) << lane;
                 within |= distances.at_most(lanes.splat(cutoff)) << lane;
-                closest =
-                    closest.max(row.sight * lanes.splat(DOUBT) - (distances - row.sight).abs());
+                let gap = (distances - row.sight).abs();
+                least_margin = least_margin.min(row.sight.mul_add(lanes.splat(-DOUBT), gap));
             }
             *word = visible;
-            if lanes.splat(0.0).at_most(closest) != 0 {
+            if least_margin.at_most(lanes.splat(0.0)) != 0 {
                 *word = block.settle(from, visible, &|bit| is_visible(at * WORD + bit));
             }
             close.get_mut(at).into_iter().for_each(|close| *close = within & *word);

@@ -10,7 +10,10 @@ use crate::{
     cell::Cell,
     columns::{Strip, offset},
     filter::Filter,
+    grid::Grid,
     lanes::with_lanes,
+    listing::Listing,
+    lots::Lots,
     mask::{WORD, slots},
     party::{Lineage, Plan},
     rank::{self, Order},
@@ -54,14 +57,19 @@ pub struct Look {
     /// Those of `seen` that are in view only for what hangs from them.
     supporting: Mask,
     lineage: Lineage,
-    /// By position among the candidates that were tested: what was seen, what was within the
-    /// cut-off for the nearest, and what was picked.
-    passed: Mask,
+    /// What was seen within the cut-off for the nearest.
     close: Mask,
+    /// By position among the candidates that were tested: what was seen, what was close, and what
+    /// was picked.
+    passed: Mask,
+    passed_close: Mask,
     picked: Mask,
     /// By key, one more than its old slot. All zero between looks.
     old_slots: Vec<u32>,
     scores: Vec<Strip>,
+    listing: Listing,
+    /// The last two choices of lots. Most eyes of a round make one of them.
+    lots: [Lots; 2],
 }
 
 impl Eye {
@@ -112,31 +120,9 @@ impl Eye {
         self.seen.iter().any(|slot| self.key(slot) == key)
     }
 
-    /// Replaces `keys` with the objects in `mask`, which is a part of the set.
-    pub fn list(&self, mask: &Mask, keys: &mut Vec<Key>) {
-        // Four at a time, wanted or not, since a guess at each loop's end costs more than that.
-        const RUN: usize = 4;
-        let count = mask.len();
-        keys.resize(count + RUN, 0);
-        with_lanes!(_lanes => {
-            let (out, mut end) = (keys.as_mut_slice(), 0);
-            let (blocks, _) = self.keys.as_chunks::<WORD>();
-            for (blocks, words) in blocks.chunks(WORD).zip(mask.words.chunks(WORD)) {
-                let filled = words.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
-                for at in slots(0, filled) {
-                    let (keys, mut rest, mut to) = (&blocks[at], words[at], end);
-                    end += rest.count_ones() as usize;
-                    while rest != 0 {
-                        for key in &mut out[to..to + RUN] {
-                            *key = keys[rest.trailing_zeros() as usize % WORD];
-                            rest &= rest.wrapping_sub(1);
-                        }
-                        to += RUN;
-                    }
-                }
-            }
-        });
-        keys.truncate(count);
+    /// Replaces `keys` with the objects in `mask`, which is a part of the set, in no particular order.
+    pub fn list(&self, mask: &Mask, look: &mut Look, keys: &mut Vec<Key>) {
+        with_lanes!(lanes => look.listing.list(lanes, mask, &self.keys, keys));
     }
 
     /// Takes an object out of the set, so that it enters again at the next look that sees it.
@@ -144,15 +130,21 @@ impl Eye {
         self.seen.remove(slot);
     }
 
+    /// The cell that it is aimed from, unless it watches an area.
+    #[inline]
+    pub(crate) fn square_in(&self, grid: &Grid) -> Option<Square> {
+        self.area.is_none().then(|| grid.square_at(self.place))
+    }
+
     /// A squared distance that is likely to take in all the nearest that it will ask for.
     pub(crate) fn near(&self) -> f32 {
         if self.wants_nearest { self.cutoffs[Order::Nearest as usize] * 1.5 } else { -1.0 }
     }
 
-    pub(crate) fn look(&mut self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
+    pub(crate) fn look(&mut self, cell: &Cell, bodies: &Bodies, look: &mut Look, part: &Mask) {
         self.seen.prefetch();
         match self.area {
-            None => self.see_by_rule(cell, bodies, look),
+            None => self.see_by_rule(cell, bodies, look, part),
             Some(area) => self.see_area(area, cell, bodies, look),
         }
         cell.groups.add_ancestors(&mut look.seen, &mut look.supporting);
@@ -172,19 +164,27 @@ impl Eye {
     }
 
     #[inline]
-    fn see_by_rule(&self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
+    fn see_by_rule(&self, cell: &Cell, bodies: &Bodies, look: &mut Look, part: &Mask) {
         let from = offset(self.place, cell.origin);
         let is_visible = |slot: Slot| bodies.is_visible(cell.keys[slot], self.place);
-        let Look { lineage, seen, passed, close, .. } = look;
+        let Look { lineage, seen, passed, passed_close, close, .. } = look;
+        let cutoff = self.wants_nearest.then_some(self.cutoffs[Order::Nearest as usize]);
+        let upcoming = [&self.seen, part];
         close.clear();
-        let close = self.wants_nearest.then_some((self.cutoffs[Order::Nearest as usize], close));
         if let Some(plan) = &self.party {
             let party = lineage.party(cell, plan);
             let is_visible = |position| is_visible(party.slot(position));
-            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, passed, close));
-            party.spread_with_covering(passed, seen);
+            let near = cutoff.map(|cutoff| (cutoff, &mut *passed_close));
+            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, passed, near, upcoming));
+            if self.wants_nearest {
+                party.spread_with_covering([passed, passed_close], [seen, close]);
+            } else {
+                party.spread(passed, seen);
+                seen.unite(&party.covering);
+            }
         } else {
-            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, close));
+            let near = cutoff.map(|cutoff| (cutoff, close));
+            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, near, upcoming));
         }
         look.is_filtered = self.filter.apply((cell, bodies), self.place, &mut look.seen);
     }
@@ -245,14 +245,11 @@ impl Eye {
         let Look { lineage, scores, passed, close, picked, is_filtered, .. } = look;
         let party = self.party.as_ref().map(|plan| lineage.party(cell, plan));
         self.wants_nearest |= order == Order::Nearest;
-        if order == Order::Nearest && (*is_filtered || wanted.contains(&close.len())) {
-            match party {
-                Some(party) => party.spread(close, best),
-                None => best.copy(close),
-            }
-            best.intersect(&self.seen);
+        if order == Order::Nearest {
             // What is hidden must not take the place of anything that is seen.
-            if !*is_filtered || wanted.contains(&best.len()) {
+            best.copy(close);
+            best.intersect(&self.seen);
+            if wanted.contains(&best.len()) {
                 return;
             }
         }
@@ -313,6 +310,13 @@ impl Eye {
 }
 
 impl Look {
+    pub(crate) fn lots(&mut self, cell: &Cell, first: u8, count: u8) -> &Mask {
+        if !self.lots[0].is_for(cell, first, count) {
+            self.lots.swap(0, 1);
+        }
+        self.lots[0].choose(cell, first, count)
+    }
+
     /// The objects that came into view.
     pub fn entered(&self) -> impl ExactSizeIterator<Item = Key> {
         self.entered.iter().map(|&(_, key)| key)

@@ -2,7 +2,7 @@
 
 use std::{
     ops::RangeInclusive,
-    sync::{RwLock, RwLockReadGuard},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use meridian_world::{Area, HashMap, Layer, Place, World};
@@ -13,14 +13,12 @@ use crate::{
     cell::{Cell, PATIENCE},
     edges::{Edges, Side},
     grid::{Grid, Reach},
-    lanes::{Lanes, with_lanes},
-    party,
+    party::{self, Member},
+    shared_cell::SharedCell,
 };
 
 /// How many lots [`Index::lots`] deals objects into.
 pub const LOTS: u8 = 64;
-
-const UNPOISONED: &str = "no holder panics";
 
 /// Objects, indexed by where they can be seen from. All places must be on the world's land.
 #[derive(Debug)]
@@ -29,7 +27,10 @@ pub struct Index {
     bodies: Bodies,
     edges: Edges,
     /// Each is refreshed by the first eye to look from it, so that too runs in parallel.
-    cells: HashMap<Option<Square>, RwLock<Cell>>,
+    cells: HashMap<Option<Square>, SharedCell>,
+    /// The cells of the last preparation, in order, and how many from the end have been taken out of turn.
+    squares: Vec<Option<Square>>,
+    refreshed_early: AtomicUsize,
 }
 
 impl Index {
@@ -45,6 +46,8 @@ impl Index {
             bodies: Bodies::new(world.threshold),
             edges: Edges::default(),
             cells: HashMap::default(),
+            squares: Vec::new(),
+            refreshed_early: AtomicUsize::new(0),
         }
     }
 
@@ -147,7 +150,7 @@ impl Index {
     /// Forgets every key, and gives their memory back. No eye that has looked may look again.
     pub fn clear(&mut self) {
         self.bodies.clear();
-        (self.edges, self.cells) = Default::default();
+        (self.edges, self.cells, self.squares) = Default::default();
     }
 
     /// The cell that `place` is in. Eyes in one cell share work if they look in the same round.
@@ -175,41 +178,45 @@ impl Index {
         self.bodies.round += 1;
         let round = self.bodies.round;
         if round.is_multiple_of(PATIENCE / 4) {
-            self.cells.retain(|_, cell| round - unlock(cell).watched < PATIENCE);
+            self.cells.retain(|_, cell| round - cell.get_mut().watched < PATIENCE);
         }
     }
 
-    /// Does the work that these eyes can share, and sorts them by [`Eye::order`].
+    /// Does the work that these eyes can share, and gives each its [`Eye::order`].
     ///
     /// A round may have several preparations. Each ends the turn of the eyes of the one before.
     pub fn prepare(&mut self, eyes: &mut [&mut Eye]) {
-        let grid = self.grid;
-        let square_of = |eye: &&mut Eye| square_of(&grid, eye);
-        eyes.sort_by_cached_key(square_of);
-        for eyes in eyes.chunk_by_mut(|a, b| square_of(a) == square_of(b)) {
-            let square = square_of(&eyes[0]);
-            self.watch(square);
-            match square {
-                Some(square) => party::plan(grid.origin_of(square), eyes),
-                None => eyes.iter_mut().for_each(|eye| eye.party = None),
-            }
+        let member = |(at, eye): (usize, &&mut Eye)| Member::new(at, eye, &self.grid);
+        let mut members = Vec::from_iter(eyes.iter().enumerate().map(member));
+        members.sort_unstable_by_key(|member| member.square);
+        self.squares.clear();
+        *self.refreshed_early.get_mut() = 0;
+        for members in members.chunk_by_mut(|one, next| one.square == next.square) {
+            self.watch(members[0].square);
+            self.squares.push(members[0].square);
+            party::plan(members, eyes);
         }
-        eyes.iter_mut().enumerate().for_each(|(order, eye)| eye.order = order);
+        members.iter().enumerate().for_each(|(order, member)| eyes[member.at].order = order);
     }
 
     /// Brings the set of an eye of the last preparation up to date, and says how it has changed.
     pub fn look(&self, eye: &mut Eye, look: &mut Look) {
-        eye.look(&self.prepared(eye), &self.bodies, look);
+        self.look_and_fetch(eye, look, &Mask::default());
+    }
+
+    /// The same, for a caller that is about to use `part` of the set. That comes into the cache meanwhile.
+    pub fn look_and_fetch(&self, eye: &mut Eye, look: &mut Look, part: &Mask) {
+        eye.look(self.prepared(eye), &self.bodies, look, part);
     }
 
     /// After a look: puts in `changed` the objects that stayed in view, and were set meanwhile.
     pub fn changed(&self, eye: &Eye, look: &Look, changed: &mut Mask) {
-        eye.changed(&self.prepared(eye), &self.bodies, look, changed);
+        eye.changed(self.prepared(eye), &self.bodies, look, changed);
     }
 
     /// After a look: keeps those of the `changed` objects that have another parent than before.
     pub fn keep_reparented(&self, eye: &Eye, look: &Look, changed: &mut Mask) {
-        eye.reparented(&self.prepared(eye), &self.bodies, look, changed);
+        eye.reparented(self.prepared(eye), &self.bodies, look, changed);
     }
 
     /// After a look: adds to a part of the set all that its objects hang from.
@@ -220,7 +227,7 @@ impl Index {
     /// After a look and [`Eye::forget`]: also takes out whatever hangs from an object that was
     /// forgotten, or is in view only for the sake of one. Returns those.
     pub fn withdraw(&self, eye: &mut Eye, look: &mut Look) -> Vec<Key> {
-        eye.withdraw(&self.prepared(eye), look)
+        eye.withdraw(self.prepared(eye), look)
     }
 
     /// After a look: puts in `best` a `wanted` number of the objects in view, the first in `order`.
@@ -235,38 +242,40 @@ impl Index {
         look: &mut Look,
         best: &mut Mask,
     ) {
-        eye.best(&self.prepared(eye), order, wanted, look, best);
+        eye.best(self.prepared(eye), order, wanted, look, best);
     }
 
     /// After a look: puts in `lots` the slots whose key's remainder by [`LOTS`] is one of `count`
     /// numbers from `first`, going round. An object's lot is the same in every cell.
-    pub fn lots(&self, eye: &Eye, first: u8, count: u8, lots: &mut Mask) {
-        let tags = &self.prepared(eye).tags;
-        lots.words.resize(tags.len(), 0);
-        with_lanes!(lanes => for (word, &(mut tags)) in lots.words.iter_mut().zip(tags) {
-            for tag in &mut tags {
-                *tag = (tag.wrapping_sub(first) % LOTS).wrapping_sub(count);
-            }
-            *word = lanes.top_bits(tags);
-        });
+    pub fn lots(&self, eye: &Eye, first: u8, count: u8, look: &mut Look, lots: &mut Mask) {
+        lots.copy(look.lots(self.prepared(eye), first, count));
     }
 
-    fn prepared(&self, eye: &Eye) -> RwLockReadGuard<'_, Cell> {
+    #[inline]
+    fn prepared(&self, eye: &Eye) -> &Cell {
         const PREPARED: &str = "an eye is prepared before each look";
-        let lock = self.cells.get(&square_of(&self.grid, eye)).expect(PREPARED);
-        let cell = lock.read().expect(UNPOISONED);
+        let shared = self.cells.get(&eye.square_in(&self.grid)).expect(PREPARED);
+        let cell = shared.try_get(&self.bodies).unwrap_or_else(|| self.await_refresh(shared));
         assert_eq!(cell.watched, self.bodies.round, "{PREPARED}");
-        if cell.refreshed == self.bodies.round {
-            return cell;
+        cell
+    }
+
+    /// A crowd's cell takes as long to refresh as dozens of looks. So a thread that finds another at
+    /// it refreshes the last cells of the round meanwhile.
+    #[cold]
+    fn await_refresh<'a>(&self, shared: &'a SharedCell) -> &'a Cell {
+        while shared.try_get(&self.bodies).is_none()
+            && let Some(later) =
+                self.squares.iter().nth_back(self.refreshed_early.fetch_add(1, Relaxed))
+        {
+            self.cells[later].try_get(&self.bodies);
         }
-        drop(cell);
-        lock.write().expect(UNPOISONED).refresh(&self.bodies);
-        lock.read().expect(UNPOISONED)
+        shared.wait()
     }
 
     fn watch(&mut self, square: Option<Square>) {
         if let Some(cell) = self.cells.get_mut(&square) {
-            let cell = unlock(cell);
+            let cell = cell.get_mut();
             cell.watched = self.bodies.round;
             // Its arrivals mustn't pile up for eyes that are prepared and never look.
             if cell.watched - cell.refreshed >= PATIENCE {
@@ -281,7 +290,7 @@ impl Index {
             };
             let origin = self.grid.origin_of(square.unwrap_or_default());
             let cell = Cell::new(square, origin, keys, &self.bodies);
-            self.cells.insert(square, RwLock::new(cell));
+            self.cells.insert(square, SharedCell::new(cell));
         }
     }
 
@@ -291,7 +300,7 @@ impl Index {
             if let Some(neighbour) =
                 side.beyond(square).and_then(|next| self.cells.get_mut(&Some(next)))
             {
-                let neighbour = unlock(neighbour);
+                let neighbour = neighbour.get_mut();
                 neighbour.refresh(&self.bodies);
                 let mut keys = neighbour.candidates();
                 self.edges.cross(square, side, &mut keys);
@@ -306,29 +315,20 @@ impl Index {
         if old == Reach::NOWHERE
             && let Some(all) = self.cells.get_mut(&None)
         {
-            unlock(all).arrivals.push(key);
+            all.get_mut().arrivals.push(key);
         }
         if new.area() <= self.cells.len() as u64 {
             for square in new.squares().filter(|&square| !old.covers(square)) {
                 if let Some(cell) = self.cells.get_mut(&Some(square)) {
-                    unlock(cell).arrivals.push(key);
+                    cell.get_mut().arrivals.push(key);
                 }
             }
         } else {
             for (&square, cell) in &mut self.cells {
                 if square.is_some_and(|square| new.covers(square) && !old.covers(square)) {
-                    unlock(cell).arrivals.push(key);
+                    cell.get_mut().arrivals.push(key);
                 }
             }
         }
     }
-}
-
-#[inline]
-fn square_of(grid: &Grid, eye: &Eye) -> Option<Square> {
-    eye.area.is_none().then(|| grid.square_at(eye.place))
-}
-
-fn unlock(cell: &mut RwLock<Cell>) -> &mut Cell {
-    cell.get_mut().expect(UNPOISONED)
 }

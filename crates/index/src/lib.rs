@@ -50,9 +50,12 @@ mod groups;
 mod index;
 mod key_set;
 mod lanes;
+mod listing;
+mod lots;
 mod mask;
 mod party;
 mod rank;
+mod shared_cell;
 
 pub use edges::Edge;
 pub use eye::{Eye, Look};

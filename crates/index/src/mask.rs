@@ -8,6 +8,9 @@ pub type Slot = usize;
 /// Slots to a word of a mask, and to a block of columns.
 pub(crate) const WORD: usize = u64::BITS as usize;
 
+const LINE_WORDS: usize = 8;
+const FIRST_LINES: usize = 8;
+
 /// A set of slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Mask {
@@ -68,10 +71,17 @@ impl Mask {
         self.combine(other, |mine, theirs| mine & !theirs);
     }
 
-    /// A hint that it is about to be used.
+    /// A hint that it is about to be used. Only the start of a long one is fetched, since the processor
+    /// would stall if it were asked for more at once.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(self.words.as_slice());
+        prefetch(&self.words[..self.words.len().min(FIRST_LINES * LINE_WORDS)]);
+    }
+
+    /// Fetches one more cache line, counted from where [`Mask::prefetch`] stops.
+    #[inline(always)]
+    pub(crate) fn prefetch_line(&self, line: usize) {
+        self.words.get((FIRST_LINES + line) * LINE_WORDS).into_iter().for_each(prefetch);
     }
 
     /// How many slots there are.
@@ -112,6 +122,31 @@ impl Mask {
         with_lanes!(_lanes => for (mine, &theirs) in self.words.iter_mut().zip(&other.words) {
             *mine = combine(*mine, theirs);
         });
+    }
+}
+
+/// A mask, to be read from any bit on.
+#[derive(Clone, Copy)]
+pub(crate) struct Bits<'a>(&'a [u64]);
+
+impl<'a> Bits<'a> {
+    #[inline(always)]
+    pub fn of(mask: &'a Mask) -> Self {
+        Self(&mask.words)
+    }
+
+    /// A word that begins with the `count` bits from `at` on. Those past the mask's end are 0.
+    #[inline(always)]
+    pub fn read(self, at: usize, count: usize) -> u64 {
+        match bytemuck::cast_slice(self.0).get(at / 8..at / 8 + 8) {
+            Some(bytes) if count <= WORD - 8 && cfg!(target_endian = "little") => {
+                bytemuck::pod_read_unaligned::<u64>(bytes) >> (at % 8)
+            }
+            _ => {
+                let word = |at| u128::from(self.0.get(at).copied().unwrap_or(0));
+                ((word(at / WORD + 1) << WORD | word(at / WORD)) >> (at % WORD)) as u64
+            }
+        }
     }
 }
 

@@ -9,14 +9,13 @@
 
 use std::sync::Arc;
 
-use meridian_world::Place;
-
 use crate::{
-    Eye, Mask, Slot,
+    Eye, Mask, Slot, Square,
     cell::Cell,
     columns::{Columns, DOUBT, Offset, length_squared, offset},
+    grid::Grid,
     lanes::{Floats, Lanes, with_lanes},
-    mask::WORD,
+    mask::{Bits, WORD},
 };
 
 /// Narrowing a list costs about as much as three looks at it, and seldom halves it.
@@ -44,7 +43,7 @@ struct Bounds {
 #[derive(Debug, Default)]
 pub(crate) struct Party {
     /// The cell's slots that all its eyes see, and those that each must test.
-    covering: Mask,
+    pub covering: Mask,
     tested: Mask,
     /// The tested candidates, in order, with no gaps.
     pub columns: Columns,
@@ -62,30 +61,57 @@ pub(crate) struct Lineage {
     verdicts: [Mask; 2],
 }
 
-/// Gives each of a cell's `eyes` its party, if it is worth one, and puts them in that order.
-pub(crate) fn plan(origin: Place, eyes: &mut [&mut Eye]) {
-    divide(origin, eyes, None, usize::MAX);
+/// All that planning needs to know of an eye. Eyes lie far apart in memory, and these side by side.
+pub(crate) struct Member {
+    /// Where the eye comes among those that are being prepared.
+    pub at: usize,
+    pub square: Option<Square>,
+    place: Offset,
+    near: f32,
 }
 
-/// `party` is the smallest so far that has all these eyes, and has `size` in all.
-fn divide(origin: Place, eyes: &mut [&mut Eye], mut party: Option<Arc<Plan>>, mut size: usize) {
-    if eyes.len() >= LEAST_EYES {
-        let bounds = Bounds::around(eyes, origin);
-        if eyes.len() * SHRINK <= size {
-            let near = eyes.iter().map(|eye| eye.near()).fold(-1.0, f32::max);
-            (party, size) = (Some(Arc::new(Plan { bounds, near, parent: party })), eyes.len());
+impl Member {
+    #[inline]
+    pub fn new(at: usize, eye: &Eye, grid: &Grid) -> Self {
+        let square = eye.square_in(grid);
+        let place = offset(eye.place, grid.origin_of(square.unwrap_or_default()));
+        Self { at, square, place, near: eye.near() }
+    }
+}
+
+/// Gives the eye of each of a cell's `members` its party, if it is worth one, and puts the members in
+/// that order. Eyes that watch areas have none.
+pub(crate) fn plan(members: &mut [Member], eyes: &mut [&mut Eye]) {
+    match members[0].square {
+        Some(_) => divide(members, eyes, None, usize::MAX),
+        None => members.iter().for_each(|member| eyes[member.at].party = None),
+    }
+}
+
+/// `party` is the smallest so far that has all these members, and has `size` in all.
+fn divide(
+    members: &mut [Member],
+    eyes: &mut [&mut Eye],
+    mut party: Option<Arc<Plan>>,
+    mut size: usize,
+) {
+    let count = members.len();
+    if count >= LEAST_EYES {
+        let bounds = Bounds::around(members);
+        if count * SHRINK <= size {
+            let near = members.iter().map(|member| member.near).fold(-1.0, f32::max);
+            (party, size) = (Some(Arc::new(Plan { bounds, near, parent: party })), count);
         }
         let axis = (0..3).max_by(|&a, &b| bounds.half[a].total_cmp(&bounds.half[b])).unwrap_or(0);
         if size >= LEAST_EYES * SHRINK && bounds.half[axis] > 0.0 {
-            let along = |eye: &&mut Eye| offset(eye.place, origin)[axis];
-            let middle = eyes.len() / 2;
-            eyes.select_nth_unstable_by(middle, |a, b| along(a).total_cmp(&along(b)));
-            let (low, high) = eyes.split_at_mut(middle);
-            divide(origin, low, party.clone(), size);
-            return divide(origin, high, party, size);
+            // No offset is negative, so their bits are in their order.
+            members.select_nth_unstable_by_key(count / 2, |member| member.place[axis].to_bits());
+            let (low, high) = members.split_at_mut(count / 2);
+            divide(low, eyes, party.clone(), size);
+            return divide(high, eyes, party, size);
         }
     }
-    eyes.iter_mut().for_each(|eye| eye.party.clone_from(&party));
+    members.iter().for_each(|member| eyes[member.at].party.clone_from(&party));
 }
 
 impl Lineage {
@@ -119,22 +145,32 @@ impl Party {
     /// Turns a mask over the tested candidates into one over the cell's slots.
     pub fn spread(&self, positions: &Mask, slots: &mut Mask) {
         slots.words.resize(self.tested.words.len(), 0);
-        let Some(last) = positions.words.len().checked_sub(1) else { return slots.words.fill(0) };
         with_lanes!(lanes => {
-            let (positions, mut at) = (&positions.words[..=last], 0);
+            let (positions, mut at) = (Bits::of(positions), 0);
             for (word, &places) in slots.words.iter_mut().zip(&self.tested.words) {
-                // Bits past the end are never deposited, so any will do.
-                let [low, high] = [0, 1].map(|next| positions[(at / WORD + next).min(last)]);
-                let bits = (u128::from(high) << WORD | u128::from(low)) >> (at % WORD);
-                *word = lanes.deposit(bits as u64, places);
-                at += places.count_ones() as usize;
+                let count = places.count_ones() as usize;
+                *word = lanes.deposit(positions.read(at, count), places);
+                at += count;
             }
         });
     }
 
-    pub fn spread_with_covering(&self, positions: &Mask, slots: &mut Mask) {
-        self.spread(positions, slots);
-        slots.unite(&self.covering);
+    /// Spreads two masks in one pass, and adds what all eyes see to the first.
+    pub fn spread_with_covering(&self, positions: [&Mask; 2], slots: [&mut Mask; 2]) {
+        let [first, second] = slots.map(|mask| {
+            mask.words.resize(self.tested.words.len(), 0);
+            mask.words.as_mut_slice()
+        });
+        with_lanes!(lanes => {
+            let (positions, mut at) = (positions.map(Bits::of), 0);
+            let verdicts = self.tested.words.iter().zip(&self.covering.words);
+            for ((first, second), (&places, covering)) in first.iter_mut().zip(second).zip(verdicts) {
+                let count = places.count_ones() as usize;
+                *first = lanes.deposit(positions[0].read(at, count), places) | covering;
+                *second = lanes.deposit(positions[1].read(at, count), places);
+                at += count;
+            }
+        });
     }
 
     /// Becomes the party of `plan`, from a larger one or else from the whole cell.
@@ -150,8 +186,7 @@ impl Party {
         with_lanes!(lanes => self.sift(lanes, from, plan.bounds, verdicts));
         let [covering, tested] = verdicts;
         if let Some(parent) = parent {
-            parent.spread_with_covering(covering, &mut self.covering);
-            parent.spread(tested, &mut self.tested);
+            parent.spread_with_covering([covering, tested], [&mut self.covering, &mut self.tested]);
         } else {
             std::mem::swap(covering, &mut self.covering);
             std::mem::swap(tested, &mut self.tested);
@@ -199,10 +234,10 @@ impl Party {
 
 impl Bounds {
     /// Offsets in a cell are under 2^23, so their halves are exact too.
-    fn around(eyes: &[&mut Eye], origin: Place) -> Self {
+    fn around(members: &[Member]) -> Self {
         let (mut low, mut high) = ([f32::MAX; 3], [f32::MIN; 3]);
-        for eye in eyes {
-            for (axis, along) in offset(eye.place, origin).into_iter().enumerate() {
+        for member in members {
+            for (axis, along) in member.place.into_iter().enumerate() {
                 (low[axis], high[axis]) = (low[axis].min(along), high[axis].max(along));
             }
         }

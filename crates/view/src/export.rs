@@ -11,8 +11,8 @@ impl View {
     /// Returns `None` if that can no longer be told: see [`View::is_overdue`].
     pub fn export(&self, viewer: &Viewer, floor: Stamp) -> Option<HeldSet> {
         let Viewer { eye, owed, admission, looked, .. } = viewer;
-        let mut keys = Vec::new();
-        eye.list(eye.seen(), &mut keys);
+        let mut keys = Vec::with_capacity(eye.seen().len());
+        eye.seen().iter().for_each(|slot| keys.push(eye.key(slot)));
         if keys.iter().fold(0, |born, &key| self.objects.born(key).max(born)) > *looked {
             return None;
         }

@@ -2,7 +2,7 @@
 
 use std::{iter, ops::Range};
 
-use meridian_index::{Key, Look, Mask, Order};
+use meridian_index::{Key, Look, Mask, Order, prefetch};
 use meridian_protocol::frame::{Rebind, Writer};
 use meridian_world::{ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
 
@@ -35,7 +35,8 @@ pub struct Scratch {
     chosen: Mask,
     nearest: Mask,
     reparented: Mask,
-    keys: Vec<Key>,
+    /// The objects of `fresh` and of `aged`.
+    keys: [Vec<Key>; 2],
     missed: Vec<Key>,
     frames: Vec<(Range<usize>, u64)>,
     audible: Audible,
@@ -129,7 +130,7 @@ impl View {
             return Written::default();
         }
         scratch.moves.clear();
-        self.index.look(&mut viewer.eye, &mut scratch.look);
+        self.index.look_and_fetch(&mut viewer.eye, &mut scratch.look, &viewer.owed);
         scratch.moves.leaves.extend(scratch.look.left());
         let notes = (&mut scratch.claims, &mut scratch.moves);
         viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes);
@@ -138,6 +139,7 @@ impl View {
 
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
+        self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, &viewpoint, scratch);
         viewer.looked = self.now;
         let written = self.write(viewer, (avatar, from), since, scratch, out);
@@ -196,10 +198,20 @@ impl View {
         }
     }
 
+    /// Lists the chosen updates, and sends for their records, which come while other work is done.
+    fn list_updates(&self, viewer: &Viewer, since: [Step; 2], scratch: &mut Scratch) {
+        let Scratch { look, fresh, aged, keys, .. } = scratch;
+        for ((mask, keys), since) in [fresh, aged].into_iter().zip(keys).zip(since) {
+            viewer.eye.list(mask, look, keys);
+            let records = self.records.table(self.records.age(self.now - since), keys);
+            keys.iter().for_each(|&key| prefetch(&records[key as usize]));
+        }
+    }
+
     fn choose_share(&self, viewer: &mut Viewer, avatar: Key, share: Share, scratch: &mut Scratch) {
         let Viewer { eye, largest, avatar_slot, .. } = viewer;
         let Scratch { look, chosen, nearest, .. } = scratch;
-        self.index.lots(eye, share.first_lot, share.lots, chosen);
+        self.index.lots(eye, share.first_lot, share.lots, look, chosen);
         if share.nearest {
             self.index.best(eye, Order::Nearest, NEAREST, look, nearest);
             chosen.unite(nearest);
@@ -296,13 +308,13 @@ impl View {
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
-        let Scratch { moves, fresh, aged, keys, missed, frames, audible, .. } = scratch;
+        let Scratch { moves, keys, missed, frames, audible, .. } = scratch;
         let Entry { object: avatar, history, .. } = self.objects.entry(viewpoint.0);
         let may_have_new_settings = match since[0] {
             0 => avatar.data.extras().settings != ViewSettings::NONE,
             looked => self.objects.born(viewpoint.0).max(history.data_changed) > looked,
         };
-        let (start, updates) = (out.len(), fresh.len() + aged.len());
+        let (start, updates) = (out.len(), keys.iter().map(Vec::len).sum());
         let written = Written {
             bytes: 0,
             enters: moves.enters.len(),
@@ -340,9 +352,8 @@ impl View {
             .rebinds_and_restatements(rebinds, restated)
             .enters(enters(first))
             .updates(updates);
-        for (mask, since) in [fresh, aged].into_iter().zip(since) {
+        for (keys, since) in keys.iter().zip(since) {
             let age = self.records.age(self.now - since);
-            viewer.eye.list(mask, keys);
             writer.shared(self.records.table(age, keys), keys, missed);
             missed.drain(..).for_each(|key| self.write_update(&mut writer, key, (age, since)));
         }

@@ -1,15 +1,20 @@
 //! Which step of the tick each viewer is served in.
 //!
 //! A cell is brought up to date for every step in which one of its viewers is due, so neighbours
-//! go together. But steps should be even, so a crowd is spread over them all.
+//! go together. The more of them do, the smaller the boxes of their parties are too. But steps should
+//! be even, so a crowd is spread over as many as that takes.
+
+use std::cmp::Reverse;
 
 use meridian_index::Square;
 use meridian_world::HashMap;
 
 use crate::Step;
 
-/// How many viewers of one cell go together before another step is used.
+/// So many viewers of one cell go together, however full their step is.
 const BATCH: u32 = 128;
+/// More of them join a step until it exceeds the mean by this part of it.
+const UNEVENNESS: u32 = 16;
 
 /// A viewer's cell, the length of its tick, and its step of that tick.
 #[derive(Clone, Copy, Debug)]
@@ -33,9 +38,13 @@ impl Stagger {
 
     pub fn take_turn(&mut self, square: Square) -> Turn {
         let here = self.cells.entry(square).or_insert_with(|| vec![0; self.all.len()]);
+        let mean = self.all.iter().sum::<u32>() / self.all.len() as u32;
+        // A cell that is in every step anyway can be used to make them even.
+        let is_everywhere = here.iter().all(|&count| count >= BATCH);
         let cost = |&phase: &usize| {
-            let has_room = (1..BATCH).contains(&here[phase]);
-            (!has_room, here[phase] >= BATCH, self.all[phase])
+            let has_room = here[phase] < BATCH || self.all[phase] <= mean + mean / UNEVENNESS;
+            let neighbours = if is_everywhere { 0 } else { here[phase] };
+            (!has_room, Reverse(neighbours), self.all[phase])
         };
         let phase = (0..self.all.len()).min_by_key(cost).expect("a tick has at least one step");
         here[phase] += 1;
@@ -58,5 +67,21 @@ impl Turn {
     /// Its first step after `now`.
     pub fn next_step(self, now: Step) -> Step {
         now + self.tick - (now + self.tick - self.phase as Step) % self.tick
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steps_are_even_and_a_crowded_cell_is_in_as_few_as_that_allows() {
+        for cells in [1, 5] {
+            let mut stagger = Stagger::new(5);
+            (0..5000).for_each(|viewer| _ = stagger.take_turn([viewer % cells, 0]));
+            assert!(stagger.all.iter().all(|&count| count <= 1063), "{:?}", stagger.all);
+            let refreshes = stagger.cells.values().flatten().filter(|&&count| count > 0).count();
+            assert_eq!(refreshes, 5);
+        }
     }
 }

@@ -90,6 +90,12 @@ pub(crate) trait Lanes: Simd {
         bytes.iter().rfold(0, |bits, byte| bits << 1 | u64::from(byte >> 7))
     }
 
+    /// One bit for each lane that is not zero.
+    #[inline(always)]
+    fn nonzero(self, numbers: Self::u32s) -> u64 {
+        cast_slice::<_, u32>(&[numbers]).iter().rfold(0, |bits, &it| bits << 1 | u64::from(it != 0))
+    }
+
     #[inline(always)]
     fn splat(self, number: f32) -> Floats<Self> {
         Floats(self, self.splat_f32s(number))
@@ -128,6 +134,11 @@ impl<L: Lanes> Floats<L> {
     #[inline(always)]
     pub fn max(self, other: Self) -> Self {
         Self(self.0, self.0.max_f32s(self.1, other.1))
+    }
+
+    #[inline(always)]
+    pub fn min(self, other: Self) -> Self {
+        Self(self.0, self.0.min_f32s(self.1, other.1))
     }
 
     #[inline(always)]

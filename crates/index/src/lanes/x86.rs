@@ -38,6 +38,11 @@ impl Lanes for V4 {
     fn top_bits(self, bytes: [u8; 64]) -> u64 {
         self.avx512bw._mm512_movepi8_mask(cast(bytes))
     }
+
+    #[inline(always)]
+    fn nonzero(self, numbers: Self::u32s) -> u64 {
+        self.avx512f._mm512_test_epi32_mask(cast(numbers), cast(numbers)).into()
+    }
 }
 
 impl Lanes for V3 {
@@ -64,6 +69,12 @@ impl Lanes for V3 {
     fn top_bits(self, bytes: [u8; 64]) -> u64 {
         let [low, high]: [__m256i; 2] = cast(bytes);
         cast([self.avx2._mm256_movemask_epi8(low), self.avx2._mm256_movemask_epi8(high)])
+    }
+
+    #[inline(always)]
+    fn nonzero(self, numbers: Self::u32s) -> u64 {
+        let zeros = self.avx2._mm256_cmpeq_epi32(cast(numbers), cast([0_u32; 8]));
+        u64::from(!self.avx._mm256_movemask_ps(cast(zeros)) as u8)
     }
 }
 
@@ -97,6 +108,9 @@ mod tests {
         let mut compressed = [0.0; 16];
         lanes.load(&left, 0).compress(keep).store(&mut compressed, 0);
         assert!(kept.iter().zip(compressed).all(|(&lane, number)| left[lane] == number));
+        let bits_of_left = lanes.transmute_u32s_f32s(lanes.load(&left, 0).1);
+        let nonzero = (0..L::F32_LANES).map(|lane| u64::from(left[lane] != 0.0) << lane);
+        assert_eq!(lanes.nonzero(bits_of_left), nonzero.sum());
         assert_eq!(lanes.deposit(bits, places), Scalar.deposit(bits, places));
         assert_eq!(lanes.top_bits(cast(left)), Scalar.top_bits(cast(left)));
     }
