@@ -1,7 +1,7 @@
 //! Which servers help with each crowded region.
 //!
 //! One server decides for each region: its usual server. It adds helpers when the team as a whole has
-//! no room, and lets one go when the others have had room for its viewers for a while. It lists the
+//! no room, and lets some go when it has had little to do for a while. It lists the
 //! helpers in its heartbeats, and every other server follows the last list that it heard. So while
 //! the decider is silent nothing changes, and its successor starts from the same list.
 
@@ -81,43 +81,21 @@ impl Teams {
         for region in regions.into_iter().filter(is_mine) {
             let mut helpers = self.helpers.remove(&region).unwrap_or_default();
             helpers.retain(|it| *it != me && heard.get(it).is_some_and(is_healthy));
-            let room_of = |helper: &ServerId| match heard[helper].help_with(region) {
-                Some(share) => room_for_team(heard[helper].room, share),
-                None => HELPERS_ROOM.into(),
-            };
             let own_share = own.get(&region).copied().unwrap_or_default();
-            let room = room_for_team(heard[&me].room, own_share)
-                + helpers.iter().map(room_of).sum::<i32>();
-            let share_of = |helper: &ServerId| {
-                i32::from(heard[helper].help_with(region).unwrap_or_default().0)
+            let decider = Part::new(heard[&me].room, own_share);
+            let part_of = |helper: &ServerId| match heard[helper].help_with(region) {
+                Some(share) => Part::new(heard[helper].room, share),
+                None => Part { room: HELPERS_ROOM.into(), work: 0 },
             };
-            let work = i32::from(own_share.0) + helpers.iter().map(share_of).sum::<i32>();
-            // Moving views is work too, so a team shrinks only once its members have little to do.
-            let is_idle = work < (1 + helpers.len() as i32) * i32::from(HELPERS_ROOM / 2);
-            let spare = helpers.iter().copied().min_by_key(room_of).filter(|it| {
-                // Sending the frames takes about twice as long as writing them.
-                is_idle && room - room_of(it) > 2 * (share_of(it) + i32::from(NOISE))
-            });
-            // A helper must mirror the whole region, which isn't worth it for less than half of its room.
-            let wanted = (i32::from(HELPERS_ROOM / 2) - room) / i32::from(HELPERS_ROOM);
-            if let Ok(wanted @ 1..) = usize::try_from(wanted) {
-                let outsiders = heard.iter().filter(|(it, _)| **it != me && !helpers.contains(it));
-                // In a rush every front is busy with relaying, so it may be enough to be better off than the team.
-                let mean = room / (1 + helpers.len() as i32);
-                let least = (mean + 3 * i32::from(NOISE)).min(NOISE.into());
-                let is_fit =
-                    |said: &Presence| i32::from(said.room.0) > least && said.load < Load::FULL;
-                let new = self.choose(
-                    region,
-                    outsiders.filter(|(_, it)| is_healthy(it) && is_fit(it)),
-                    wanted,
-                );
-                self.counters.added += new.len() as u64;
-                helpers.extend(new);
-            }
-            if let Some(retired) = self.retire(now, region, spare) {
-                helpers.retain(|it| *it != retired);
-            }
+            let team = helpers.iter().map(part_of).fold(decider, Part::and);
+            let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
+            let new = self.recruit(region, team.room, (me, &helpers), heard);
+            let retired =
+                if self.has_been_calm(now, region, !spare.is_empty()) { spare } else { Vec::new() };
+            self.counters.added += new.len() as u64;
+            self.counters.retired += retired.len() as u64;
+            helpers.retain(|it| !retired.contains(it));
+            helpers.extend(new);
             if !helpers.is_empty() {
                 // A standby lists itself, so that it keeps its views when the primary is back.
                 helpers.push(me);
@@ -126,36 +104,40 @@ impl Teams {
         }
     }
 
-    /// The best so many of the `outsiders`, or all of them if there are fewer.
-    fn choose<'a>(
+    /// The best outsiders, as many as a team of this server and its helpers needs if it has this `room`.
+    fn recruit(
         &self,
         region: RegionId,
-        outsiders: impl Iterator<Item = (&'a ServerId, &'a Presence)>,
-        count: usize,
+        room: i32,
+        (me, helpers): (ServerId, &[ServerId]),
+        heard: &Heard,
     ) -> Vec<ServerId> {
-        let mut fit = Vec::from_iter(outsiders);
+        // A helper must mirror the whole region, which isn't worth it for less than half of its room.
+        let wanted = (i32::from(HELPERS_ROOM / 2) - room) / i32::from(HELPERS_ROOM);
+        let Ok(wanted @ 1..) = usize::try_from(wanted) else { return Vec::new() };
+        // In a rush every front is busy with relaying, so it may be enough to be better off than the team.
+        let mean = room / (1 + helpers.len() as i32);
+        let least = (mean + 3 * i32::from(NOISE)).min(NOISE.into());
+        let is_fit = |(server, said): &(&ServerId, &Presence)| {
+            let has_room = i32::from(said.room.0) > least && said.load < Load::FULL;
+            **server != me && !helpers.contains(server) && is_healthy(said) && has_room
+        };
+        let mut fit = Vec::from_iter(heard.iter().filter(is_fit));
         fit.sort_by_cached_key(|&(&server, said)| {
             // Deciders that choose at the same moment should choose different servers.
             let lot = (u64::from(region.0) << 32 | u64::from(server.0))
                 .wrapping_mul(0x9E37_79B9_7F4A_7C15);
             (self.helped_by(server).count(), Reverse(said.room.0 / (2 * NOISE)), lot)
         });
-        fit.into_iter().take(count).map(|(server, _)| *server).collect()
+        fit.into_iter().take(wanted).map(|(server, _)| *server).collect()
     }
 
-    /// Returns the `spare` helper, once there has been one for long enough.
-    fn retire(
-        &mut self,
-        now: Moment,
-        region: RegionId,
-        spare: Option<ServerId>,
-    ) -> Option<ServerId> {
+    /// Whether a team has had helpers to spare for long enough. If so, the wait begins again.
+    fn has_been_calm(&mut self, now: Moment, region: RegionId, has_spare: bool) -> bool {
         let since = self.spare_since.remove(&region).unwrap_or(now);
-        if spare.is_some() && now - since < timing::HELPER_CALM {
-            self.spare_since.insert(region, since);
-            return None;
-        }
-        spare.inspect(|_| self.counters.retired += 1)
+        let is_waiting = has_spare && now - since < timing::HELPER_CALM;
+        self.spare_since.extend(is_waiting.then_some((region, since)));
+        has_spare && !is_waiting
     }
 }
 
@@ -163,8 +145,37 @@ fn is_healthy(said: &Presence) -> bool {
     said.health == Health::Healthy
 }
 
-/// What a member adds to its team's room, given the `share` of its time that the region's views take.
-/// It may be busy for other reasons, so it asks the others to take no more than half of that.
-fn room_for_team(room: Room, share: Load) -> i32 {
-    i32::from(room.0).max(-i32::from(share.0) / 2)
+/// What some of a team's members add up to, in percent of one server's time.
+#[derive(Clone, Copy)]
+struct Part {
+    room: i32,
+    /// What the region's views take.
+    work: i32,
+}
+
+impl Part {
+    /// A member may be busy for other reasons, so it asks the others for no more than half of its `share`.
+    fn new(room: Room, share: Load) -> Self {
+        let work = i32::from(share.0);
+        Self { room: i32::from(room.0).max(-work / 2), work }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self { room: self.room + other.room, work: self.work + other.work }
+    }
+
+    /// Those of a team's `helpers` that it could do without. The slowest go first.
+    fn spare(self, mut helpers: Vec<(ServerId, Part)>) -> Vec<ServerId> {
+        helpers.sort_by_key(|(_, part)| part.room);
+        // Moving views is work too, so a team shrinks only while its members have little to do.
+        let needed = (self.work / i32::from(HELPERS_ROOM / 2)).saturating_sub(1).max(0);
+        helpers.truncate(helpers.len().saturating_sub(needed as usize));
+        let mut room = self.room;
+        let has_room_without = |(_, part): &(ServerId, Part)| {
+            // Sending the frames takes about twice as long as writing them.
+            room -= part.room + 2 * part.work;
+            room > 2 * i32::from(NOISE)
+        };
+        helpers.into_iter().take_while(has_room_without).map(|(server, _)| server).collect()
+    }
 }

@@ -81,7 +81,7 @@ pub const FIRST_REST_WHEN_SLOW: Duration = ms(30_000);
 pub const LONGEST_REST_WHEN_SLOW: Duration = times(32, FIRST_REST_WHEN_SLOW);
 /// After the whole cluster was overloaded, its measures of work take this long to come down.
 pub const SETTLING_AFTER_OVERLOAD: Duration = ms(3000);
-/// A helper retires only after this long without being needed, and one at a time.
+/// A helper retires only after this long without being needed.
 pub const HELPER_CALM: Duration = ms(3000);
 /// A writer that is sent to another server takes this long to leave its old one's load.
 pub const WRITER_MOVE: Duration = ms(700);

@@ -76,7 +76,7 @@ fn a_helper_that_fails_is_replaced() {
 }
 
 #[test]
-fn helpers_retire_one_at_a_time_once_the_team_has_little_to_do_and_the_others_have_room() {
+fn helpers_retire_once_the_team_has_little_to_do_and_the_others_have_room() {
     let mut stage = Stage::new(-50);
     stage.review(1);
     stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(10));
@@ -87,6 +87,18 @@ fn helpers_retire_one_at_a_time_once_the_team_has_little_to_do_and_the_others_ha
     }
     stage.help(5, 45);
     assert_eq!([30, 1, 100].map(|reviews| stage.review(reviews).len()), [2, 1, 1]);
+}
+
+#[test]
+fn a_team_whose_crowd_has_left_goes_all_at_once() {
+    let mut stage = Stage::new(-50);
+    stage.review(1);
+    stage.help(100, -50);
+    stage.review(1);
+    stage.help(1, 45);
+    stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(40));
+    stage.own_share = Load(5);
+    assert_eq!([30, 1].map(|reviews| stage.review(reviews).len()), [8, 0]);
 }
 
 #[test]
