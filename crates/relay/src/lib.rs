@@ -10,6 +10,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod message;
+mod packet;
 mod relay;
 
 pub use message::{Body, Ending, FrameHeader, FromView, Message, Opening, Terms, ToView, ViewId};

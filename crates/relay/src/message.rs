@@ -107,8 +107,8 @@ pub struct Terms {
 /// From a view to its session.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromView {
-    /// A frame for the client.
-    Frame(FrameHeader, Bytes),
+    /// A frame for the client. In a packet, its bytes follow the message.
+    Frame(FrameHeader, #[serde(skip)] Bytes),
     /// The view is running, and has written this many frames. So the loss of the last one shows.
     Status {
         /// How many.
@@ -163,6 +163,14 @@ pub struct Ending {
 }
 
 impl Message {
+    pub(crate) fn frame_mut(&mut self) -> Option<&mut Bytes> {
+        if let Body::FromView(FromView::Frame(_, frame)) = &mut self.body {
+            Some(frame)
+        } else {
+            None
+        }
+    }
+
     /// Peers are trusted not to lie, but not to be free of bugs: one server's nonsense must not
     /// bring down the rest.
     pub(crate) fn is_sound(&self, land: &Land) -> bool {

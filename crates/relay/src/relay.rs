@@ -14,7 +14,10 @@ use meridian_mesh::{Arrival, DuplicateFilter};
 use meridian_world::{HashMap, Land, Moment, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::Message;
+use crate::{
+    Message,
+    packet::{Packet, read_message},
+};
 
 /// Every peer is sent a packet at least this often, so that no teleport waits for a handshake.
 const KEEP_WARM: Duration = Duration::from_secs(5);
@@ -37,7 +40,7 @@ pub struct Relay {
     /// Each peer that can be reached, with the first hop toward it and when it is owed a packet.
     routes: BTreeMap<ServerId, (ServerId, Moment)>,
     /// The packets that are being filled.
-    outgoing: BTreeMap<ServerId, Vec<u8>>,
+    outgoing: BTreeMap<ServerId, Packet>,
     /// Other servers' packets, to be passed on.
     forwarded: VecDeque<(ServerId, Bytes)>,
     /// For each sender, the process last heard from and the packets that have come.
@@ -84,15 +87,15 @@ impl Relay {
     }
 
     /// Adds a message to the next packet for `to`.
-    pub fn send(&mut self, to: ServerId, message: &Message) {
-        meridian_region::append(message, self.packet_for(to));
+    pub fn send(&mut self, to: ServerId, message: Message) {
+        self.packet_for(to).push(message);
     }
 
-    fn packet_for(&mut self, to: ServerId) -> &mut Vec<u8> {
+    fn packet_for(&mut self, to: ServerId) -> &mut Packet {
         self.outgoing.entry(to).or_insert_with(|| {
             self.last_number += 1;
             let (from, incarnation, number) = (self.me, self.incarnation, self.last_number);
-            postcard::to_stdvec(&Header { from, to, incarnation, number }).expect("plain data")
+            Packet::new(&Header { from, to, incarnation, number })
         })
     }
 
@@ -100,7 +103,7 @@ impl Relay {
     pub fn poll_packet(&mut self) -> Option<(ServerId, Bytes)> {
         self.forwarded.pop_front().or_else(|| {
             let (to, packet) = self.outgoing.pop_first()?;
-            Some((self.routes.get(&to).map_or(to, |(first_hop, _)| *first_hop), packet.into()))
+            Some((self.routes.get(&to).map_or(to, |(first_hop, _)| *first_hop), packet.finish()))
         })
     }
 
@@ -121,7 +124,7 @@ impl Relay {
         let has_restarted = mem::replace(last_heard, incarnation) != incarnation;
         let mut messages = Vec::new();
         while !rest.is_empty() {
-            let read = postcard::take_from_bytes::<Message>(rest).ok();
+            let read = read_message(&packet, rest);
             let Some((message, after)) = read.filter(|(it, _)| it.is_sound(&self.land)) else {
                 tracing::warn!(server = %from, "dropped a relayed message that makes no sense");
                 break;
@@ -146,7 +149,7 @@ mod tests {
 
     fn packet(from: &mut Relay, to: u32) -> (ServerId, Bytes) {
         let view = ViewId { connection: ConnectionId::new(1, 1), number: 1 };
-        from.send(ServerId(to), &Message { view, body: Body::ToView(ToView::Stop) });
+        from.send(ServerId(to), Message { view, body: Body::ToView(ToView::Stop) });
         from.poll_packet().unwrap()
     }
 

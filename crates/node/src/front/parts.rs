@@ -131,7 +131,7 @@ impl<O: Outlet> Parts<O> {
         let (local, mut done) = (Vec::from_iter(local), 0);
         for ((server, view), message) in messages {
             if server != self.me {
-                self.relay.send(server, &Message { view, body: Body::FromView(message) });
+                self.relay.send(server, Message { view, body: Body::FromView(message) });
                 continue;
             }
             if done % LOOKAHEAD == 0 {
@@ -152,7 +152,7 @@ impl<O: Outlet> Parts<O> {
             if server == self.me {
                 self.to_views.push_back(Request::Message((server, view), message));
             } else {
-                self.relay.send(server, &Message { view, body: Body::ToView(message) });
+                self.relay.send(server, Message { view, body: Body::ToView(message) });
             }
         }
     }

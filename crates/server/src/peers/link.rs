@@ -13,6 +13,8 @@ use crate::listener::give_up_after;
 pub const MAX_PACKET_BYTES: usize = 1 << 30;
 /// No read brings so much.
 const LONG_PACKET_BYTES: usize = 256 << 10;
+/// No more room is made for a packet than this, before its bytes have come.
+const MOST_ROOM_BYTES: usize = 16 << 20;
 
 pub struct Link {
     pub stream: Stream,
@@ -55,7 +57,14 @@ impl Link {
     /// Reads once, and returns the packets that this completes.
     pub fn receive(&mut self, buffer: &mut Buffer) -> Result<Vec<Bytes>, Ended> {
         self.partial.extend_from_slice(self.stream.read(buffer)?);
-        take_packets(&mut self.partial)
+        let packets = take_packets(&mut self.partial)?;
+        // A long packet would otherwise be copied each time that it outgrew its room.
+        let length = self.partial.first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize);
+        if length >= LONG_PACKET_BYTES {
+            let room = length.min(MOST_ROOM_BYTES) + LONG_PACKET_BYTES;
+            self.partial.reserve(room.saturating_sub(self.partial.len()));
+        }
+        Ok(packets)
     }
 }
 

@@ -48,7 +48,7 @@ fn relay(held: HeldSet, land: Land) -> Result<(Arc<HeldSet>, usize)> {
     let view = ViewId { connection: ConnectionId::SERVER, number: 0 };
     let ending = Ending { frames: 0, held: Some(held.into()), avatar: None, next: None };
     let body = Body::FromView(FromView::Ended(ending.into()));
-    sender.send(ServerId(1), &Message { view, body });
+    sender.send(ServerId(1), Message { view, body });
     let (_, packet) = sender.poll_packet().context("no packet was sent")?;
     let bytes = packet.len();
     match receiver.handle_packet(ServerId(0), packet).and_then(|mut it| it.messages.pop()) {
