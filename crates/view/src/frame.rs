@@ -1,10 +1,10 @@
 //! One viewer's frame: look, admit, ration, write.
 
-use std::{iter, ops::Range};
+use std::{cell::OnceCell, iter, ops::Range};
 
-use meridian_index::{Key, Look, Mask, Order, prefetch};
+use meridian_index::{Eye, Key, Look, Mask, Order, prefetch};
 use meridian_protocol::frame::{Rebind, Writer};
-use meridian_world::{ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
+use meridian_world::{HashSet, ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
 
 use crate::{
     Bug, Features, Step, View, Viewer,
@@ -118,13 +118,7 @@ impl View {
             return Written::default();
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
-        viewer.must_reopen |= self.groups.reparented_since(viewer.looked).any(|key| {
-            let must_wait = match self.objects.placed(key, &self.index) {
-                Some(_) => !viewer.admission.allows(key, &viewer.eye, &mut gate),
-                None => !self.objects.is_removed(key),
-            };
-            must_wait && viewer.eye.has(key)
-        });
+        viewer.must_reopen |= self.holds_a_waiting_child(viewer, &mut gate);
         if viewer.must_reopen {
             viewer.hurry();
             return Written::default();
@@ -145,6 +139,25 @@ impl View {
         let written = self.write(viewer, (avatar, from), since, scratch, out);
         viewer.ration.spend(written.bytes);
         written
+    }
+
+    /// Whether an object in the set now hangs from one that may not be sent yet.
+    ///
+    /// Vehicles that cross borders make thousands of candidates a second, so the set is searched only once.
+    fn holds_a_waiting_child(&self, viewer: &Viewer, gate: &mut Gate) -> bool {
+        let Some(looked) = viewer.looked() else { return false };
+        let mut must_wait = |key, eye: &Eye| match self.objects.placed(key, &self.index) {
+            Some(_) => !viewer.admission.allows(key, eye, gate),
+            None => !self.objects.is_removed(key),
+        };
+        // A viewer may be sent all that one with an empty set may.
+        let (eye, empty) = (&viewer.eye, OnceCell::new());
+        let candidates = self.groups.reparented_since(looked);
+        let candidates = HashSet::from_iter(
+            candidates.filter(|&key| must_wait(key, empty.get_or_init(Eye::default))),
+        );
+        let mut held = eye.seen().iter().map(|slot| eye.key(slot));
+        !candidates.is_empty() && held.any(|key| candidates.contains(&key) && must_wait(key, eye))
     }
 
     /// Takes what leaves out of the digest. What enters is added with its frame.
