@@ -556,6 +556,8 @@ A new owner no longer sends snapshots unasked ([why](failover.md)), so the tests
 - `stories/failover.rs` is new. At first it allowed no server a snapshot. It now leaves out the one server that takes on the failed server's land, which needs objects that it never had.
 - The fault target `busiest-owner` now strikes the region's real owner. Before, it struck the map's first choice, which might be only a follower.
 
+Not yet read by a second person.
+
 ## Shorter events make simulated feeds cheaper
 
 No test was changed. But the simulator charges for a feed by the byte, and a plain move now takes about a quarter fewer. So with `--overload`, publishing and mirroring a move are charged a quarter less than before.

@@ -161,7 +161,7 @@ impl Bodies {
     }
 
     /// Gives `key` a place and a size, and leaves its reach to the caller.
-    #[inline]
+    #[inline(always)]
     pub fn set(&mut self, key: Key, place: Place, size_mm: u32) -> &mut Body {
         let threshold = self.threshold;
         let body = self.change(key);

@@ -39,14 +39,23 @@ impl Link {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Parent {
+    key: Key,
+    /// Its slot, if that has been looked up. Every look asks for it.
+    slot: Option<u32>,
+}
+
 /// How one cell's candidates hang together.
 #[derive(Debug, Default)]
 pub(crate) struct CellGroups {
     attached: Mask,
     /// By slot, the parent of each that is attached.
-    parents: Vec<Key>,
+    parents: Vec<Parent>,
     /// The slot of each candidate that has children, and of some that had.
     slots: HashMap<Key, Slot>,
+    /// Those same slots.
+    listed: Mask,
     /// The slots whose parent has changed, each after the refresh that found it.
     reparented: VecDeque<(Round, Slot)>,
 }
@@ -56,14 +65,18 @@ impl CellGroups {
     #[inline]
     pub fn set(&mut self, slot: Slot, key: Key, link: Option<&Link>) {
         if let Some(parent) = link.and_then(Link::parent) {
+            self.parents.resize(self.parents.len().max(slot + 1), Parent::default());
+            let known = &mut self.parents[slot];
+            if !self.attached.contains(slot) || known.key != parent || known.slot.is_none() {
+                *known = Parent { key: parent, slot: self.slots.get(&parent).map(|&it| it as u32) };
+            }
             self.attached.insert(slot);
-            self.parents.resize(self.parents.len().max(slot + 1), 0);
-            self.parents[slot] = parent;
         } else {
             self.attached.remove(slot);
         }
-        if link.is_some_and(|link| link.cover_mm > 0) {
+        if link.is_some_and(|link| link.cover_mm > 0) && !self.listed.contains(slot) {
             self.slots.insert(key, slot);
+            self.listed.insert(slot);
         }
     }
 
@@ -86,6 +99,10 @@ impl CellGroups {
     /// Forgets the slots that have been `freed`, and all news up to round `since`.
     pub fn tidy(&mut self, freed: &Mask, since: Round) {
         self.attached.subtract(freed);
+        self.listed.subtract(freed);
+        for parent in &mut self.parents {
+            parent.slot = parent.slot.filter(|&slot| !freed.contains(slot as Slot));
+        }
         self.slots.retain(|_, slot| !freed.contains(*slot));
         self.reparented.retain(|(refreshed, _)| *refreshed > since);
     }
@@ -98,7 +115,7 @@ impl CellGroups {
     #[inline]
     pub fn parent_of(&self, slot: Slot) -> Option<Slot> {
         let parent = self.attached.contains(slot).then(|| self.parents[slot])?;
-        self.slots.get(&parent).copied()
+        parent.slot.map(|slot| slot as Slot).or_else(|| self.slots.get(&parent.key).copied())
     }
 
     /// Adds to `mask` the ancestors of what it has, and puts those that it lacked in `added`.
@@ -109,7 +126,7 @@ impl CellGroups {
         let mut last_parent = None;
         for at in 0..self.attached.words.len().min(mask.words.len()) {
             for mut slot in slots(at, self.attached.words[at] & mask.words[at]) {
-                if last_parent.replace(self.parents[slot]) == Some(self.parents[slot]) {
+                if last_parent.replace(self.parents[slot].key) == Some(self.parents[slot].key) {
                     continue;
                 }
                 while let Some(parent) = self.parent_of(slot).filter(|&it| !mask.contains(it)) {
