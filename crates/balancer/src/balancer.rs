@@ -76,6 +76,11 @@ impl Balancer {
         self.availability.set_slow(is_slow);
     }
 
+    /// Whether it has lately been kept waiting for its CPU.
+    pub fn set_starved(&mut self, is_starved: bool) {
+        self.heard.entry(self.me).or_default().is_starved = is_starved;
+    }
+
     /// Whether the thread that runs this server's views has fallen silent.
     pub fn set_stalled(&mut self, is_stalled: bool) {
         self.availability.set_stalled(is_stalled);
@@ -230,7 +235,7 @@ impl Balancer {
 
     /// The share of its views that this server should pass to roomier ones in each second.
     pub fn excess_share(&self) -> f32 {
-        self.busy.excess_share()
+        if self.presence().is_starved { 0.0 } else { self.busy.excess_share() }
     }
 
     /// Counts the changes that one client has lately brought. Call it once between two reviews.
@@ -240,7 +245,7 @@ impl Balancer {
 
     /// A less busy server for a client that only writes and brings so many `changes`, if it should go.
     pub fn shed_writer(&mut self, now: Moment, changes: u64, lot: u64) -> Option<ServerId> {
-        self.writers.shed(now, self.busy.front, changes, &self.heard, lot)
+        self.writers.shed(now, &self.heard[&self.me], changes, &self.heard, lot)
     }
 
     /// What it has decided about crowds.

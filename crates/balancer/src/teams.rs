@@ -10,7 +10,7 @@ mod tests;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use meridian_mesh::{Health, Load, Presence, Room};
+use meridian_mesh::{Health, Load, Presence};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
@@ -82,9 +82,9 @@ impl Teams {
             let mut helpers = self.helpers.remove(&region).unwrap_or_default();
             helpers.retain(|it| *it != me && heard.get(it).is_some_and(is_healthy));
             let own_share = own.get(&region).copied().unwrap_or_default();
-            let decider = Part::new(heard[&me].room, own_share);
+            let decider = Part::new(&heard[&me], own_share);
             let part_of = |helper: &ServerId| match heard[helper].help_with(region) {
-                Some(share) => Part::new(heard[helper].room, share),
+                Some(share) => Part::new(&heard[helper], share),
                 None => Part { room: HELPERS_ROOM.into(), work: 0 },
             };
             let team = helpers.iter().map(part_of).fold(decider, Part::and);
@@ -120,7 +120,11 @@ impl Teams {
         let least = (mean + 3 * i32::from(NOISE)).min(NOISE.into());
         let is_fit = |(server, said): &(&ServerId, &Presence)| {
             let has_room = i32::from(said.room.0) > least && said.load < Load::FULL;
-            **server != me && !helpers.contains(server) && is_healthy(said) && has_room
+            **server != me
+                && !helpers.contains(server)
+                && is_healthy(said)
+                && has_room
+                && !said.is_starved
         };
         let mut fit = Vec::from_iter(heard.iter().filter(is_fit));
         fit.sort_by_cached_key(|&(&server, said)| {
@@ -155,9 +159,10 @@ struct Part {
 
 impl Part {
     /// A member may be busy for other reasons, so it asks the others for no more than half of its `share`.
-    fn new(room: Room, share: Load) -> Self {
+    fn new(said: &Presence, share: Load) -> Self {
         let work = i32::from(share.0);
-        Self { room: i32::from(room.0).max(-work / 2), work }
+        let least = if said.is_starved { 0 } else { -work / 2 };
+        Self { room: i32::from(said.room.0).max(least), work }
     }
 
     fn and(self, other: Self) -> Self {

@@ -1,6 +1,6 @@
 //! Sending a client that only writes to another server, when writers have filled this one's front.
 
-use meridian_mesh::{Health, Load, Presence};
+use meridian_mesh::{Health, Presence};
 use meridian_world::{Moment, ServerId, timing};
 
 use crate::{
@@ -27,12 +27,12 @@ impl Writers {
         self.changes = std::mem::take(&mut self.tally);
     }
 
-    /// The server for a writer that brings so many `changes` to a `front` that is so busy, if it
+    /// The server for a writer that brings so many `changes` to this server's `own` front, if it
     /// should go. It goes only to a server that would then be no busier than this one, and `lot` chooses among those.
     pub fn shed(
         &mut self,
         now: Moment,
-        front: Load,
+        own: &Presence,
         changes: u64,
         heard: &Heard,
         lot: u64,
@@ -40,14 +40,10 @@ impl Writers {
         if now - self.sent_away.0 > timing::WRITER_MOVE {
             self.sent_away = (now, 0);
         }
-        let share = (u64::from(front.0) * changes).checked_div(self.changes.max(changes))? as i16;
-        let busy = front.0 as i16 - self.sent_away.1;
-        if busy <= TARGET + NOISE || share == 0 {
-            return None;
-        }
-        // A writer that moves sends its whole backlog again. While most servers are overloaded every writer
-        // has one, and all would go to the same few servers.
-        if Load::median(heard.values().filter_map(Presence::working_load)) >= Load::OVERLOADED {
+        let share =
+            (u64::from(own.front_busy.0) * changes).checked_div(self.changes.max(changes))? as i16;
+        let busy = own.front_busy.0 as i16 - self.sent_away.1;
+        if busy <= TARGET + NOISE || share == 0 || own.is_starved {
             return None;
         }
         let has_room = |said: &Presence| {
@@ -66,24 +62,19 @@ impl Writers {
 
 #[cfg(test)]
 mod tests {
+    use meridian_mesh::Load;
+
     use super::*;
 
-    /// Where one of ten equal writers goes from a full front, if server 0 is idle and the others have these loads.
-    fn refuge(loads: [u16; 3]) -> Option<ServerId> {
-        let said = |load: u16| Presence {
-            health: Health::Healthy,
-            load: Load(load),
-            front_busy: Load(load.min(100)),
-            ..Presence::default()
-        };
-        let heard = (0..).map(ServerId).zip([5].into_iter().chain(loads).map(said)).collect();
-        let mut writers = Writers { changes: 1000, ..Writers::default() };
-        writers.shed(Moment(0), Load::FULL, 100, &heard, 0)
-    }
-
+    /// A writer that moves sends its whole backlog again, and in a general squeeze every writer has one.
     #[test]
-    fn a_writer_leaves_a_full_front_unless_most_servers_are_overloaded() {
-        assert_eq!(refuge([800, 95, 95]), Some(ServerId(0)));
-        assert_eq!(refuge([800, 800, 800]), None);
+    fn a_writer_leaves_a_full_front_unless_that_is_only_short_of_cpu() {
+        let idle = Presence { health: Health::Healthy, front_busy: Load(5), ..Presence::default() };
+        let heard = Heard::from([(ServerId(0), idle.clone())]);
+        let refuges = [false, true].map(|is_starved| {
+            let own = Presence { front_busy: Load::FULL, is_starved, ..idle.clone() };
+            Writers { changes: 1000, ..Writers::default() }.shed(Moment(0), &own, 100, &heard, 0)
+        });
+        assert_eq!(refuges, [Some(ServerId(0)), None]);
     }
 }

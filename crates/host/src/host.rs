@@ -429,6 +429,7 @@ impl Host {
             host_busy,
             paces: self.paces.recent(self.now),
             millicores: self.lateness.millicores(),
+            is_starved: self.lateness.is_starved(),
             ..self.presence.clone()
         });
         let peers = self.peers();
@@ -472,6 +473,7 @@ impl Host {
             host_busy: self.lateness.busy(),
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
             is_slow: self.outlier.is_slow(),
+            is_starved: self.lateness.is_starved(),
         });
         self.to_front.push_back(ToFront { clock: self.clock, news });
     }

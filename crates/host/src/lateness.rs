@@ -30,6 +30,7 @@ pub(crate) struct Lateness {
     cpu_time: Option<(Duration, Moment)>,
     /// How many cores it has been using of late.
     cores: f32,
+    starved_until: Moment,
 }
 
 impl Lateness {
@@ -47,6 +48,7 @@ impl Lateness {
             front: (Load(0), now),
             cpu_time: None,
             cores: 1.0,
+            starved_until: now,
         }
     }
 
@@ -67,6 +69,9 @@ impl Lateness {
         // A change waits for the write that is under way, and then for its own.
         let wait = self.saving_since.map(|then| (now - then) + self.last_save);
         self.disk.record(stride, wait.unwrap_or_default());
+        if self.cores < STARVED_BELOW_CORES && self.host.load().max(self.front.0) >= Load::FULL {
+            self.starved_until = now + timing::SETTLING_AFTER_OVERLOAD;
+        }
     }
 
     pub fn note_turn(&mut self, took: Duration) {
@@ -109,6 +114,11 @@ impl Lateness {
     /// How many thousandths of a core the process has been using.
     pub fn millicores(&self) -> u16 {
         (1000.0 * self.cores) as u16
+    }
+
+    /// Whether its threads have lately been behind for want of a CPU, and not for having too much to do.
+    pub fn is_starved(&self) -> bool {
+        self.last_tick < self.starved_until
     }
 
     /// What a high load is from, unless it is from work.

@@ -156,4 +156,6 @@ pub struct Peers {
     pub median_load: Load,
     /// Whether this server is so much slower than the others that they are taking its work.
     pub is_slow: bool,
+    /// As in its [`Presence`].
+    pub is_starved: bool,
 }

@@ -38,6 +38,9 @@ pub struct Presence {
     pub paces: Vec<(RegionId, u32)>,
     /// How many thousandths of a core it has been using.
     pub millicores: u16,
+    /// Whether it has lately been kept waiting for its CPU. It then only seems to have much to do, and
+    /// other servers are likely as short. So it passes on no work, unless it is found to be slow.
+    pub is_starved: bool,
     /// Whether it is too overloaded for new players.
     pub refuses_logins: bool,
     /// The regions that it serves as their primary or standby, and has mirrored in full.

@@ -104,10 +104,11 @@ impl<O: Outlet> Front<O> {
     fn handle_peers(
         &mut self,
         now: Moment,
-        Peers { reachable: peers, host_load, host_busy, median_load, is_slow }: Peers,
+        Peers { reachable: peers, host_load, host_busy, median_load, is_slow, is_starved }: Peers,
     ) {
         (self.host_load, self.host_busy) = (host_load, host_busy);
         self.parts.balancer.set_slow(is_slow);
+        self.parts.balancer.set_starved(is_starved);
         self.parts.timeouts.set_stretch(median_load.stretch());
         self.parts.sessions.set_stretch(median_load.stretch());
         let Parts { me, map, balancer, gateway, relay, to_views, .. } = &mut self.parts;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use meridian_mesh::Room;
+
 use super::*;
 
 const REGION: RegionId = RegionId(0);
@@ -65,6 +67,13 @@ fn servers_that_are_no_better_off_are_not_asked_however_many_are_needed() {
     let mut stage = Stage::new(-50);
     stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.room = Room(-40));
     assert_eq!(stage.review(20), [ServerId(9)]);
+}
+
+#[test]
+fn a_server_that_is_only_short_of_cpu_asks_for_no_help() {
+    let mut stage = Stage::new(-50);
+    stage.heard.entry(DECIDER).and_modify(|it| it.is_starved = true);
+    assert_eq!(stage.review(20), []);
 }
 
 #[test]

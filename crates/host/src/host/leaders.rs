@@ -23,6 +23,8 @@ impl Host {
             };
             slow_followers(&Vec::from_iter(self.map.servers_of(region).iter().filter_map(pace)))
         };
+        // A starved host only seems busy, so it moves no region.
+        let busy = if self.lateness.is_starved() { Load(0) } else { busy };
         let hosts = healthy().map(|(id, _, said)| (*id, said.host_busy)).chain([(me, busy)]);
         let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
         let mut choices = self.ceding.review(self.now, &self.map, hosts.collect(), work, slow_in);
