@@ -38,6 +38,7 @@ pub enum Waiting {
 struct Comparison {
     working: usize,
     resting: usize,
+    /// Those that are behind, or were starved a moment ago and would be again with more to do.
     behind: usize,
     overloaded: usize,
     /// Those that keep up, and have more of what this server waits for. One that keeps up because
@@ -55,9 +56,10 @@ impl Comparison {
             };
             let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
             counts.working += 1;
-            counts.behind += usize::from(load >= Load::BEHIND);
+            let is_behind = load >= Load::BEHIND || peer.is_starved;
+            counts.behind += usize::from(is_behind);
             counts.overloaded += usize::from(load >= Load::OVERLOADED);
-            counts.faster += usize::from(load < Load::BEHIND && has_more);
+            counts.faster += usize::from(!is_behind && has_more);
         }
         counts
     }
