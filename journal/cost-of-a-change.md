@@ -43,7 +43,7 @@ There were two causes, and neither was the amount of work.
 | Mirror, region | Ids are found in a table with linear probing, so an id's entry can be fetched before it is needed (`id_table.rs`). |
 | View | Records are encoded only for the ages that frames have asked for in the last 10 s. A server with no viewers encodes none. |
 | Index | An edge's objects are a list to which each coming and going is appended (`key_set.rs`). Hash sets were half of a fleet's intake. |
-| Groups | A whole group is fetched, a level at a time, before it is carried. |
+| Groups | A whole group is fetched, a level at a time, before it is carried. A cell remembers the slot of each candidate's parent. |
 | Region | Records lie side by side, and 64 are fetched at a time. A batch is read where it lies, and not unpacked whole. A service's plain move needs no `Plan`. |
 | Links | A packet is encoded into a buffer of about the right size, and is not copied into a batch before it is encrypted. |
 | Front | A Submit's plain moves are read directly. Anything unusual goes to the generated decoder, and the fuzzer holds the two to the same result. |
@@ -62,6 +62,19 @@ The second build also had other changes, to feeds and to view moves, and lacked 
 | the owner's turns of over 10 ms, in the timed part | 12 | 2 |
 
 The owner's longest turns are its snapshots, one every 3.6 s. Each costs its thread about 7 ms, of which half is faulting in new memory and joining the parts. They were not shortened.
+
+`fleet --side 3 --servers 3 --tls --slow-time 3 --seconds 6 --seed 5` ran in turn with the old build and with late states of the new one. The machine's own load moves these figures by as much as the change does.
+
+| pair | `views`, before | after | promises, before | after |
+| --- | --- | --- | --- | --- |
+| first | 57 to 64% busy | 56 to 59% | 717 misses | kept |
+| second | 51 to 66% | 45 to 53% | not noted | kept |
+| third | 66% | 58 to 60% | 446,000 misses | kept |
+| the last build, alone | | 47 to 63% | | kept |
+
+Most of that thread's time in a fleet now goes to frames, and to cells catching up with what was carried. The one run of the full `fleet --servers 6 --tls` was invalid, since the machine was full. So its goal of 60% is not yet shown.
+
+A front's busy share showed no change that stood out from the noise, although reading Submits fell from about 7% of its profile to 2.5%.
 
 ## Options that were not taken
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use meridian_world::HashMap;
 
-use crate::{Key, Mask, Round, Slot, bodies::Bodies, mask::slots};
+use crate::{Key, Mask, Round, Slot, bodies::Bodies, mask::slots, prefetch};
 
 /// What the index knows of an object once any has a parent. Rounds are their low bits.
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +84,7 @@ impl CellGroups {
     /// that were only carried.
     pub fn refresh(&mut self, keys: &[Key], changed: &mut Mask, since: Round, bodies: &Bodies) {
         let is_recent = bodies.is_after(since);
+        changed.iter().filter_map(|slot| bodies.link(keys[slot])).for_each(prefetch);
         for (at, word) in changed.words.iter_mut().enumerate() {
             for slot in slots(at, *word) {
                 let Some(link) = bodies.link(keys[slot]) else { continue };
