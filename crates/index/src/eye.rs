@@ -289,6 +289,10 @@ impl Eye {
 
     /// For an eye that has changed cell, or slept through a tidying.
     fn compare_by_key(&self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
+        if self.seen.is_empty() {
+            look.seen.iter().for_each(|slot| look.entered.push((slot, cell.keys[slot])));
+            return look.moves = Some(Vec::new());
+        }
         look.old_slots.resize(bodies.len(), 0);
         for slot in self.seen.iter() {
             look.old_slots[self.key(slot) as usize] = slot as u32 + 1;

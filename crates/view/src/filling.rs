@@ -3,7 +3,12 @@
 use meridian_index::Index;
 use meridian_world::{HashMap, HashSet, Place};
 
-use crate::{Key, admission::Moves, objects::Objects, radix};
+use crate::{
+    Key,
+    admission::Moves,
+    objects::{Entry, Objects},
+    radix,
+};
 
 /// What is needed to put enters in order.
 #[derive(Clone, Copy)]
@@ -18,13 +23,16 @@ impl Filling<'_> {
     pub fn sort(self, moves: &mut Moves, (avatar, from): (Key, Place)) -> usize {
         // Floats' bits are in their order. The top 22 take two passes to sort, and tell distances apart
         // that differ by 3 mm in 100 m.
-        let rank = |key: Key| {
-            let place = self.objects.placed(key, self.index).unwrap_or_default().place;
+        let rank = |key: Key, Entry { object, .. }: &Entry| {
+            let place = match object.data.parent() {
+                None => object.pose.place,
+                Some(_) => self.objects.placed(key, self.index).unwrap_or_default().place,
+            };
             ((place.distance_squared(from) as f32).to_bits() >> 9) + u32::from(key != avatar)
         };
         let enters = &mut moves.enters;
-        let keys = self.objects.entries(enters, |&key| key).zip(&*enters).map(|(_, &key)| key);
-        let mut ranked: Vec<_> = keys.map(|key| (rank(key), key)).collect();
+        let entries = self.objects.entries(enters, |&key| key).zip(&*enters);
+        let mut ranked: Vec<_> = entries.map(|(entry, &key)| (rank(key, entry), key)).collect();
         radix::sort(&mut ranked, |&(rank, _)| rank.into());
         enters.iter_mut().zip(ranked).for_each(|(key, (_, ranked))| *key = ranked);
         if self.index.has_groups() { self.gather_groups(moves) } else { 0 }

@@ -1,6 +1,10 @@
 //! One viewer's frame: look, admit, ration, write.
 
-use std::{cell::OnceCell, iter, ops::Range};
+use std::{
+    cell::{Cell, OnceCell},
+    iter,
+    ops::Range,
+};
 
 use meridian_index::{Eye, Key, Look, Mask, Order, prefetch};
 use meridian_protocol::frame::{Rebind, Writer};
@@ -166,13 +170,6 @@ impl View {
         let terms =
             left.chain(moves.dropped_ids.iter().copied()).map(|id| self.digest_key.term(id));
         viewer.digest = terms.fold(viewer.digest, u64::wrapping_sub);
-    }
-
-    fn digest_enters(&self, viewer: &mut Viewer, enters: &[Key]) -> u64 {
-        let term = |entry: &Entry| self.digest_key.term(entry.object.id);
-        let terms = self.objects.entries(enters, |&key| key).map(term);
-        viewer.digest = terms.fold(viewer.digest, u64::wrapping_add);
-        viewer.digest
     }
 
     fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
@@ -345,9 +342,13 @@ impl View {
             count = filling.cut(&moves.enters, urgent + FIRST_ENTERS);
         }
         let (first, mut rest) = moves.enters.split_at(count);
+        let digest = Cell::from_mut(&mut viewer.digest);
         let enters = |keys| {
             let entries = <[Key]>::iter(keys).zip(self.objects.entries_with_data(keys));
-            entries.map(|(&key, entry)| (key, &entry.object))
+            entries.map(|(&key, Entry { object, .. })| {
+                digest.update(|sum| sum.wrapping_add(self.digest_key.term(object.id)));
+                (key, object)
+            })
         };
         let rebinds =
             moves.rebinds.iter().zip(self.objects.entries(&moves.rebinds, |&(_, key, _)| key));
@@ -375,7 +376,7 @@ impl View {
             writer.settings(&avatar.data.extras().settings);
         }
         audible.append_to(&self.events, out);
-        frames.push((start..out.len(), self.digest_enters(viewer, first)));
+        frames.push((start..out.len(), digest.get()));
         while !rest.is_empty() {
             count = filling.cut(rest, 2 * count);
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
@@ -386,7 +387,7 @@ impl View {
                 .rebinds(iter::empty())
                 .enters(enters(next))
                 .updates(0);
-            frames.push((start..out.len(), self.digest_enters(viewer, next)));
+            frames.push((start..out.len(), digest.get()));
         }
         Written { bytes: out.len() - start, ..written }
     }

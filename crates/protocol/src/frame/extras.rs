@@ -22,9 +22,16 @@ const KNOWN: u32 = AVATAR | PARENT | PROPERTIES | LAYER | CONTROL;
 const IS_CLAIMABLE: u32 = 1;
 const HAS_HOLDER: u32 = 2;
 
-/// Appends data as one client is to have it: the mask and the length, the bytes, and the extras.
+/// Appends the `start` of a record, and then data as one client is to have it: the mask and the length,
+/// the bytes, and the extras.
 #[inline(always)]
-pub(super) fn append_data(data: &Data, with_extras: bool, viewer: ObjectId, frame: &mut Vec<u8>) {
+pub(super) fn append_data(
+    data: &Data,
+    with_extras: bool,
+    viewer: ObjectId,
+    frame: &mut Vec<u8>,
+    start: impl FnOnce(&mut Packer),
+) {
     let extras = data.extras();
     let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
     let optional = bit(AVATAR, extras.is_avatar)
@@ -33,7 +40,14 @@ pub(super) fn append_data(data: &Data, with_extras: bool, viewer: ObjectId, fram
         | bit(CONTROL, extras.control != Control::NONE);
     // No client can place an object without knowing its parent.
     let mask = bit(PARENT, extras.parent.is_some()) | bit(optional, with_extras);
-    Packer::append(frame, |packer| packer.varint(mask << LENGTH_BITS | data.len() as u32));
+    Packer::append(
+        frame,
+        #[inline(always)]
+        |packer| {
+            start(packer);
+            packer.varint(mask << LENGTH_BITS | data.len() as u32);
+        },
+    );
     frame.extend_from_slice(data);
     if mask > AVATAR {
         append_items(extras, (mask, viewer), frame);

@@ -100,7 +100,7 @@ impl<'a> Writer<'a> {
                 },
             );
             if carry == Carry::StateAndData {
-                self.data(object);
+                self.with_data(object, |_| {});
             }
         }
         self
@@ -120,8 +120,8 @@ impl<'a> Writer<'a> {
 
     #[inline(always)]
     fn whole(&mut self, handle: Handle, object: &Object) {
-        Packer::append(
-            self.out,
+        self.with_data(
+            object,
             #[inline(always)]
             |packer| {
                 packer.varint(handle);
@@ -129,7 +129,6 @@ impl<'a> Writer<'a> {
                 packer.state(object);
             },
         );
-        self.data(object);
     }
 
     /// Starts the last section. Exactly `count` updates must follow, by `shared` and `update`.
@@ -160,7 +159,7 @@ impl<'a> Writer<'a> {
     pub fn update(&mut self, handle: Handle, object: &Object, drift: Drift, with_data: bool) {
         Packer::append(self.out, |it| update::pack(it, handle, object, drift, with_data));
         if with_data {
-            self.data(object);
+            self.with_data(object, |_| {});
         }
     }
 
@@ -186,10 +185,10 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Ends a record with its object's data.
+    /// Appends the `start` of a record, and ends the record with its object's data.
     #[inline(always)]
-    fn data(&mut self, object: &Object) {
-        extras::append_data(&object.data, self.has_extras, self.viewer, self.out);
+    fn with_data(&mut self, object: &Object, start: impl FnOnce(&mut Packer)) {
+        extras::append_data(&object.data, self.has_extras, self.viewer, self.out, start);
     }
 
     #[inline]
