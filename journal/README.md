@@ -40,6 +40,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [One beat](one-beat.md) | Servers step together, so that fewer packets wake anyone. | measured |
 | [Cold memory](cold-memory.md) | Fetch ahead, and keep each cell on one thread. The tick stays at 100 ms. | measured |
 | [What one change costs](cost-of-a-change.md) | Regions and mirrors fetch their memory in bursts, and plain moves have short paths. | measured; four further options are noted |
+| [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
