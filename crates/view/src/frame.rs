@@ -309,6 +309,15 @@ impl View {
         writer.update(key, object, history.drift(age), lacks_data);
     }
 
+    /// Whether an avatar's settings may differ from those of its viewer's frame at step `looked`.
+    fn may_have_new_settings(&self, avatar: Key, looked: Step) -> bool {
+        let Entry { object, history, .. } = self.objects.entry(avatar);
+        match looked {
+            0 => object.data.extras().settings != ViewSettings::NONE,
+            _ => self.objects.born(avatar).max(history.data_changed) > looked,
+        }
+    }
+
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
     fn write(
         &self,
@@ -319,11 +328,7 @@ impl View {
         out: &mut Vec<u8>,
     ) -> Written {
         let Scratch { moves, keys, missed, frames, audible, .. } = scratch;
-        let Entry { object: avatar, history, .. } = self.objects.entry(viewpoint.0);
-        let may_have_new_settings = match since[0] {
-            0 => avatar.data.extras().settings != ViewSettings::NONE,
-            looked => self.objects.born(viewpoint.0).max(history.data_changed) > looked,
-        };
+        let avatar = &self.objects.entry(viewpoint.0).object;
         let (start, updates) = (out.len(), keys.iter().map(Vec::len).sum());
         let written = Written {
             bytes: 0,
@@ -371,7 +376,7 @@ impl View {
             writer.shared(self.records.table(age, keys), keys, missed);
             missed.drain(..).for_each(|key| self.write_update(&mut writer, key, (age, since)));
         }
-        if may_have_new_settings {
+        if self.may_have_new_settings(viewpoint.0, since[0]) {
             viewer.has_layers = !avatar.data.extras().settings.layers.is_empty();
             writer.settings(&avatar.data.extras().settings);
         }
