@@ -57,6 +57,12 @@ impl Write {
         let overhead = |record: &Record| size_of::<Record>() + size_of_val(&record.entries[..]);
         self.size_bytes - self.records.iter().map(overhead).sum::<usize>()
     }
+
+    /// How much of that is commands.
+    pub fn command_bytes(&self) -> usize {
+        let entries = self.records.iter().flat_map(|record| &record.entries);
+        entries.map(|entry| entry.size_bytes() - size_of_val(entry)).sum()
+    }
 }
 
 /// What a server knows of a region besides its log. There is no vote here: it dies with the id.

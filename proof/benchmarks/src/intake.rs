@@ -116,7 +116,26 @@ pub fn run(args: &Args) -> Result<()> {
     let took = time_cold(&mut swept, || snapshot = owner.snapshot());
     let (ms, mb) = (took.as_secs_f64() * 1e3, snapshot.len() as f64 / 1e6);
     println!("{ms:6.1} ms on one thread: a snapshot of {mb:.1} MB");
+    report_backfill(&world, &owner, helper.mirror.object_count(), &mut swept);
     Ok(())
+}
+
+/// Has a new mirror take in all the `objects` of a region, in slices, as a crowd's new helper does.
+fn report_backfill(world: &World, region: &Region, objects: usize, swept: &mut [u8]) {
+    let mut publisher = Publisher::new(world, meridian_feed::Config::default(), 0);
+    let Helper { mut mirror, mut view, .. } = Helper::new(world, &mut publisher, region);
+    let (mut spent, mut bytes) = (Duration::ZERO, 0);
+    while mirror.object_count() < objects {
+        publisher.grant(HELPER, 1);
+        publisher.handle_tick(|_| Some(region));
+        let slices = Vec::from_iter(std::iter::from_fn(|| Some(publisher.poll_delivery()?.1)));
+        bytes += slices.iter().map(|it| it.bytes()).sum::<usize>();
+        spent += time_cold(swept, || {
+            slices.iter().for_each(|it| mirror.handle_delivery(Moment(0), OWNER, it, &mut view));
+        });
+    }
+    let (ns, bytes) = (spent.as_nanos() / objects as u128, bytes / objects);
+    println!("{ns:6} ns an object, of {bytes} bytes: a new mirror");
 }
 
 fn time_cold(swept: &mut [u8], work: impl FnOnce()) -> Duration {

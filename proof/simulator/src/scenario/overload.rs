@@ -28,6 +28,7 @@ const RECONNECTING: Duration = Duration::from_secs(5);
 pub(crate) struct Overload {
     /// How many real clients and objects each simulated one stands for.
     pub weight: u32,
+    pub prices: Prices,
     /// How much of its machine's CPU the busiest server usually needs.
     pub load_percent: u32,
     /// Until then, work is free.
@@ -38,6 +39,15 @@ pub(crate) struct Overload {
     /// The servers on which all work takes twice as long.
     pub half_speed: Vec<usize>,
     pub excuses: Vec<Excuse>,
+}
+
+/// The workload on which the prices of work were measured. A crowd's changes come in large batches,
+/// and are encoded once for all its mirrors, so each one costs less than in the city.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Prices {
+    City,
+    #[cfg(test)]
+    Concert,
 }
 
 /// In every other seed from this one on, services dial as any client does, so several may share a
@@ -53,6 +63,7 @@ impl Scenario {
         let charged_from = OPENING + SET_UP + SET_UP / 2;
         let mut overload = Overload {
             weight: dice.pick(&[150, 200, 300]),
+            prices: Prices::City,
             load_percent: 60,
             charged_from,
             measured: charged_from..charged_from + MEASURING,

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::scenario::overload::Prices;
+
 /// A thing that takes a thread's time.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Work {
@@ -27,8 +29,10 @@ pub(super) enum Work {
     MirroredByte,
     /// A region's owner judges a change or a read.
     Request,
-    /// A replica takes in, saves and applies a byte of its log or of a snapshot.
+    /// A replica takes in, saves and applies a byte of its log.
     LoggedByte,
+    /// A replica makes or takes in a byte of a snapshot, and saves it.
+    SnapshotByte,
     /// An avatar's connection is accepted, greeted and later closed.
     Connection,
     /// A view is opened, and sends or checks a whole set.
@@ -40,7 +44,8 @@ pub(super) enum Work {
 impl Work {
     /// The price in nanoseconds, and whether a real cluster would do this once for every client
     /// and object that a simulated one stands for.
-    fn price(self) -> (u64, bool) {
+    fn price(self, prices: Prices) -> (u64, bool) {
+        let by_workload = |city, concert| if prices == Prices::City { city } else { concert };
         match self {
             Self::Step => (100_000, false),
             Self::HostTurn => (18_000, false),
@@ -50,20 +55,26 @@ impl Work {
             Self::Change => (1_100, true),
             Self::Frame => (11_000, true),
             Self::Send => (10_600, true),
-            Self::PublishedByte => (6, true),
-            Self::MirroredByte => (27, true),
-            Self::Request => (1_300, true),
+            Self::PublishedByte => (by_workload(6, 2), true),
+            Self::MirroredByte => (by_workload(27, 18), true),
+            Self::Request => (by_workload(1_300, 450), true),
             Self::LoggedByte => (7, true),
+            Self::SnapshotByte => (by_workload(7, 2), true),
             Self::Connection => (75_000, true),
             Self::View => (300_000, true),
-            Self::MirroredObject => (4_000, true),
+            Self::MirroredObject => (by_workload(4_000, 1_600), true),
         }
     }
 
     /// Whether it is rare, and would be spread out in a real cluster. One simulated teleport
     /// stands for a hundred real ones, which would not all fall in one step.
-    fn is_spread(self) -> bool {
-        matches!(self, Self::Connection | Self::View | Self::MirroredObject)
+    fn is_spread(self, prices: Prices) -> bool {
+        match self {
+            Self::Connection | Self::View => true,
+            // A concert's slices are scaled down, so its mirrors already grow as gradually as real ones.
+            Self::MirroredObject => prices == Prices::City,
+            _ => false,
+        }
     }
 }
 
@@ -71,6 +82,7 @@ impl Work {
 pub(super) struct Bill {
     /// How many real clients and objects each simulated one stands for.
     weight: u64,
+    prices: Prices,
     due_ns: u64,
     spread_ns: u64,
 }
@@ -79,8 +91,8 @@ impl Bill {
     /// Each step pays this part of what is spread, so most is paid within half a second.
     const INSTALMENTS: u64 = 10;
 
-    pub fn new(weight: u32) -> Self {
-        Self { weight: weight.into(), due_ns: 0, spread_ns: 0 }
+    pub fn new(weight: u32, prices: Prices) -> Self {
+        Self { weight: weight.into(), prices, due_ns: 0, spread_ns: 0 }
     }
 
     pub fn weight(&self) -> usize {
@@ -88,9 +100,10 @@ impl Bill {
     }
 
     pub fn add(&mut self, work: Work, count: u64) {
-        let (price_ns, is_weighted) = work.price();
+        let (price_ns, is_weighted) = work.price(self.prices);
         let cost_ns = price_ns * count * if is_weighted { self.weight } else { 1 };
-        *if work.is_spread() { &mut self.spread_ns } else { &mut self.due_ns } += cost_ns;
+        *if work.is_spread(self.prices) { &mut self.spread_ns } else { &mut self.due_ns } +=
+            cost_ns;
     }
 
     /// Makes the next part of the spread work due.

@@ -155,7 +155,7 @@ impl Simulation<'_> {
             saving: None,
             unread_news: Vec::new(),
             wakes_at: None,
-            threads: self.scenario.overload.as_ref().map(|it| Threads::new(it.weight)),
+            threads: self.scenario.overload.as_ref().map(Threads::new),
         });
         let first_step =
             Event::Server { server, incarnation: Some(incarnation), input: Input::Step };

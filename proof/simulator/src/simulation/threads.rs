@@ -23,6 +23,7 @@ use super::{
     pipes::Segment,
     servers::{Input, Output, Process, Server},
 };
+use crate::scenario::overload::Overload;
 
 /// Whatever waits for a process's threads, and what they are in the middle of.
 pub(super) struct Threads {
@@ -73,6 +74,8 @@ enum Stage {
 }
 
 struct ViewsThread {
+    /// For keeping the mirror, and for all the rest.
+    feeds_bill: Bill,
     bill: Bill,
     step: Option<ViewsStep>,
     /// What had been counted when it was last charged: turns, views opened, and mirrored objects.
@@ -88,25 +91,22 @@ struct ViewsStep {
 }
 
 impl Threads {
-    pub fn new(weight: u32) -> Self {
-        let host = HostThread {
-            inbox: Vec::new(),
-            naps_until: Moment(0),
-            bill: Bill::new(weight),
-            held: None,
-        };
+    pub fn new(overload: &Overload) -> Self {
+        let bill = || Bill::new(overload.weight, overload.prices);
+        let host =
+            HostThread { inbox: Vec::new(), naps_until: Moment(0), bill: bill(), held: None };
         let front = FrontThread {
             packets: Vec::new(),
             has_new_map: false,
             sockets: BTreeMap::new(),
-            bill: Bill::new(weight),
+            bill: bill(),
             held: Vec::new(),
             stage: Stage::Idle,
             began: Moment(0),
             worked: Duration::ZERO,
             charged_changes: 0,
         };
-        let views = ViewsThread { bill: Bill::new(weight), step: None, charged: [0; 3] };
+        let views = ViewsThread { feeds_bill: bill(), bill: bill(), step: None, charged: [0; 3] };
         Self { host, front, views }
     }
 
@@ -215,7 +215,10 @@ impl Simulation<'_> {
             && let Some(write) = host.poll_write()
         {
             thread.bill.add(Work::Fsync, 1);
-            thread.bill.add(Work::LoggedByte, write.data_bytes() as u64);
+            thread.bill.add(Work::LoggedByte, write.command_bytes() as u64);
+            thread
+                .bill
+                .add(Work::SnapshotByte, (write.data_bytes() - write.command_bytes()) as u64);
             *saving = Some(write);
             outputs.push(Output::Write);
         }
@@ -377,7 +380,7 @@ impl Simulation<'_> {
                 && let Some(threads) = &mut process.threads
             {
                 threads.host.bill.add(Work::PublishedByte, bytes as u64);
-                self.threads(server).views.bill.add(Work::MirroredByte, bytes as u64);
+                self.threads(server).views.feeds_bill.add(Work::MirroredByte, bytes as u64);
             }
         }
         let (process, now) = self.timed(server);
@@ -398,12 +401,14 @@ impl Simulation<'_> {
             "steps"
         );
         let counts = [mirror.views.turns, mirror.views.opened, mirror.mirrored_objects as u64];
-        let ViewsThread { bill, step, charged } = &mut self.threads(server).views;
-        let (feeds, before) = (bill.take(), mem::replace(charged, counts));
-        for (index, work) in [Work::Frame, Work::View, Work::MirroredObject].into_iter().enumerate()
-        {
-            bill.add(work, counts[index].saturating_sub(before[index]));
-        }
+        let ViewsThread { feeds_bill, bill, step, charged } = &mut self.threads(server).views;
+        let before = mem::replace(charged, counts);
+        let [turns, opened, mirrored] = [0, 1, 2].map(|it| counts[it].saturating_sub(before[it]));
+        feeds_bill.add(Work::MirroredObject, mirrored);
+        feeds_bill.add_instalment();
+        let feeds = feeds_bill.take();
+        bill.add(Work::Frame, turns);
+        bill.add(Work::View, opened);
         bill.add(Work::Step, 1);
         let frames = bill.take();
         bill.add_instalment();

@@ -15,7 +15,7 @@ use crate::{
     dice::Dice,
     scenario::{
         OPENING,
-        overload::{Overload, cast},
+        overload::{Overload, Prices, cast},
     },
     simulation::costs::{Bill, Work},
 };
@@ -68,6 +68,7 @@ fn script(Crowd { servers, real_fans, has_stage }: Crowd, luck: u64) -> Scenario
     }
     let overload = Overload {
         weight: WEIGHT,
+        prices: Prices::Concert,
         load_percent: 100,
         charged_from: after_opening(DOORS_OPEN_MS - 500),
         measured: Moment(0)..Moment(0),
@@ -93,7 +94,7 @@ fn script(Crowd { servers, real_fans, has_stage }: Crowd, luck: u64) -> Scenario
 
 /// How many views a server of full speed could serve if it did nothing but write their frames.
 fn most_views() -> usize {
-    let mut bill = Bill::new(WEIGHT);
+    let mut bill = Bill::new(WEIGHT, Prices::Concert);
     bill.add(Work::Frame, 1);
     timing::TICK.div_duration_f64(bill.take()) as usize
 }
@@ -132,7 +133,6 @@ fn a_crowd_is_spread_over_servers_by_how_fast_each_one_is() {
 }
 
 #[test]
-#[ignore = "a known failure: the stage's feed makes some states late"]
 fn and_so_is_a_whole_concert() {
     (0..3).into_par_iter().for_each(|luck| check(CONCERT, luck));
 }
