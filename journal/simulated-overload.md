@@ -68,12 +68,41 @@ Each row is seeds 0 to 599. The first is the server of 90e1464, with today's pri
 ## Crowds
 
     cargo test -p meridian-simulator --lib stories::crowds
-    cargo test -p meridian-simulator --lib stories::crowds -- --ignored    # the whole concert, which fails
 
-In this story 15,000 fans log in to one region, at 1,000 a second, and each simulated fan stands for 100. There are nine servers, and on every third one all work takes twice as long.
+In two stories a crowd logs in to one region, at 1,000 a second, and each simulated fan stands for 100. On every third server all work takes twice as long.
+One has 15,000 fans on nine servers. The other is the whole concert, with its stage, 10,000 fans and twelve servers. Each plays lucks 0 to 2, in a few seconds.
 No server may ever hold more views than it could write frames for. At the end, the fullest slow server may hold at most two thirds as many as the fullest fast one. No promise may be broken, and nothing is excused.
 
-Of lucks 0 to 29, at first only luck 0 failed: one pair grazed for 502 ms. It has since come to pass, with no cure that we know of. The whole concert, with its stage, 10,000 fans and twelve servers, misses deadlines, and is kept as an ignored test.
+### A concert has its own prices
+
+At the city's prices the whole concert missed deadlines, and the fault was the model's. The owner's host was 84 to 92% busy, where [a real one](cost-of-a-change.md) is 38% busy.
+A new helper paid 5.3 µs for each object, and most of that went on the clock of new views. The balancer counts that clock four times, so each helper that loaded its mirror had more helpers named, until all eleven were.
+Now a mirror's growth goes on the feeds' clock, in every scenario, as it does in a real server. The stories of crowds have these prices, and seeds with `--overload` keep the city's.
+
+| work | city | concert | where that comes from |
+| --- | --- | --- | --- |
+| a published byte | 6 ns | 2 ns | Sending takes a third of a real owner's 38%. It encodes a change once, however many mirror it. |
+| a request, at its owner | 1,300 ns | 450 ns | It is about what is left of the 38%. The simulated owner is now about 35% busy, or 63% on a slow server. |
+| a byte of a replica's snapshot | 7 ns | 2 ns | A snapshot of some 4 MB costs a real owner's host about 7 ms. |
+| a mirrored byte | 27 ns | 18 ns | A real helper takes 320 ns for a change of 17.5 bytes. |
+| an object added to a mirror, with its 49 bytes | 5.3 µs | 2.5 µs | `meridian-benchmarks intake concert` gives 1.4 µs, and a real helper takes 1.8 times what that benchmark gives for a change. |
+
+The clock alone was not the cause, as we had guessed. With only that mended, all of lucks 0 to 15 still failed. A frame keeps the city's price, though [a fan's costs about twice that](crowded-viewers.md), because real frames are shared among threads and simulated ones are not.
+
+### What the stories catch
+
+Each of these is in `proof/simulator/planted-bugs`, for `scripts/plant`.
+
+| planted bug | the fans alone | the whole concert |
+| --- | --- | --- |
+| The usual server takes every new view, and sheds them slowly | all three lucks fail, with up to 9,100 views on one server | all three fail |
+| Room goes by the size of the views' sets, and not by time | all three fail | all three fail |
+| A team stops at two helpers, while others are idle | all three fail | it passes |
+
+### What is left
+
+Of lucks 0 to 31, the fans alone pass all. The whole concert fails six, each with 1 to 7 stale states. In the three that we traced, a slow server had just been named a helper, and its own city viewers were up to 41 ms late.
+A slice of a snapshot has the same size for every mirror, and takes a slow one about 26 ms, which is more than a step. Real servers probably do the same. A mirror could ask for smaller slices while its steps are late, but would then be ready later.
 
 Two limits that count things matter here. A snapshot's slice is scaled down with the crowd. The 128 neighbours who are served in one step are not, so a crowd on one spot is served all in one step, and is late as a real one would not be.
 

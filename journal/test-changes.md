@@ -564,3 +564,15 @@ No test was changed. But the simulator charges for a feed by the byte, and a pla
 The real costs [fell by more than that](cost-of-a-change.md). Of `simulate --overload 0 --count 200`, ten seeds missed a deadline before and ten after, six of them the same.
 
 Not yet read by a second person.
+
+## A simulated concert has its own prices
+
+`and_so_is_a_whole_concert` failed, and was ignored. It now passes and always runs. Its checks, its crowd and its lucks are as they were, but work costs less in it, and in the story of the fans alone.
+
+- Both stories now pay prices that were measured on a real concert, where they paid the city's. Five are lower: a published byte, a request, a byte of a replica's snapshot, a mirrored byte, and an object added to a mirror. [The table](simulated-overload.md#a-concert-has-its-own-prices) says where each comes from.
+- In both, a mirror's new objects are paid for in the step that takes them in, where the cost was spread over half a second. That is stricter.
+- In every scenario with overload, that cost goes on the feeds' clock, and no longer on that of new views. Of `simulate --overload 0 --count 500`, the same 17 seeds missed a deadline before and after.
+
+Three planted bugs show that the stories can still fail. The whole concert fails in six of lucks 0 to 31, none of which is among the three that the test plays.
+
+Not yet read by a second person.
