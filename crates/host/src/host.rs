@@ -5,7 +5,7 @@ mod leaders;
 mod log;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -14,11 +14,11 @@ use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
-use meridian_region::{PartialSnapshot, Region, SnapshotPart};
+use meridian_region::Region;
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
-    HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, Workers, limits, timing,
+    HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
 };
 
 use crate::{
@@ -26,8 +26,6 @@ use crate::{
     expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership, pace::Paces,
     succession::Successions,
 };
-
-type TakeSnapshot = dyn Fn(&Region) -> Vec<u8> + Send;
 
 /// What a host is told when it starts.
 #[derive(Clone)]
@@ -67,8 +65,8 @@ pub struct Host {
     regions: HashMap<RegionId, Region>,
     /// For regions that others own, what has yet to be applied.
     unapplied: BTreeMap<RegionId, Unapplied>,
-    /// For those, the snapshots that are under way.
-    partial_snapshots: BTreeMap<RegionId, PartialSnapshot>,
+    /// The regions whose snapshots are under way.
+    snapshotting: BTreeSet<RegionId>,
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
@@ -88,7 +86,6 @@ pub struct Host {
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
     has_waiting: bool,
-    take_snapshot: Box<TakeSnapshot>,
     /// The size of the entries applied since the last timeout.
     applied_bytes: usize,
     hurried_until: Moment,
@@ -146,7 +143,7 @@ impl Host {
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
             unapplied: BTreeMap::new(),
-            partial_snapshots: BTreeMap::new(),
+            snapshotting: BTreeSet::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             successions: Successions::default(),
@@ -163,7 +160,6 @@ impl Host {
             commits: VecDeque::new(),
             commit_times: Recent::default(),
             has_waiting: false,
-            take_snapshot: Box::new(Region::snapshot),
             applied_bytes: 0,
             hurried_until: now,
             next_slot: now,
@@ -181,14 +177,6 @@ impl Host {
         }
         host.handle_map(now, map);
         host
-    }
-
-    /// Shares the work of large snapshots, which would stall a crowded region for tens of
-    /// milliseconds.
-    pub fn set_workers(&mut self, workers: impl Workers + Send + 'static) {
-        self.take_snapshot = Box::new(move |region| {
-            region.snapshot_with(|parts| workers.run(parts, SnapshotPart::encode))
-        });
     }
 
     /// When the next of the entries that were lately committed here was proposed and committed.

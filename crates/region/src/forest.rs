@@ -237,6 +237,14 @@ impl Forest {
         self.0.iter_mut()
     }
 
+    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Vec<u8>) {
+        self.0.begin_snapshot(head, tail);
+    }
+
+    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        self.0.continue_snapshot()
+    }
+
     /// The record of an id. This is the only way in which a new one begins, and the caller must be
     /// the id's home if there is none. No earlier life of the id got beyond `floor`.
     #[inline]

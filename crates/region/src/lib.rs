@@ -79,4 +79,3 @@ pub use outbox::Admission;
 pub use receipts::MAX_PLAYER_RECEIPTS;
 pub use region::Region;
 pub use request::{Lead, Operation, Player, Request, Submission, WriterId};
-pub use snapshot::{PartialSnapshot, SnapshotPart};

@@ -3,12 +3,12 @@
 //! A record takes five cache lines, and is cold when its change comes. So the records lie side by
 //! side, and a small table says where each is. Both can be fetched ahead, one after the other.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, ops::Range};
 
 use meridian_index::prefetch;
 use meridian_world::ObjectId;
 
-use crate::{IdTable, record::Record};
+use crate::{IdTable, record::Record, snapshot::PartialSnapshot};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RecordTable {
@@ -16,6 +16,8 @@ pub(crate) struct RecordTable {
     positions: IdTable<Position>,
     /// The position to try first. One change looks its record up about ten times.
     focus: usize,
+    /// One that is under way. Nothing may change or move a record without [`Self::keep`].
+    snapshot: Option<Box<PartialSnapshot>>,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -42,13 +44,13 @@ impl RecordTable {
 
     #[inline]
     pub fn get_mut(&mut self, id: ObjectId) -> Option<&mut Record> {
-        self.find(id).map(|at| &mut self.records[at].1)
+        self.find(id).map(|at| self.change(at))
     }
 
     #[inline]
     pub fn get_or_insert_with(&mut self, id: ObjectId, new: impl Fn() -> Record) -> &mut Record {
         let at = self.find(id).unwrap_or_else(|| self.push(id, new()));
-        &mut self.records[at].1
+        self.change(at)
     }
 
     pub fn insert(&mut self, id: ObjectId, record: Record) {
@@ -60,6 +62,8 @@ impl RecordTable {
 
     pub fn remove(&mut self, id: ObjectId) -> Option<Record> {
         let position = self.positions.remove(id)?;
+        self.keep(position.index()..position.index() + 1);
+        self.keep(self.records.len() - 1..self.records.len());
         let (_, record) = self.records.swap_remove(position.index());
         if let Some(&(moved, _)) = self.records.get(position.index()) {
             self.positions.insert(moved, position);
@@ -70,7 +74,7 @@ impl RecordTable {
     /// This also gives back memory that is no longer needed.
     pub fn retain(&mut self, mut is_kept: impl FnMut(&mut Record) -> bool) {
         for at in (0..self.records.len()).rev() {
-            if !is_kept(&mut self.records[at].1) {
+            if !is_kept(self.change(at)) {
                 self.remove(self.records[at].0);
             }
         }
@@ -83,7 +87,18 @@ impl RecordTable {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
+        self.keep(0..self.records.len());
         self.records.iter_mut().map(|(id, record)| (*id, record))
+    }
+
+    /// Begins a snapshot of the records as they are now, to lie between `head` and `tail`.
+    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Vec<u8>) {
+        self.snapshot = Some(Box::new(PartialSnapshot::new(head, self.records.len(), tail)));
+    }
+
+    /// Does a part of that work, and returns the snapshot if it is now whole.
+    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        self.snapshot.take_if(|it| it.advance(&self.records)).map(|it| it.into_bytes())
     }
 
     /// A hint that [`Self::prefetch_record`] will soon be called.
@@ -102,6 +117,19 @@ impl RecordTable {
     #[inline]
     pub fn focus_on(&mut self, id: ObjectId) {
         self.focus = self.search(id).unwrap_or(self.focus);
+    }
+
+    #[inline]
+    fn change(&mut self, at: usize) -> &mut Record {
+        self.keep(at..at + 1);
+        &mut self.records[at].1
+    }
+
+    #[inline]
+    fn keep(&mut self, positions: Range<usize>) {
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.keep(&self.records, positions);
+        }
     }
 
     #[inline]
@@ -140,6 +168,38 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn a_snapshot_has_the_records_as_they_were_when_it_began(
+            count in prop_oneof![0..30_u64, 16_370..16_400_u64],
+            steps in prop::collection::vec((0..40, 0..40_u64, any::<bool>()), 0..60),
+        ) {
+            let record = |version| Record { version: Version(version), ..Record::default() };
+            let before = Vec::from_iter((0..count).map(|id| (ObjectId(id), record(id))));
+            let mut table = RecordTable::default();
+            before.iter().for_each(|(id, record)| table.insert(*id, record.clone()));
+            table.begin_snapshot(vec![1], vec![2]);
+            let mut snapshot = None;
+            for (kind, near, is_at_end) in steps {
+                let id = ObjectId(if is_at_end { (count + 5).saturating_sub(near) } else { near });
+                match kind {
+                    0 => table.retain(|it| !std::mem::take(&mut it.version).0.is_multiple_of(5)),
+                    1 => table.iter_mut().for_each(|(_, it)| it.version.0 += 1),
+                    2..5 => snapshot = snapshot.or(table.continue_snapshot()),
+                    5..20 => _ = table.remove(id),
+                    20..30 => table.get_or_insert_with(id, || record(0)).version.0 += 1,
+                    _ => table.insert(id, record(99_999)),
+                }
+            }
+            let snapshot = snapshot.or_else(|| (0..3).find_map(|_| table.continue_snapshot()));
+            let (head, mut records, tail): (u8, Vec<(ObjectId, Record)>, u8) =
+                postcard::from_bytes(&snapshot.unwrap()).unwrap();
+            records.sort_by_key(|(id, _)| *id);
+            prop_assert!((head, records, tail) == (1, before, 2));
+        }
+    }
 
     proptest! {
         #[test]

@@ -4,8 +4,8 @@ use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 use crate::{
-    Affected, Command, Contents, Effects, Entry, HolderCheck, PartialSnapshot, Shipment,
-    SnapshotPart, Transition, WriterId, append,
+    Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Transition, WriterId,
+    append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
@@ -15,7 +15,7 @@ use crate::{
     format::{MARK, OldRegion, Stored},
     format1, format2,
     horizon::Horizon,
-    serving, snapshot,
+    serving,
 };
 
 /// One replica's copy of one region.
@@ -110,29 +110,28 @@ impl Region {
 
     /// The whole state, for [`Region::restore`].
     pub fn snapshot(&self) -> Vec<u8> {
-        self.snapshot_with(|parts| parts.iter_mut().for_each(SnapshotPart::encode))
-    }
-
-    /// The same, where `share_out` sees to it that each part is encoded once.
-    pub fn snapshot_with(&self, share_out: impl FnOnce(&mut [SnapshotPart<'_>])) -> Vec<u8> {
         if let Some(old) = &self.old {
             return old.snapshot();
         }
         let mut bytes = self.snapshot_head();
-        snapshot::append_forest(&self.forest, &mut bytes, share_out);
-        self.end_snapshot(bytes)
+        append(&self.forest.records(), &mut bytes);
+        bytes.append(&mut self.snapshot_tail());
+        bytes
     }
 
-    /// Does a few milliseconds of that work, and returns the snapshot if it is now whole. No entry may
-    /// be applied between the first call and the last.
-    pub fn continue_snapshot(&self, partial: &mut PartialSnapshot) -> Option<Vec<u8>> {
-        if let Some(old) = &self.old {
-            return Some(old.snapshot());
-        } else if partial.bytes.is_empty() {
-            partial.bytes = self.snapshot_head();
+    /// Begins a snapshot of the state as it is now. Entries may be applied while it is under way.
+    ///
+    /// A region that is still in an old format returns its whole snapshot at once instead.
+    pub fn begin_snapshot(&mut self) -> Option<Vec<u8>> {
+        if self.old.is_none() {
+            self.forest.begin_snapshot(self.snapshot_head(), self.snapshot_tail());
         }
-        let is_whole = partial.append_part(&self.forest);
-        is_whole.then(|| self.end_snapshot(std::mem::take(partial).bytes))
+        self.old.as_ref().map(OldRegion::snapshot)
+    }
+
+    /// Does a millisecond or two of that work, and returns the snapshot if it is now whole.
+    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        self.forest.continue_snapshot()
     }
 
     /// The fields before the forest. They are all in order, as `Deserialize` expects them.
@@ -142,7 +141,8 @@ impl Region {
         bytes
     }
 
-    fn end_snapshot(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+    fn snapshot_tail(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
         append(&(&self.exchange, &self.horizon, &self.duplicates), &mut bytes);
         bytes
     }

@@ -1,92 +1,66 @@
-//! A region's records as bytes. Its commits wait while this is done, so the work can be shared out,
-//! or else spread over time.
+//! A snapshot that is taken a part at a time, while entries go on being applied.
+//!
+//! A crowd's records take tens of milliseconds to encode, and its commits can't wait so long. So a
+//! record is encoded either when its turn comes or just before it first changes, whichever is sooner.
+//! The snapshot then has every record as it was at the start, and their order doesn't matter.
 
-use std::hint::black_box;
+use std::{hint::black_box, ops::Range};
 
 use meridian_world::ObjectId;
 
-use crate::{append, forest::Forest, record::Record};
+use crate::{append, record::Record};
 
-/// A few milliseconds of work. An ordinary region is one part.
+/// A millisecond or two of work. An ordinary region is one part.
 const PART_RECORDS: usize = 8192;
 const USUAL_RECORD_BYTES: usize = 128;
 
-/// Some of a snapshot's records. Any thread may encode them.
-#[derive(Debug)]
-pub struct SnapshotPart<'a> {
-    records: &'a [(ObjectId, Record)],
+type Records = [(ObjectId, Record)];
+
+#[derive(Clone, Debug)]
+pub(crate) struct PartialSnapshot {
     bytes: Vec<u8>,
-}
-
-impl SnapshotPart<'_> {
-    /// Does this part's work.
-    pub fn encode(&mut self) {
-        // Each object's data is cold. Sending for it all at once lets the cache misses overlap.
-        let data = self.records.iter().filter_map(|(_, record)| record.body.as_ref()?.data.first());
-        black_box(data.max());
-        self.records.iter().for_each(|record| append(record, &mut self.bytes));
-    }
-}
-
-/// A snapshot that is being taken a part at a time.
-#[derive(Debug, Default)]
-pub struct PartialSnapshot {
-    pub(crate) bytes: Vec<u8>,
-    records: usize,
+    /// What is to follow the records.
+    tail: Vec<u8>,
+    /// For each position that held a record at the start, whether that has yet to be encoded.
+    is_owed: Vec<bool>,
+    /// Where the next part begins.
+    next: usize,
 }
 
 impl PartialSnapshot {
-    /// Appends the next part of what [`append_forest`] would, and returns whether it was the last.
-    pub(crate) fn append_part(&mut self, forest: &Forest) -> bool {
-        let (all, count) = (forest.records(), forest.iter().len());
-        if self.records == 0 {
-            self.bytes.reserve(count * USUAL_RECORD_BYTES);
-            append(&count, &mut self.bytes);
-        }
-        let records = &all[self.records..count.min(self.records + PART_RECORDS)];
-        let mut part = SnapshotPart { records, bytes: std::mem::take(&mut self.bytes) };
-        part.encode();
-        (self.bytes, self.records) = (part.bytes, self.records + records.len());
-        self.records == count
+    /// Begins a list of so many records between `head` and `tail`. A list is its length and its items.
+    pub fn new(head: Vec<u8>, records: usize, tail: Vec<u8>) -> Self {
+        let mut bytes = head;
+        bytes.reserve(records * USUAL_RECORD_BYTES + tail.len());
+        append(&records, &mut bytes);
+        Self { bytes, tail, is_owed: vec![true; records], next: 0 }
     }
-}
 
-/// Appends `forest` as its `Deserialize` expects it: a list is its length and its pairs.
-pub(crate) fn append_forest(
-    forest: &Forest,
-    snapshot: &mut Vec<u8>,
-    share_out: impl FnOnce(&mut [SnapshotPart<'_>]),
-) {
-    let records = forest.records();
-    // This thread allocates. One that then sleeps for hours would never give the memory back.
-    let parts = records.chunks(PART_RECORDS).map(|records| SnapshotPart {
-        records,
-        bytes: Vec::with_capacity(records.len() * USUAL_RECORD_BYTES),
-    });
-    let mut parts = Vec::from_iter(parts);
-    share_out(&mut parts);
-    snapshot.reserve(records.len() * USUAL_RECORD_BYTES);
-    append(&records.len(), snapshot);
-    parts.iter().for_each(|part| snapshot.extend_from_slice(&part.bytes));
-}
+    /// The records at these positions are about to be changed, moved or removed.
+    #[inline(never)]
+    pub fn keep(&mut self, records: &Records, positions: Range<usize>) {
+        let owed = self.is_owed.get_mut(positions.start..).unwrap_or_default();
+        let records = records.get(positions.start..).unwrap_or_default();
+        for (is_owed, record) in owed.iter_mut().zip(records).take(positions.len()) {
+            if std::mem::take(is_owed) {
+                append(record, &mut self.bytes);
+            }
+        }
+    }
 
-#[cfg(test)]
-mod tests {
-    use meridian_world::Version;
+    /// Encodes the next part, and returns whether it was the last.
+    pub fn advance(&mut self, records: &Records) -> bool {
+        let part = self.next..self.is_owed.len().min(self.next + PART_RECORDS);
+        // Each object's data is cold. Sending for it all at once lets the cache misses overlap.
+        let owed = part.clone().filter(|&at| self.is_owed[at]);
+        black_box(owed.filter_map(|at| records[at].1.body.as_ref()?.data.first()).max());
+        self.next = part.end;
+        self.keep(records, part);
+        self.next == self.is_owed.len()
+    }
 
-    use super::*;
-
-    #[test]
-    fn parts_encoded_in_any_order_or_one_by_one_restore_the_records() {
-        let record = |id| (ObjectId(id), Record { version: Version(id * 7), ..Record::default() });
-        let (forest, mut snapshot) = (Forest::from_iter((1..=20_000).map(record)), Vec::new());
-        append_forest(&forest, &mut snapshot, |parts| {
-            assert_eq!(parts.len(), 3);
-            parts.iter_mut().rev().for_each(SnapshotPart::encode);
-        });
-        let mut partial = PartialSnapshot::default();
-        assert_eq!([(); 3].map(|()| partial.append_part(&forest)), [false, false, true]);
-        assert_eq!(partial.bytes, snapshot);
-        assert_eq!(postcard::from_bytes(&snapshot), Ok(forest));
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        self.bytes.append(&mut self.tail);
+        self.bytes
     }
 }

@@ -3,7 +3,9 @@
 //! ```text
 //! other servers ◀─ peers ─▶ host thread ◀─▶ front thread ◀─ clients ─▶ viewers and writers
 //!                               ▲▼               ▲▼
-//!                           disk thread         pool
+//!                           disk thread     views thread
+//!
+//!                      The front and the views each have a pool.
 //! ```
 //!
 //! The host thread never waits for any other, so that neither a crowd nor a slow disk can hold up

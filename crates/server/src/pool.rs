@@ -26,13 +26,10 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// A pool that any thread may use. With 0 `threads`, as many as there are cores and work for.
-    pub fn beside(threads: usize) -> anyhow::Result<Self> {
-        Ok(Self { threads: builder(threads).build()?, shared: Cell::default() })
-    }
-
     /// A pool that the calling thread is one of. That thread can then take back a job that no other
     /// has begun, and needn't wait for a busy machine to run them all.
+    ///
+    /// With 0 `threads`, it has as many as there are cores and work for.
     pub fn around(threads: usize) -> anyhow::Result<Self> {
         let threads = builder(threads).use_current_thread().build()?;
         Ok(Self { threads, shared: Cell::default() })

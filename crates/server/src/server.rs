@@ -26,7 +26,6 @@ use crate::{
     folder::Folder,
     front_thread::FrontThread,
     peers::Peers,
-    pool::Pool,
     threads::{DiskThread, HostThread, Rounds, Shared, WAKER},
     views_thread::ViewsThread,
 };
@@ -118,7 +117,6 @@ impl Server {
             from_front,
             is_saving: false,
         };
-        host.host.set_workers(Pool::beside(config.threads)?);
         let clients = Clients::new(client_listener, config.client_tls)?;
         let peers = host.peers.open_front_lane(&map, clients.registry())?;
         let (to_front, from_views) = sync_channel(limits::QUEUED_BATCHES_OF_FRAMES);

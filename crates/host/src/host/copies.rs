@@ -1,4 +1,4 @@
-//! The work on copies of regions that others own, which is done a little at a time.
+//! Work that is done a little at a time: snapshots, and applying the entries of regions that others own.
 //!
 //! This thread also carries its own server's changes and feeds, and they would wait for any long job.
 
@@ -13,16 +13,15 @@ impl Host {
         for region in Vec::from_iter(self.unapplied.keys().copied()) {
             self.apply_batch(region);
         }
-        for region in Vec::from_iter(self.partial_snapshots.keys().copied()) {
+        for region in Vec::from_iter(self.snapshotting.iter().copied()) {
             self.continue_snapshot(region);
         }
     }
 
-    /// Applies some entries if they are due, unless the copy must stand still for a snapshot.
+    /// Applies some entries if they are due.
     pub(super) fn apply_batch(&mut self, region: RegionId) {
         let is_elected = self.replicas.leader(region) == Some(self.settings.me);
-        let is_free = !self.partial_snapshots.contains_key(&region);
-        let unapplied = self.unapplied.get_mut(&region).filter(|_| is_free);
+        let unapplied = self.unapplied.get_mut(&region);
         if let Some(batch) = unapplied.and_then(|it| it.take_batch(self.now, is_elected)) {
             self.paces.note_batch(region, batch.size_bytes());
             self.apply_unheard(region, batch);
@@ -42,23 +41,28 @@ impl Host {
         self.notice_shrinkage(id);
     }
 
-    /// The copy is about to change, so a snapshot that is under way can't wait.
+    pub(super) fn begin_snapshot(&mut self, id: RegionId) {
+        self.bring_up_to_date(id);
+        let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
+        self.snapshot_ids.insert(id, region.id_count());
+        match region.begin_snapshot() {
+            Some(whole) => self.replicas.handle_snapshot(id, whole.into()),
+            None => _ = self.snapshotting.insert(id),
+        }
+    }
+
+    /// The copy is about to be replaced or removed, so a snapshot that is under way can't wait.
     pub(super) fn finish_snapshot(&mut self, region: RegionId) {
-        while self.partial_snapshots.contains_key(&region) {
+        while self.snapshotting.contains(&region) {
             self.continue_snapshot(region);
         }
     }
 
-    fn continue_snapshot(&mut self, region: RegionId) {
-        let Some(partial) = self.partial_snapshots.get_mut(&region) else { return };
-        if let Some(snapshot) = self.regions[&region].continue_snapshot(partial) {
-            self.partial_snapshots.remove(&region);
-            self.save_snapshot(region, snapshot);
+    fn continue_snapshot(&mut self, id: RegionId) {
+        let region = self.regions.get_mut(&id).expect("its snapshot is finished before it goes");
+        if let Some(snapshot) = region.continue_snapshot() {
+            self.snapshotting.remove(&id);
+            self.replicas.handle_snapshot(id, snapshot.into());
         }
-    }
-
-    pub(super) fn save_snapshot(&mut self, region: RegionId, snapshot: Vec<u8>) {
-        self.replicas.handle_snapshot(region, snapshot.into());
-        self.snapshot_ids.insert(region, self.regions[&region].id_count());
     }
 }

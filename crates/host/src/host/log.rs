@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use meridian_region::{Command, Entry, PartialSnapshot, Region};
+use meridian_region::{Command, Entry, Region};
 use meridian_replication::Event;
 use meridian_trace::Commit;
 use meridian_world::{Moment, ObjectId, RegionId, Version, timing};
@@ -71,10 +71,7 @@ impl Host {
 
     pub(super) fn handle_replication(&mut self, event: Event) {
         self.commits.extend(self.settings.keeps_commits.then(|| event.clone()));
-        if let Event::Restored { region, .. }
-        | Event::Leading { region, .. }
-        | Event::Removed { region } = event
-        {
+        if let Event::Restored { region, .. } | Event::Removed { region } = event {
             self.finish_snapshot(region);
         }
         match event {
@@ -94,14 +91,7 @@ impl Host {
                     self.regions.entry(region).and_modify(|it| it.plant(bug));
                 }
             }
-            Event::WantSnapshot { region } => {
-                self.bring_up_to_date(region);
-                if self.owned.contains_key(&region) {
-                    self.save_snapshot(region, (self.take_snapshot)(&self.regions[&region]));
-                } else {
-                    self.partial_snapshots.insert(region, PartialSnapshot::default());
-                }
-            }
+            Event::WantSnapshot { region } => self.begin_snapshot(region),
             Event::Leading { region, was_handed_over, lineage } => {
                 tracing::debug!(%region, "now the owner");
                 if was_handed_over {
