@@ -246,9 +246,10 @@ fn forgetting_whose_children_a_viewer_holds_is_caught() {
 }
 
 /// A resting or idle server was taken for a fast one, or a late one took its clients to be far away.
+/// In seed 130, one that was too slow to keep in touch sent only a fifth of its clients away in a step.
 #[test]
 fn every_seed_with_overload_that_was_fixed_passes() {
-    [101, 162, 178, 259, 281, 322, 483].into_par_iter().for_each(|seed| {
+    [101, 130, 162, 178, 259, 281, 322, 483].into_par_iter().for_each(|seed| {
         let verdict = Scenario::with_overload(seed).run();
         assert!(verdict.is_clean(), "{seed} --overload: {verdict}");
     });

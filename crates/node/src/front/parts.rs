@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use meridian_balancer::{Balancer, Overload};
 use meridian_gateway::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
-use meridian_mesh::{Health, Load};
+use meridian_mesh::Load;
 use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
@@ -168,8 +168,9 @@ impl<O: Outlet> Parts<O> {
 
     /// Reviews one `share` of the sessions, and sends what has waited long enough for a frame.
     pub fn make_rounds(&mut self, now: Moment, share: (usize, usize), missed_steps: usize) {
-        // A slow server sends all its clients away in one step, since each step is a long one.
-        let share = if self.balancer.health() == Health::Slow { (0, 1) } else { share };
+        // An unfit server whose steps are long sends all its clients away in one. Any that it left for
+        // the next step would be kept here until then by this one's sign of life.
+        let share = if self.balancer.is_unfit() && missed_steps > 0 { (0, 1) } else { share };
         self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, share, missed_steps));
         self.deliver();
         self.sessions.end_step(now);
