@@ -65,6 +65,32 @@ Each row is seeds 0 to 599. The first is the server of 90e1464, with today's pri
 - **A late server made itself more work.** It measures a client's round trip with a ping, whose answer waits for its own slow steps. So it took every client
   to be far away, wrote each a frame every 60 ms in place of 100, and stayed late after the squeeze had ended (seed 322). Now a late server believes no measurement.
 
+## Since the views have had their own thread
+
+| seeds that miss a deadline | before | with the thread and the new balancer |
+| --- | --- | --- |
+| of `0 --count 500` | 11 | 16 |
+| of `7100000 --count 600` | 19 | 24 |
+
+One cause was found and removed. A server that was too slow to keep in touch counted as cut off, and not as slow. So it sent only a fifth of its clients away in a step,
+and that step's sign of life kept the rest for 1.5 s more (seed 130). Now any unfit server whose steps are late sends them all away at once.
+
+Six of the other seven new failures in the first row are pauses of 5.0 to 5.8 s in a general squeeze, where 5 s are allowed. In the seventh (seed 291), two of six servers are throttled, and a pause lasts as long as that does.
+The six are the tail of a general shift. In seeds 0 to 399, the geometric mean of a run's longest pause rose from 1.31 s to 1.52 in a squeeze, and from 2.43 s to 2.80 in one with a crash.
+Our guess is that a frame now waits for one more of the front's long steps. None of these trials removed the shift, so none was kept:
+
+| trial | seeds that miss, of 0 to 499 |
+| --- | --- |
+| No helpers are named, and no writers move | 17 |
+| The views wait three times as long for a late front | 16 |
+| The views write no frames until the front has stepped | 14 |
+| The front also takes frames in the middle of its step | 17 |
+| Late views make up one of the steps that they missed | 20 |
+| A server must stand out at six heartbeats, and not three | 17 |
+| The front waits for overloaded views, as they wait for it | 13, and 21 of the other 600. The means were 1.50 s and 2.63 |
+
+The last is the most promising, and has not been tried on real processes.
+
 ## Crowds
 
     cargo test -p meridian-simulator --lib stories::crowds
