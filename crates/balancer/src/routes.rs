@@ -16,9 +16,6 @@ use crate::{
 /// The weight of the member that has the most room. One that has a whole target's less has none.
 const BEST_WEIGHT: u64 = (TARGET as u64).pow(2);
 
-/// When a server's steps take this share of their time on average, the longest begin to make it late.
-const NO_TIME_FOR_MORE: Load = Load(60);
-
 /// What each server that can be reached last said, this one included.
 pub(crate) type Heard = BTreeMap<ServerId, Presence>;
 
@@ -35,8 +32,6 @@ pub struct Routes {
     /// For each crowded region, its usual server and those of its helpers that are ready.
     crowds: BTreeMap<RegionId, Vec<Member>>,
     reachable: Vec<ServerId>,
-    /// Whether no healthy server has time for more.
-    is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -90,9 +85,7 @@ impl Routes {
         });
         let crowds = crowds.filter(|(_, members)| !members.is_empty()).collect();
         let (margins, reachable) = (Margins::new(land), heard.keys().copied().collect());
-        let mut healthy = heard.values().filter(|it| it.health == Health::Healthy);
-        let is_full = healthy.all(|it| it.load >= NO_TIME_FOR_MORE);
-        Self { me, land, margins, usual, offers, crowds, reachable, is_full }
+        Self { me, land, margins, usual, offers, crowds, reachable }
     }
 
     /// For each region, the usual server for its views.
@@ -107,12 +100,6 @@ impl Routes {
         // A view that runs beside its session saves the client a move of its connection.
         let is_drawn = |it: &Member| (lot >> 24) % BEST_WEIGHT < it.weight;
         Some(self.own_part(region).filter(is_drawn).unwrap_or_else(|| draw(members, lot)).server)
-    }
-
-    /// Whether there is a crowd at `place`, and no server in the cluster that could take more of it.
-    /// One more player would then make those who are in late.
-    pub fn is_full_at(&self, place: Place) -> bool {
-        self.is_full && self.crowds.contains_key(&self.land.region_at(place))
     }
 
     /// Whether one of this server's views, at `place`, should stay.

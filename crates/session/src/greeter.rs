@@ -94,12 +94,9 @@ pub(crate) fn welcome(
     Ok(Session::new(cx.now, id, who, viewing))
 }
 
-/// Whether this server, or the one that would compute the view, is too overloaded for a new player,
-/// or the player would join a crowd that has filled the cluster.
+/// Whether this server, or the one that would compute the view, is too overloaded for a new player.
 fn refuses_logins(near: Option<Place>, lot: u64, cx: &Context) -> bool {
     let view_server = near
         .and_then(|place| cx.balancer.presence_of(cx.balancer.routes().server_for(place, lot)?));
-    cx.overload >= OverloadLevel::RefusingLogins
-        || near.is_some_and(|place| cx.balancer.routes().is_full_at(place))
-        || view_server.is_some_and(|it| it.refuses_logins)
+    cx.overload >= OverloadLevel::RefusingLogins || view_server.is_some_and(|it| it.refuses_logins)
 }

@@ -142,20 +142,3 @@ fn servers_that_were_drained_are_not_missed() {
         assert_eq!(balancer.is_cut_off(), is_cut_off);
     }
 }
-
-#[test]
-fn a_crowd_takes_no_more_players_once_no_server_has_time_for_them() {
-    let is_full = |helpers: &[u32], loads: [u16; 3]| {
-        let said = |load| Presence { health: Health::Healthy, load, ..Presence::default() };
-        let mut peers = Vec::from_iter((0..).map(ServerId).zip(loads.map(Load).map(said)));
-        let team = (RegionId(0), helpers.iter().copied().map(ServerId).collect());
-        peers[0].1.ready = vec![RegionId(0)];
-        peers[0].1.teams.extend((!helpers.is_empty()).then_some(team));
-        let mut balancer = Balancer::new(ServerId(4), placed([0, 1, 2]));
-        balancer.set_peers(peers);
-        balancer.routes.is_full_at(HERE)
-    };
-    assert!(is_full(&[1], [70, 60, 90]));
-    assert!(!is_full(&[1], [70, 60, 30]), "a server that could yet be asked has time");
-    assert!(!is_full(&[], [70, 60, 90]), "without a crowd, distant objects are slowed first");
-}
