@@ -77,4 +77,16 @@ mod tests {
         });
         assert_eq!(refuges, [Some(ServerId(0)), None]);
     }
+
+    #[test]
+    fn only_the_excess_goes_and_never_a_writer_that_would_only_move_the_problem() {
+        let idle = Presence { health: Health::Healthy, front_busy: Load(5), ..Presence::default() };
+        let own = Presence { front_busy: Load::FULL, ..idle.clone() };
+        let heard = Heard::from([(ServerId(0), idle)]);
+        let sent_away = [100, 900].map(|changes| {
+            let mut writers = Writers { changes: 1000, ..Writers::default() };
+            (0..10).filter_map(|_| writers.shed(Moment(0), &own, changes, &heard, 0)).count()
+        });
+        assert_eq!(sent_away, [5, 0]);
+    }
 }

@@ -147,6 +147,21 @@ fn a_mirror_carries_on_from_any_entry_that_the_new_owner_can_publish() {
 }
 
 #[test]
+fn after_a_planned_change_it_carries_on_past_entries_that_never_reached_it_if_it_heard_the_sign_off()
+ {
+    for (hears_the_sign_off, snapshots) in [(true, 0), (false, 1)] {
+        let (mut stage, empty) = (Stage::after(&[1]), Entry::encode(Stamp(5), &[]));
+        let [old, new] = &mut stage.servers;
+        old.commit(&empty);
+        old.publisher.sign_off(&old.region);
+        new.region = old.region.clone();
+        hears_the_sign_off.then(|| stage.talk(&[OLD]));
+        stage.take_over(0, &[], &[], 6);
+        assert_eq!(stage.snapshots(), snapshots);
+    }
+}
+
+#[test]
 fn one_that_is_further_behind_gets_a_snapshot_of_that_region() {
     let mut stage = Stage::after(&[1]);
     stage.take_over(0, &[1, 2], &[3], 4);

@@ -70,6 +70,19 @@ fn servers_that_are_no_better_off_are_not_asked_however_many_are_needed() {
 }
 
 #[test]
+fn nor_are_servers_that_are_behind() {
+    let mut stage = Stage::new(-50);
+    stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.load = Load::BEHIND);
+    assert_eq!(stage.review(20), [ServerId(9)]);
+}
+
+#[test]
+fn a_server_that_is_busy_for_other_reasons_gets_help_only_with_half_of_the_regions_share() {
+    let helpers = [20, 60].map(|share| Stage { own_share: Load(share), ..Stage::new(-50) });
+    assert_eq!(helpers.map(|mut stage| stage.review(20).len()), [0, 1]);
+}
+
+#[test]
 fn a_server_that_is_only_short_of_cpu_asks_for_no_help() {
     let mut stage = Stage::new(-50);
     stage.heard.entry(DECIDER).and_modify(|it| it.is_starved = true);
