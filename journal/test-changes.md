@@ -544,7 +544,8 @@ It now keeps that version if an unanswered grant or revocation had been schedule
 - It began as the whole concert, with 10,000 fans on twelve servers. That misses deadlines, and is kept as an ignored test. The test that runs has 15,000 fans on nine servers, and no stage. `crowd-spot` was tried too, and dropped for [a fault of the model](simulated-overload.md#crowds).
 - Of its three lucks, luck 0 had a pair that grazed for 502 ms, and was ignored for a few commits. It passes since other changes to the servers, with no known cure, and runs again.
 
-Not yet read by a second person.
+**Read by a second person:** a new test, so it replaces nothing, and its checks are sound. But its crowd was chosen until it passed, so it guards against regressions and is no evidence that crowds keep their deadlines.
+The three changes came before its first commit, and could not be compared. The whole concert is [no longer ignored](#a-simulated-concert-has-its-own-prices). Neither story checks that a steady crowd stops moving.
 
 ## Tests of a change of owner
 
@@ -556,14 +557,15 @@ A new owner no longer sends snapshots unasked ([why](failover.md)), so the tests
 - `stories/failover.rs` is new. At first it allowed no server a snapshot. It now leaves out the one server that takes on the failed server's land, which needs objects that it never had.
 - The fault target `busiest-owner` now strikes the region's real owner. Before, it struck the map's first choice, which might be only a follower.
 
-Not yet read by a second person.
+**Read by a second person:** as strict, but for one case that the entry leaves out. The rewrite dropped the only test of an old owner's sign-off, which spares a distant mirror its snapshot in a planned change. That test is back.
+The story's exception is justified: it leaves out at most one server of nine, and only one whose land has changed. A deposed owner's late snapshot is still tested in `feed/src/tests/mirror.rs`. The new fault target is stricter.
 
 ## Shorter events make simulated feeds cheaper
 
 No test was changed. But the simulator charges for a feed by the byte, and a plain move now takes about a quarter fewer. So with `--overload`, publishing and mirroring a move are charged a quarter less than before.
 The real costs [fell by more than that](cost-of-a-change.md). Of `simulate --overload 0 --count 200`, ten seeds missed a deadline before and ten after, six of them the same.
 
-Not yet read by a second person.
+**Read by a second person:** weaker but justified, since the real cost fell by more. The counts of seeds were not run again.
 
 ## A simulated concert has its own prices
 
@@ -575,4 +577,28 @@ Not yet read by a second person.
 
 Three planted bugs show that the stories can still fail. The whole concert fails in six of lucks 0 to 31, none of which is among the three that the test plays.
 
-Not yet read by a second person.
+**Read by a second person:** weaker, and justified only as a better model. The five prices are as listed, and follow from the measurements that are named. The reader confirmed that the whole concert still fails at the city's prices.
+
+- Prices were measured again only after the test had failed, and only those that fell were changed. A frame costs a fan about twice the price that it kept. Sharing frames among threads may make up for that, but it was not measured.
+- Two of the five are shares of one figure, from one run on a busy machine.
+- The fans alone did not need the lower prices. They pass lucks 0 to 2 at the city's too.
+- With six lucks in 32 failing, three pass together only about half of the time. So this test does not show that the concert holds, and an unrelated change may make it fail. The lucks must not then be changed.
+
+## What came unlisted with the views' thread and the new balancer
+
+A second reader, who wrote none of it, went through every change to a test, a checker, a limit, a fault plan or a price from 4c81b57 to 0f37235. The checker, the audit and the existing fault plans are unchanged. These had not been listed.
+
+| what changed | verdict |
+| --- | --- |
+| The nine tests in `balancer/src/crowds/tests.rs` went with the old balancer. Four of them played a whole cluster for up to two minutes. Their successors test one decision at a time. | **Not acceptable as it is.** No test now shows that a steady crowd stops moving, that several crowds share a cluster, or that a team of over 16 settles. Nor does one show that a member that is behind is sent no views. The rules for all of these are still there. |
+| The two tests of shedding writers were among those. The one new test covers only a server that is short of CPU. | It was too weak. Tests are back for a writer that would only move the problem, for how many writers go at once, and for a server that is too far behind to be named a helper. |
+| 0fc6948 halved the help that a busy member may ask for. It raised the tests' shares from 60 and 90 to 100, so that they expect the same numbers. | It was too weak, since at 100 the new rule has no effect, and no test had it. One has now. |
+| 65d3653 lowered the decider's share from 60 to 15 in the test of retiring helpers, since a team now shrinks only while it has little to do. Its other change only mended a call. | As strict for the new rule. It has two cases in which nobody may retire, where it had one. |
+| c516d73 took "one at a time" out of that test's name. | As strict. Its assertions are the same, and a new test has eight helpers go together. |
+| The tests of `Arrivals` and `Threading` went with those types. | Weaker. The line of logins has one new test. The pool's choice of how many threads to wake has none, nor has its estimate of cost, on which a server's room depends. |
+| The test of a snapshot's parts became a property test, in which records change, move and go between the parts. | Stricter. Only this test has a snapshot of more than one part, since simulated regions are small. |
+| Simulated crowds outside `--overload`, and `a_viewer_that_is_shed_and_slow_to_go_is_told_only_once`, are now made by a feigned time for each view, and not by a low limit in bytes. | As strict. The feigned time never overloads a server, and the old limit did not either. |
+| A simulated step costs 100 µs, and not 200. A machine has three cores, and not two. | As strict. The front and the views each pay for a step, and the views need the third core. |
+| The test of the alert `FrontBusy` now feeds it the views' time. | Weaker. The half of that alert that watches the front has no test. |
+| The bench names three slow steps for a miss, and not two, and measures its workers' clocks all at once. | As strict. Neither changes what counts as a miss. |
+| `known-failures.txt` was not changed, so no new failure is excused. | **Not acceptable as it is**, since its test fails. At 0f37235, 49 of its 97 seeds pass, with no known cure, and six fail in another way. With `--overload`, [more seeds miss a deadline than before](simulated-overload.md#since-the-views-have-had-their-own-thread), and the new ones are not listed. |
