@@ -61,7 +61,7 @@ The second build also had other changes, to feeds and to view moves, and lacked 
 | the intake of a fast helper, by its share of the profile | about 800 ns a change | about 320 |
 | the owner's turns of over 10 ms, in the timed part | 12 | 2 |
 
-The owner's longest turns are its snapshots, one every 3.6 s. Each costs its thread about 7 ms, of which half is faulting in new memory and joining the parts. They were not shortened.
+The owner's longest turns were its snapshots, one every 3.6 s. Each cost its thread about 7 ms, of which half was faulting in new memory and joining the parts. It has since come to [take them a part at a time](failover.md#an-owners-snapshot).
 
 `fleet --side 3 --servers 3 --tls --slow-time 3 --seconds 6 --seed 5` ran in turn with the old build and with late states of the new one. The machine's own load moves these figures by as much as the change does.
 

@@ -52,6 +52,13 @@ With one helper a step, the last subscribes in the sixteenth. The goal of 10 ms 
 - **A follower takes its Raft snapshot a part at a time,** 8,192 records in each tick. Taken at once, it seems to have held a slow follower's host for 89 ms, and that thread also carries its own clients' changes.
 - A server that has just returned passes on other servers' feeds only if no other can.
 
+## An owner's snapshot
+
+At first only a follower took its snapshot in parts, and it applied no entries meanwhile. An owner can't stop applying them, so it took its snapshot at once, and the crowd's commits waited.
+
+Now both take it in parts while the region goes on changing. A record is encoded when its turn comes or just before it first changes, whichever is sooner. So the snapshot has every record as it was at the start.
+On the 24 uneven servers, with 1,000 logins a second and seed 3761502751, missed deadlines fell from 5,622 to 1,415. That is one run of each. The runs below came before this change.
+
 ## Runs
 
     meridian bench concert --servers 24 --seconds 18 --uneven --links 40 --slow-time 3 --serve-arg=--threads=4 --faults kill-crowd
@@ -90,5 +97,4 @@ About as many missed a deadline as before.
 
 ## What is left
 
-- An owner still takes its Raft snapshot at once, since it can't stop applying entries.
 - A killed process's links close at once, yet its followers wait out the whole election timeout.

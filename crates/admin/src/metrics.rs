@@ -78,12 +78,12 @@ impl Page<'_> {
         self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", views.throttled)?;
         self.gauge("distant_refresh_ms", "How often the median one of those is sent a distant object", views.lap.as_millis() as usize)?;
         self.gauge("overload_level", "1 rations, 2 refuses logins, 3 pushes back", front.overload as usize)?;
-        self.gauge("load_percent", "What a step takes of its time, in the slowest of front, host and disk", front.load.0.into())?;
+        self.gauge("load_percent", "What a step takes of its time, in the slowest of front, views, host and disk", front.load.0.into())?;
         self.gauge("host_busy_percent", "The share of its time in which the thread of the regions works", busy.host.0.into())?;
-        self.gauge("front_busy_percent", "The same for the thread of the sockets and sessions", busy.front.0.into())?;
+        self.gauge("front_busy_percent", "The share that the sockets and sessions would need, on half of the threads", busy.front.0.into())?;
         self.gauge("feeds_busy_percent", "The share of its time in which the thread of the views takes in the feeds", busy.feeds.0.into())?;
-        self.gauge("frames_busy_percent", "The share in which it serves the views that are running", busy.frames.0.into())?;
-        self.gauge("arrivals_busy_percent", "The share in which it fills the sets of new views", busy.arrivals.0.into())?;
+        self.gauge("frames_busy_percent", "The share that the running views would need, on half of the threads", busy.frames.0.into())?;
+        self.gauge("arrivals_busy_percent", "The same for filling the sets of new views", busy.arrivals.0.into())?;
         self.gauge("timeout_stretch_percent", "How long timeouts take, which is over 100 while most servers are overloaded", (100.0 * front.stretch) as usize)?;
         self.gauge("slow", "1 while it has given its work away for being far slower than its peers", (front.health == Health::Slow).into())?;
         self.gauge("requests_waiting", "Changes and reads that await a region", gateway.waiting)?;

@@ -1,4 +1,4 @@
-//! Extra threads for a step or a snapshot that one thread would not finish in time.
+//! Extra threads for a step that one thread would not finish in time.
 
 use std::{
     cell::Cell,
