@@ -73,6 +73,10 @@ pub struct Args {
     /// are then relayed from the server that computes them.
     #[arg(long)]
     stay: bool,
+    /// Have a player whose login is refused stay away. It still counts as `refused`, and every other
+    /// miss is then one of a player who was let in.
+    #[arg(long)]
+    give_up: bool,
     /// Keep the bots connected, and still, for this many seconds after the timed part.
     #[arg(long, value_name = "N", default_value_t = 0)]
     idle_seconds: u16,
@@ -199,6 +203,7 @@ pub fn run(args: Args) -> Result<()> {
         hiring: Hiring { listen, workers, meters, expects_faults },
         distances: Distances { links: args.links, seed, real_round_trip },
         stays: args.stay,
+        gives_up: args.give_up,
         wobble: Wobble { mm: args.wobble, seed },
         witnesses: args.witnesses,
         seed,

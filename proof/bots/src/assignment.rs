@@ -104,6 +104,7 @@ impl<'a> Assignment<'a> {
                 passes: Default::default(),
                 distances: Default::default(),
                 stays: false,
+                gives_up: false,
                 wobble: Default::default(),
                 role,
             }));

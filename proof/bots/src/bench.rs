@@ -43,6 +43,8 @@ pub struct Bench {
     pub distances: Distances,
     /// Whether every client keeps its connection to the server that it first reached.
     pub stays: bool,
+    /// Whether a player whose login is refused stays away, where it would otherwise try again.
+    pub gives_up: bool,
     /// The noise on every move.
     pub wobble: Wobble,
     /// How many avatars to check in full. Without this, the usual number.
@@ -187,6 +189,7 @@ impl Bench {
             server_cores: self.target.server_cores(),
             distances: self.distances,
             stays: self.stays,
+            gives_up: self.gives_up,
             wobble: self.wobble,
             ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
         })

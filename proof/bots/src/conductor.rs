@@ -93,6 +93,7 @@ pub struct Conductor<'a> {
     pub server_cores: ServerCores,
     pub distances: Distances,
     pub stays: bool,
+    pub gives_up: bool,
     pub wobble: Wobble,
 }
 
@@ -114,6 +115,7 @@ impl<'a> Conductor<'a> {
             server_cores: ServerCores::Shared,
             distances: Distances::default(),
             stays: false,
+            gives_up: false,
             wobble: Wobble::default(),
         }
     }
@@ -146,6 +148,7 @@ impl<'a> Conductor<'a> {
             share.passes = self.credentials.passes(&share.script)?;
             share.distances = self.distances;
             share.stays = self.stays;
+            share.gives_up = self.gives_up;
             share.wobble = self.wobble;
         }
         self.crew.deal(shares)?;

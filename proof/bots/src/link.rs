@@ -78,6 +78,8 @@ pub struct Share {
     pub distances: Distances,
     /// Whether clients ignore a server that asks them to follow their views.
     pub stays: bool,
+    /// Whether a player whose login is refused stays away.
+    pub gives_up: bool,
     pub wobble: Wobble,
 }
 
@@ -96,6 +98,7 @@ impl Share {
             passes: Passes::default(),
             distances: Distances::default(),
             stays: false,
+            gives_up: false,
             wobble: Wobble::default(),
         }
     }

@@ -54,6 +54,7 @@ pub struct Bot<E> {
     /// Each server that has welcomed it, and when.
     pub servers: Vec<(Moment, String)>,
     is_leaving: bool,
+    gives_up: bool,
 }
 
 impl<E: Eyes> Bot<E> {
@@ -86,6 +87,7 @@ impl<E: Eyes> Bot<E> {
             sights: None,
             servers: Vec::new(),
             is_leaving: false,
+            gives_up: share.gives_up && id.is_some(),
         }
     }
 
@@ -178,6 +180,9 @@ impl<E: Eyes> Bot<E> {
                 Event::Status(Status::TurnedAway { reason, .. }) => {
                     if let Some(log) = &mut books.changes {
                         log.turned_away(self.number, now, reason.as_str_name());
+                    }
+                    if self.gives_up && reason == CloseReason::Busy && self.servers.is_empty() {
+                        self.session.stop();
                     }
                 }
                 Event::Ended(error) => self.note_end(now, &error, books),
