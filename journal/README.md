@@ -31,6 +31,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
+| [A cluster with no room](no-room.md) | Logins are refused once no server has room and a quarter of all steps overrun. | measured against mean load and four other shares |
 | [Threads and teams](threads-and-teams.md) | A thread for the views, and helpers by measured room, are built but not in use. They help the concert, and harm the city. | both built and measured |
 | [Slow machines](slow-machines.md) | While steps overrun, a server borrows threads, and then gives up viewers. | measured |
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |

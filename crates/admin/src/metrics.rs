@@ -84,6 +84,7 @@ impl Page<'_> {
         self.gauge("feeds_busy_percent", "The share of its time in which the thread of the views takes in the feeds", busy.feeds.0.into())?;
         self.gauge("frames_busy_percent", "The share that the running views would need, on half of the threads", busy.frames.0.into())?;
         self.gauge("arrivals_busy_percent", "The same for filling the sets of new views", busy.arrivals.0.into())?;
+        self.gauge("steps_overrun_percent", "The share of recent steps whose frames were not written when the next step was due", busy.overruns.0.into())?;
         self.gauge("timeout_stretch_percent", "How long timeouts take, which is over 100 while most servers are overloaded", (100.0 * front.stretch) as usize)?;
         self.gauge("slow", "1 while it has given its work away for being far slower than its peers", (front.health == Health::Slow).into())?;
         self.gauge("requests_waiting", "Changes and reads that await a region", gateway.waiting)?;

@@ -20,6 +20,9 @@ use crate::{
 
 /// The most other servers that a client is told of.
 const MAX_FALLBACKS: usize = 8;
+/// A cluster that has room overruns up to an eighth of its steps in a rush, and deadlines are missed
+/// from about a half. journal/no-room.md has the measurements.
+const MOST_OVERRUNS_PERCENT: usize = 25;
 
 /// Decides what this server mirrors, and says where any view belongs.
 pub struct Balancer {
@@ -90,6 +93,7 @@ impl Balancer {
     pub fn note_step(&mut self, now: Moment, load: Load, busy: Busy, refuses_logins: bool) {
         let own = self.heard.entry(self.me).or_default();
         (own.load, own.room, own.refuses_logins) = (load, busy.room(), refuses_logins);
+        (own.has_room_after_rush, own.overruns) = (busy.has_room_after_rush(), busy.overruns);
         (own.front_busy, self.busy) = (busy.front, busy);
         self.availability.note_step(now);
     }
@@ -150,6 +154,18 @@ impl Balancer {
     /// What `server` last said, if it can be reached.
     pub fn presence_of(&self, server: ServerId) -> Option<&Presence> {
         self.heard.get(&server)
+    }
+
+    /// Whether the cluster has no room for another player: no server has any to offer, and so many
+    /// steps overrun that those who are in would soon be late.
+    ///
+    /// Neither sign is enough alone. Servers run out of room when they are half busy, and can be on time
+    /// long after that. And one that overruns in a rush is soon helped, if another has room.
+    pub fn is_cluster_full(&self) -> bool {
+        let healthy = || self.heard.values().filter(|it| it.health == Health::Healthy);
+        let overruns: usize = healthy().map(|it| usize::from(it.overruns.0)).sum();
+        overruns > MOST_OVERRUNS_PERCENT * healthy().count()
+            && !healthy().any(|it| it.has_room_after_rush)
     }
 
     /// Whether `server`'s views are running well, as far as this one can tell.

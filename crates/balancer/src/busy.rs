@@ -38,6 +38,8 @@ pub struct Busy {
     /// How well the front and the views keep up. A thread that is kept from its CPU may do little, and
     /// still be behind.
     pub load: Load,
+    /// The share of the views' steps that overran. They wait for the front, so that covers both threads.
+    pub overruns: Load,
 }
 
 /// How much of a server's views is there on account of one region, in any unit.
@@ -55,6 +57,11 @@ impl Busy {
     pub(crate) fn excess_share(self) -> f32 {
         let Room(room) = Self { host: Load(0), arrivals: Load(0), ..self }.room();
         if room < -TOLERANCE { f32::from(-room) / 100.0 } else { 0.0 }
+    }
+
+    /// Whether it would have room but for the views that are only just opening.
+    pub(crate) fn has_room_after_rush(self) -> bool {
+        Self { arrivals: Load(0), ..self }.room() > Room(NOISE)
     }
 
     /// The room that it has for new views.

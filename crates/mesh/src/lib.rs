@@ -9,7 +9,7 @@ mod outlier;
 mod presence;
 
 pub use duplicates::{Arrival, DuplicateFilter};
-pub use load::{BusyMeter, Load, LoadMeter, Room};
+pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};
 pub use mesh::{Envelope, Mail, Mesh, Packet, Payload, beat_interval};
 pub use outlier::{Outlier, Waiting};
 pub use presence::{Health, Presence};

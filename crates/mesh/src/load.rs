@@ -97,6 +97,33 @@ impl BusyMeter {
     }
 }
 
+/// The share of a thread's recent steps that overran: their work was not done when the next was due.
+///
+/// A thread that is busy and on time has none. And however long a pause is, it spoils only a step or two.
+#[derive(Clone, Copy, Debug)]
+pub struct OverrunMeter {
+    step: Duration,
+    percent: f32,
+}
+
+impl OverrunMeter {
+    /// For steps that are due this often.
+    pub fn new(step: Duration) -> Self {
+        Self { step, percent: 0.0 }
+    }
+
+    /// Counts a step that began with this `lateness`, and `took` so long.
+    pub fn record(&mut self, lateness: Duration, took: Duration) {
+        let percent = if lateness + took > self.step { 100.0 } else { 0.0 };
+        self.percent += self.step.div_duration_f32(timing::LOAD_MEMORY) * (percent - self.percent);
+    }
+
+    /// That share.
+    pub fn overruns(&self) -> Load {
+        Load(self.percent as u16)
+    }
+}
+
 /// How much busier a server is willing to be, in percent of its busiest thread's time. It is below
 /// zero if the server is busier than it aims to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -130,6 +157,19 @@ mod tests {
     #[test]
     fn the_worst_load_is_forgotten_within_two_seconds() {
         assert!(after(&[(100, 5000), (100, 12)]) < Load::BEHIND);
+    }
+
+    #[test]
+    fn steps_overrun_when_they_end_late_and_not_when_they_are_only_long() {
+        let overruns = |steps: &[[u64; 2]], count| {
+            let mut meter = OverrunMeter::new(Duration::from_millis(20));
+            let steps = steps.iter().cycle().take(count).map(|it| it.map(Duration::from_millis));
+            steps.for_each(|[lateness, took]| meter.record(lateness, took));
+            meter.overruns().0
+        };
+        assert_eq!(overruns(&[[1, 18]], 200), 0);
+        assert_eq!(overruns(&[[1, 8], [10, 12]], 200), 51);
+        assert_eq!(overruns(&[[0, 60_000], [60_000, 5]], 2), 7, "a pause");
     }
 
     #[test]

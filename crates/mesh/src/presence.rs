@@ -30,6 +30,10 @@ pub struct Presence {
     pub load: Load,
     /// How much more work it would take.
     pub room: Room,
+    /// Whether it would have room but for the views that are only just opening.
+    pub has_room_after_rush: bool,
+    /// The share of its recent steps whose frames were not written by the time the next step was due.
+    pub overruns: Load,
     /// The share of its time in which its front works.
     pub front_busy: Load,
     /// The same for its host.

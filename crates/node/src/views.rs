@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use meridian_balancer::{Busy, Routes};
 use meridian_feed::ToPublisher;
 use meridian_host::{ForFront, ForHost, Instruction, News, ToFront, ToHost};
-use meridian_mesh::{BusyMeter, Health, Load, LoadMeter, beat_interval};
+use meridian_mesh::{BusyMeter, Health, Load, LoadMeter, OverrunMeter, beat_interval};
 use meridian_placement::Map;
 use meridian_relay::ToView;
 use meridian_session::Signer;
@@ -39,6 +39,8 @@ pub struct Views {
     began: Moment,
     stride: Duration,
     beat: Moment,
+    /// How long after its beat the last step began.
+    lateness: Duration,
     meters: Meters,
     feed_lag: Timings,
     report: Option<Report>,
@@ -58,6 +60,7 @@ pub struct StepTimes {
 
 struct Meters {
     load: LoadMeter,
+    overruns: OverrunMeter,
     feeds: BusyMeter,
     frames: BusyMeter,
     arrivals: BusyMeter,
@@ -107,8 +110,10 @@ impl Views {
             began: now,
             stride: step,
             beat: now.next_beat(step, Duration::ZERO),
+            lateness: Duration::ZERO,
             meters: Meters {
                 load: LoadMeter::new(step),
+                overruns: OverrunMeter::new(step),
                 feeds: idle,
                 frames: idle,
                 arrivals: idle,
@@ -230,7 +235,8 @@ impl Views {
     /// makes up next if it can. So however short of CPU it is, its steps stay small.
     fn keep_time(&mut self, now: Moment) {
         let (step, steps_per_tick) = (self.config.step_length(), self.config.steps_per_tick);
-        let missed = ((now - self.beat).as_micros() / step.as_micros()) as u32;
+        self.lateness = now - self.beat;
+        let missed = (self.lateness.as_micros() / step.as_micros()) as u32;
         let (made_up, put_off) =
             if missed >= steps_per_tick { (0, 1 + steps_per_tick / 2) } else { (missed, 0) };
         self.beat = self.beat + step * (1 + missed - put_off);
@@ -242,18 +248,25 @@ impl Views {
     pub fn handle_step_times(&mut self, now: Moment, took: Duration, costs: StepTimes) {
         let (StepTimes { feeds, frames, arrivals }, meters) = (costs, &mut self.meters);
         meters.load.record(self.stride, took);
+        meters.overruns.record(self.lateness, took);
         meters.feeds.record(now, feeds);
         meters.frames.record(now, frames);
         meters.arrivals.record(now, arrivals);
     }
 
     fn make_report(&self) -> Report {
-        let (Meters { load, feeds, frames, arrivals }, mirror) =
+        let (Meters { load, overruns, feeds, frames, arrivals }, mirror) =
             (&self.meters, self.server.mirror());
         let [feeds, frames, arrivals] = [feeds, frames, arrivals].map(BusyMeter::busy);
         Report {
             load: load.load(),
-            busy: Busy { feeds, frames, arrivals, ..Busy::default() },
+            busy: Busy {
+                feeds,
+                frames,
+                arrivals,
+                overruns: overruns.overruns(),
+                ..Busy::default()
+            },
             is_line_full: self.server.is_line_full(self.timeouts.now()),
             mirrored: self.server.mirrored_regions().collect(),
             is_complete: mirror.is_complete(),

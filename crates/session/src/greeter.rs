@@ -94,9 +94,12 @@ pub(crate) fn welcome(
     Ok(Session::new(cx.now, id, who, viewing))
 }
 
-/// Whether this server, or the one that would compute the view, is too overloaded for a new player.
+/// Whether the cluster has no room for a new player, or else this server or the one that would compute
+/// the view is too overloaded for one.
 fn refuses_logins(near: Option<Place>, lot: u64, cx: &Context) -> bool {
     let view_server = near
         .and_then(|place| cx.balancer.presence_of(cx.balancer.routes().server_for(place, lot)?));
-    cx.overload >= OverloadLevel::RefusingLogins || view_server.is_some_and(|it| it.refuses_logins)
+    cx.balancer.is_cluster_full()
+        || cx.overload >= OverloadLevel::RefusingLogins
+        || view_server.is_some_and(|it| it.refuses_logins)
 }

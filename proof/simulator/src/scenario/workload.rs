@@ -21,6 +21,8 @@ pub(crate) struct Role {
     pub replaced: Option<Moment>,
     /// It keeps its connection where it is, so its frames are relayed wherever its view goes.
     pub ignores_transfers: bool,
+    /// If its login is refused, it stays away.
+    pub gives_up: bool,
     /// The one server that it knows of at first. With `None` it knows them all.
     pub entrance: Option<usize>,
     /// In order of time. The session starts with the first.

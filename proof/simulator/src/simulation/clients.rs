@@ -28,6 +28,9 @@ use crate::scenario::{
     workload::{Cue, Role},
 };
 
+/// The path taken by a player that gives up.
+pub(super) const GAVE_UP: &str = "logins refused with a time to retry, and given up";
+
 /// One thing that a client was told, in words.
 pub(super) type Told = String;
 
@@ -381,12 +384,8 @@ impl Simulation<'_> {
             News::Status(status) => {
                 tracing::debug!(client = index, ?status);
                 match status {
-                    Status::TurnedAway { reason, .. } => {
-                        self.clients.log.turned_away(
-                            index as u64,
-                            self.agenda.now,
-                            reason.as_str_name(),
-                        );
+                    Status::TurnedAway { reason, retry_after } => {
+                        self.take_refusal(index, reason, retry_after)
                     }
                     Status::Lost => self.count("clients: lost their server", 1),
                     Status::Throttled(true) => self.count("viewers: throttled", 1),
@@ -395,6 +394,16 @@ impl Simulation<'_> {
                 }
             }
             News::Ended(why) => self.take_end(index, &why),
+        }
+    }
+
+    fn take_refusal(&mut self, index: usize, reason: CloseReason, retry_after: Duration) {
+        self.clients.log.turned_away(index as u64, self.agenda.now, reason.as_str_name());
+        let client = &mut self.clients.all[index];
+        let is_for_now = reason == CloseReason::Busy && !retry_after.is_zero();
+        if is_for_now && client.open_login.is_some() && client.role.is_some_and(|it| it.gives_up) {
+            client.session.iter_mut().for_each(Session::stop);
+            self.count(GAVE_UP, 1);
         }
     }
 

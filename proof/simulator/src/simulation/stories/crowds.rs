@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use meridian_checker::Promise;
 use meridian_workloads::{Kind, Recipe, Workload};
 use meridian_world::{Moment, RegionId, timing};
 use rayon::prelude::*;
 
-use super::{Simulation, after_opening, assert_kept};
+use super::{Simulation, after_opening, assert_kept, judge};
 use crate::{
     Scenario, Weather,
     dice::Dice,
@@ -17,7 +18,10 @@ use crate::{
         OPENING,
         overload::{Overload, Prices, cast},
     },
-    simulation::costs::{Bill, Work},
+    simulation::{
+        clients::GAVE_UP,
+        costs::{Bill, Work},
+    },
 };
 
 const ARENA: RegionId = RegionId(5);
@@ -41,6 +45,10 @@ struct Crowd {
 /// So many that the slow servers must help.
 const FANS_ALONE: Crowd = Crowd { servers: 9, real_fans: 15_000, has_stage: false };
 const CONCERT: Crowd = Crowd { servers: 12, real_fans: 10_000, has_stage: true };
+/// These servers would be late with about half as many.
+const TOO_MANY: Crowd = Crowd { servers: 3, real_fans: 15_000, has_stage: false };
+/// They have room for all the fans who come within this long.
+const SURELY_ROOM: Duration = Duration::from_secs(4);
 
 fn script(Crowd { servers, real_fans, has_stage }: Crowd, luck: u64) -> Scenario {
     let (doors_open, fans) = (after_opening(DOORS_OPEN_MS), real_fans / WEIGHT);
@@ -135,4 +143,26 @@ fn a_crowd_is_spread_over_servers_by_how_fast_each_one_is() {
 #[test]
 fn and_so_is_a_whole_concert() {
     (0..3).into_par_iter().for_each(|luck| check(CONCERT, luck));
+}
+
+fn check_full_house(luck: u64) {
+    let mut scenario = script(TOO_MANY, luck);
+    scenario.roles.iter_mut().for_each(|role| role.gives_up = true);
+    let story = format!("luck {luck}: {scenario}");
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    simulation.play_until(after_opening(DOORS_OPEN_MS) + SURELY_ROOM);
+    assert!(!simulation.coverage.contains_key(GAVE_UP), "refused while there was room: {story}");
+
+    let verdict = simulation.finish();
+    let (report, complaints) = (judge(&verdict.history.unwrap()), verdict.complaints);
+    let is_kept = report.broken().eq([Promise::Refused]) && report.untraced_objects == 0;
+    assert!(is_kept && complaints.is_empty(), "{story}{complaints:?}\n{report}");
+    // So each refusal was of a new login, and had a time to retry.
+    assert_eq!(report.violations[&Promise::Refused], verdict.coverage[GAVE_UP], "{story}");
+}
+
+#[test]
+fn a_cluster_with_no_room_refuses_logins_and_keeps_its_promises_to_those_who_are_in() {
+    (0..3).into_par_iter().for_each(check_full_house);
 }

@@ -1,0 +1,73 @@
+# A cluster with no room
+
+**Decision.** Every server refuses new logins, with a time to retry, while no healthy server has room and over a quarter of all their steps overrun.
+A step overruns if the time by which it began late, plus the time that it took, is more than its 20 ms. The rule is `Balancer::is_cluster_full`.
+
+## The problem
+
+A cluster that has no room should refuse logins, and keep its promises to those who are in. It did neither in time. A server stopped beginning views only when its steps took
+20 ms on average, and refused logins half a second after that, or at 100 ms. But the front's step and the views' step follow each other, and steps are uneven, so viewers are late well before then.
+
+    meridian bench concert --servers 4 --serve-arg=--threads=2 --fan-logins-per-s 500 --links 40 --slow-time 3 --give-up --seconds 24 --fans 12000
+
+In that run (seed 1355649935), 37 of 12,000 fans were refused, and those who were in had 83,000 misses. With 20,000 fans who tried again, there were 2.06 million stale states (seed 2707127826).
+
+`--give-up` is new. Without it, a refused player gets in later, and all that it was scheduled to do meanwhile counts as late for everybody who should have seen it. That hides how those who were in fared.
+
+## A wrong guess: the mean load
+
+Commit 26d3418 refused a crowd's logins once every server's load was 60 or more. That cut the 2.06 million to 26,596. But it also refused players for good in a cluster that was steadily 60 to 90% busy, and on time
+(simulator seed 1000058), so 0f37235 took it out. A mean says how much work there is, and not whether it is done in time.
+
+## What separates a full cluster from a busy one
+
+We logged every step of the run above, and of a rush into a cluster that has room:
+
+    meridian bench concert --servers 24 --seconds 23 --uneven --links 40 --serve-arg=--threads=4 --slow-time 7 --fan-logins-per-s 1000    # seed 658318777
+
+| cluster | load | steps that overran: the mean over the servers | the worst server |
+| --- | --- | --- | --- |
+| 24 servers, in the worst second of the rush | 12 to 80 | 13% | 88% |
+| 24 servers, as the last fans come | 20 to 64 | 8% | 60% |
+| 4 servers with 9,600 viewers | 45 | 8% | 17% |
+| 4 servers with 10,700 viewers | 50 to 58 | 55% | 79% |
+| 4 servers with 13,600 viewers, when misses became continuous | 55 to 71 | 74 to 87% | 100% |
+
+The load hardly differs between these rows, and one server's overruns say little. The mean of the overruns separates them. Each server therefore reports its own share in its heartbeats, and every server takes the mean.
+A pause of any length spoils only a step or two, where it would raise a mean of times.
+
+In a small cluster, one swamped server is enough to raise that mean. So the rule also asks that no server has room. At first we used the room that servers offer, which counts a new view four times.
+That refused a fan in the simulator when 2,000 were in, on four servers that went on to hold 7,300. Now views that are only just opening don't count.
+
+## Which share
+
+In the simulator, 30,000 fans came at 1,000 a second, with every third server at half speed. These are the stories of `stories/crowds.rs`, with lucks 0 to 8, and `MOST_OVERRUNS_PERCENT` changed.
+Each cell has the mean number of fans let in, and the number of lucks that had a stale state from the first refusal on.
+
+| share | 3 servers | 4 servers | 6 servers, with the stage |
+| --- | --- | --- | --- |
+| **25%** | 5,400; none | 9,100; none | 13,400; none |
+| 33% | 6,000; 1 | 9,900; none | 14,400; none |
+| 40% | 6,600; 4 | 10,500; none | 15,600; none |
+| 50% | 7,300; 7 | 11,700; 3 | 16,900; 1 |
+| 65% | 8,700; 9 | 13,300; 8 | 19,300; 2 |
+
+A quarter is the only one that was always safe. It is also less than a third, so the slow third of an uneven cluster can reach it alone. The price is that some clusters refuse logins at about three quarters of what they could just hold.
+Whatever the share, one luck on four servers and seven on six had 2 to 96 stale states seconds before the first refusal, while there was room. [Simulated overload](simulated-overload.md#what-is-left) has a likely cause.
+
+## The result
+
+`a_cluster_with_no_room_refuses_logins_and_keeps_its_promises_to_those_who_are_in` sends 15,000 fans to three simulated servers. Of lucks 0 to 31, all but one break no promise except by refusing. Luck 19 has five stale states as the rush begins.
+The planted bug `a-full-cluster-takes-logins` shows that the test needs the rule. `simulate --overload 0 --count 300` misses deadlines in the same 11 seeds before and after.
+
+These are runs of the first command, with 20,000 fans, on ten cores of a shared machine:
+
+| flags | seed | fans let in | other violations than `refused` |
+| --- | --- | --- | --- |
+| `--seconds 40` | 2844496421 | 9,664 | none |
+
+## What is left
+
+- The two older reasons to refuse a login remain, since both are about one server: its line of new views is too long, or it is far behind. The second is also what refuses logins before writers are pushed back.
+- Only logins are refused. A cluster is still overloaded if those who are in become more work, as when they teleport into one crowd, or all log in before anything moves.
+- Only the front and the views are measured. A region whose owner's host is full, while other servers have room, does not make the cluster full.
