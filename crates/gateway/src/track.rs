@@ -168,7 +168,9 @@ impl Track {
     pub fn push(&mut self, mut pending: Pending, writer: &Writer) -> bool {
         pending.born = writer.timestamp();
         let is_alike = |last: &&mut Pending| {
-            !last.was_sent && (last.born, last.is_in_doubt) == (pending.born, pending.is_in_doubt)
+            !meridian_world::without("merging")
+                && !last.was_sent
+                && (last.born, last.is_in_doubt) == (pending.born, pending.is_in_doubt)
         };
         if let Some(last) = self.queue.last_mut().filter(is_alike) {
             match Replaced::merge(&mut last.replaced, &mut last.operation, pending.operation) {
