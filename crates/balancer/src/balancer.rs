@@ -251,11 +251,7 @@ impl Balancer {
 
     /// The share of its views that this server should pass to roomier ones in each second.
     pub fn excess_share(&self) -> f32 {
-        if self.presence().is_starved || meridian_world::without("shed-views") {
-            0.0
-        } else {
-            self.busy.excess_share()
-        }
+        if self.presence().is_starved { 0.0 } else { self.busy.excess_share() }
     }
 
     /// Counts the changes that one client has lately brought. Call it once between two reviews.

@@ -129,8 +129,7 @@ impl Routes {
     /// behind and `lot` finds one that is not.
     pub fn readier(&self, region: RegionId, lot: u64) -> Option<ServerId> {
         let (own, other) = (self.own_part(region)?, draw(self.crowds.get(&region)?, lot));
-        (own.is_behind && !other.is_behind && !meridian_world::without("readier"))
-            .then_some(other.server)
+        (own.is_behind && !other.is_behind).then_some(other.server)
     }
 
     fn own_part(&self, region: RegionId) -> Option<Member> {
@@ -172,11 +171,7 @@ fn members(
     let best = members.iter().map(offer).max().unwrap_or(0);
     for member in &mut members {
         let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);
-        member.weight = if meridian_world::without("weights") {
-            BEST_WEIGHT / 2
-        } else {
-            (closeness as u64).pow(2)
-        };
+        member.weight = (closeness as u64).pow(2);
     }
     members
 }

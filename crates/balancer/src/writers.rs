@@ -43,11 +43,7 @@ impl Writers {
         let share =
             (u64::from(own.front_busy.0) * changes).checked_div(self.changes.max(changes))? as i16;
         let busy = own.front_busy.0 as i16 - self.sent_away.1;
-        if busy <= TARGET + NOISE
-            || share == 0
-            || own.is_starved
-            || meridian_world::without("shed-writers")
-        {
+        if busy <= TARGET + NOISE || share == 0 || own.is_starved {
             return None;
         }
         let has_room = |said: &Presence| {

@@ -46,9 +46,7 @@ impl Cohort {
     ) -> Option<usize> {
         let room_bytes = members.iter().filter_map(|them| them.granted_bytes()).min()?;
         let is_behind = |them: &Subscriber| them.granted_bytes().is_none();
-        if members.iter().any(|them| is_behind(them))
-            && (self.waited_ticks < PATIENCE_TICKS || meridian_world::without("stragglers"))
-        {
+        if members.iter().any(|them| is_behind(them)) && self.waited_ticks < PATIENCE_TICKS {
             self.waited_ticks += 1;
             return None;
         }

@@ -346,12 +346,7 @@ impl Gateway {
         if runs.is_empty() {
             return None;
         }
-        let give_up_at = now
-            + if meridian_world::without("batch-patience") {
-                timing::FIRST_BATCH_PATIENCE
-            } else {
-                self.routes[region.index()].patience
-            };
+        let give_up_at = now + self.routes[region.index()].patience;
         self.next_batch += 1;
         let flight = Flight { region, owner, is_pursuit, sent_at: now, give_up_at, runs };
         let order = flight.order(Batch {

@@ -168,9 +168,7 @@ impl Track {
     pub fn push(&mut self, mut pending: Pending, writer: &Writer) -> bool {
         pending.born = writer.timestamp();
         let is_alike = |last: &&mut Pending| {
-            !meridian_world::without("merging")
-                && !last.was_sent
-                && (last.born, last.is_in_doubt) == (pending.born, pending.is_in_doubt)
+            !last.was_sent && (last.born, last.is_in_doubt) == (pending.born, pending.is_in_doubt)
         };
         if let Some(last) = self.queue.last_mut().filter(is_alike) {
             match Replaced::merge(&mut last.replaced, &mut last.operation, pending.operation) {

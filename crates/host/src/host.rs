@@ -260,9 +260,7 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
-        if self.applied_bytes >= limits::APPLIED_BYTES_PER_TURN
-            && !meridian_world::without("pacing")
-        {
+        if self.applied_bytes >= limits::APPLIED_BYTES_PER_TURN {
             return self.timeouts.real_now();
         }
         let next_slot = self.has_waiting.then_some(self.next_slot);
@@ -440,21 +438,12 @@ impl Host {
         self.replicas.set_unready(unready.map(|(id, ..)| *id));
         self.choose_leaders(host_busy, &peers);
         let slow = || peers.iter().filter(|(.., it)| it.health == Health::Slow).map(|(id, ..)| *id);
-        if !meridian_world::without("handover") {
-            self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
-        }
+        self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
         // A slow leader hands its regions over, but may be too slow even for that.
-        self.replicas.set_deaf(
-            self.mesh
-                .deaf()
-                .chain(slow().filter(|_| !is_slow && !meridian_world::without("deposing"))),
-        );
+        self.replicas.set_deaf(self.mesh.deaf().chain(slow().filter(|_| !is_slow)));
         let linked = peers.iter().filter(|(id, hop, said)| id == hop && said.health > Health::Slow);
         // A server that has just returned is catching up on its logs.
-        let is_behind = |it: &Presence| {
-            it.load >= Load::BEHIND && !meridian_world::without("forwarders")
-                || it.health < Health::Healthy
-        };
+        let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
         self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, is_behind(said))));
         self.publisher.keep_alive();
         self.tell_front_of(peers);
@@ -486,8 +475,7 @@ impl Host {
 
     /// Acts on all that replication and the publisher have ready.
     fn catch_up(&mut self) {
-        while (self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
-            || meridian_world::without("pacing"))
+        while self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
             && let Some(event) = self.replicas.poll_event()
         {
             self.handle_replication(event);

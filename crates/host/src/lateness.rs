@@ -118,7 +118,7 @@ impl Lateness {
 
     /// Whether its threads have lately been behind for want of a CPU, and not for having too much to do.
     pub fn is_starved(&self) -> bool {
-        self.last_tick < self.starved_until && !meridian_world::without("starved")
+        self.last_tick < self.starved_until
     }
 
     /// What a high load is from, unless it is from work.

@@ -24,10 +24,7 @@ pub(crate) struct Paces {
 
 impl Paces {
     pub fn note_batch(&mut self, region: RegionId, size_bytes: usize) {
-        self.applied.extend(
-            (size_bytes >= LEAST_BYTES && !meridian_world::without("paces"))
-                .then_some((region, size_bytes)),
-        );
+        self.applied.extend((size_bytes >= LEAST_BYTES).then_some((region, size_bytes)));
     }
 
     pub fn note_turn(&mut self, now: Moment, took: Duration) {

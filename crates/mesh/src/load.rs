@@ -36,9 +36,6 @@ impl Load {
 
     /// How many times as long as usual timeouts take, in a cluster whose median load this is.
     pub fn stretch(self) -> f32 {
-        if meridian_world::without("stretch") {
-            return 1.0;
-        }
         (f32::from(self.min(Self::MAX).0) / f32::from(Self::OVERLOADED.0)).max(1.0)
     }
 }

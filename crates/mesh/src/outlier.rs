@@ -118,10 +118,7 @@ impl Outlier {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
         }
         let is_starved = own >= Load::OVERLOADED && waiting.is_some();
-        let stands_out = !meridian_world::without("outlier")
-            && is_starved
-            && now >= *settles_at
-            && peers.are_better_off();
+        let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND => {
                 State::Resting { until: now + self.rest }

@@ -339,8 +339,7 @@ impl<O: Outlet> Front<O> {
     /// meanwhile is merged, so it costs its regions and their mirrors less.
     pub fn wants_input(&self, id: ConnectionId) -> bool {
         let Parts { sessions, gateway, overload, timeouts, .. } = &self.parts;
-        let has_its_turn = meridian_world::without("fifth")
-            || overload.load() < Load::OVERLOADED
+        let has_its_turn = overload.load() < Load::OVERLOADED
             || (id.index() + self.steps).is_multiple_of(STEPS_PER_REVIEW)
             || sessions.is_stranger(id);
         has_its_turn && sessions.wants_input(timeouts.now(), id, gateway, overload.level())

@@ -187,7 +187,7 @@ impl Views {
     /// A late front is waited for. It has to send every frame, so frames that were written meanwhile
     /// would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_step(&self) -> Moment {
-        if self.cue.began >= self.beat || meridian_world::without("waiting-for-front") {
+        if self.cue.began >= self.beat {
             self.beat
         } else {
             self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
@@ -197,11 +197,7 @@ impl Views {
     /// When to begin on the feeds, so as to have taken most of them in by the next step. That will likely
     /// begin as long after its beat as the last one did, since both wait for the front.
     pub fn next_feeding(&self) -> Moment {
-        let unfed_percent = if meridian_world::without("early-feeding") {
-            100
-        } else {
-            Load::FULL.0.saturating_sub(self.meters.feeds.busy().0)
-        };
+        let unfed_percent = Load::FULL.0.saturating_sub(self.meters.feeds.busy().0);
         self.began + self.config.step_length() * unfed_percent.into() / 100
     }
 
@@ -215,10 +211,7 @@ impl Views {
     pub fn step(&mut self, real_now: Moment, workers: &impl Workers) {
         let now = self.timeouts.advance(real_now);
         let Cue { health, load, is_overloaded, excess_share, .. } = self.cue;
-        self.server.view_mut().set_overload(
-            (is_overloaded && !meridian_world::without("slow-distant"))
-                .then_some(f32::from(load.0) / 100.0),
-        );
+        self.server.view_mut().set_overload(is_overloaded.then_some(f32::from(load.0) / 100.0));
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
@@ -246,13 +239,6 @@ impl Views {
         let missed = (self.lateness.as_micros() / step.as_micros()) as u32;
         let (made_up, put_off) =
             if missed >= steps_per_tick { (0, 1 + steps_per_tick / 2) } else { (missed, 0) };
-        let (made_up, put_off) = if meridian_world::without("making-up") {
-            (0, 0)
-        } else if meridian_world::without("dropping") {
-            (missed.min(steps_per_tick - 1), 0)
-        } else {
-            (made_up, put_off)
-        };
         self.beat = self.beat + step * (1 + missed - put_off);
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
         (self.stride, self.began, self.steps) = (now - self.began, now, self.steps + 1);

@@ -93,13 +93,7 @@ impl Workers for Pool {
             let (mut others, mut threads, mut done) = (others.iter_mut(), 1, 0);
             while let Some((taken, left)) = draw() {
                 let spent = began.elapsed();
-                if meridian_world::without("borrowing") {
-                    for job in others.by_ref().take(left) {
-                        scope.spawn(|_| {
-                            std::iter::from_fn(draw).for_each(|(taken, _)| work(job, taken))
-                        });
-                    }
-                } else if spent >= SAMPLE && done > 0 {
+                if spent >= SAMPLE && done > 0 {
                     let to_come = spent.mul_f32((taken.len() + left) as f32 / done as f32);
                     let needed = to_come.div_duration_f32(SLICE.saturating_sub(spent).max(SAMPLE));
                     for job in others

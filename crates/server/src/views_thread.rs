@@ -89,12 +89,7 @@ impl ViewsThread {
         let frames = self.times.frames + (written - fed);
         let (took, frames) = (self.times.feeds + frames, pool.cost_of(frames));
 
-        let least = if meridian_world::without("arrivals-time") {
-            Default::default()
-        } else {
-            took / STEP_TIME_OVER_ARRIVALS
-        };
-        let until = self.views.next_feeding().max(written + least);
+        let until = self.views.next_feeding().max(written + took / STEP_TIME_OVER_ARRIVALS);
         self.views.admit(pool, || shared.clock.now() < until);
         self.give_output(shared)?;
         let ended = shared.clock.now();

@@ -166,11 +166,7 @@ impl<O: Outlet> Sessions<O> {
         self.shared.accounts.set_stretch(stretch);
         // In few steps, and down only at the end, since each costs a message to every client.
         let needed = (stretch.ceil() as u32).next_power_of_two();
-        self.patience = if needed == 1 || meridian_world::without("silence") {
-            1
-        } else {
-            self.patience.max(needed)
-        };
+        self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
     }
 
     /// Sends what has waited long enough for a frame, and signs of life.

@@ -74,12 +74,3 @@ macro_rules! number {
     };
 }
 pub(crate) use number;
-
-/// Whether `MERIDIAN_WITHOUT` lists this control loop, which is then switched off for a trial.
-#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
-pub fn without(name: &str) -> bool {
-    static NAMES: std::sync::OnceLock<Vec<String>> = std::sync::OnceLock::new();
-    let read = || std::env::var("MERIDIAN_WITHOUT").unwrap_or_default();
-    let names = NAMES.get_or_init(|| read().split_terminator(',').map(str::to_owned).collect());
-    names.iter().any(|it| it == name)
-}

@@ -171,13 +171,6 @@ struct Totals {
 
 impl Totals {
     fn add(&mut self, seed: u64, verdict: &Verdict, took: Duration) {
-        if let Some(report) = &verdict.report {
-            let (overload, is_clean) = (&report.overload, verdict.is_clean());
-            println!(
-                "trial {seed} {is_clean} {} {} {}",
-                overload.recovery_ms, overload.nearest_pause_ms, report.longest_pause_ms
-            );
-        }
         self.costs.push((took.as_millis() as u64, seed));
         self.failed += u64::from(!verdict.is_clean());
         verdict.harms().into_iter().for_each(|harm| self.harms.entry(harm).or_default().push(seed));

@@ -28,9 +28,6 @@ impl Host {
         let hosts = healthy().map(|(id, _, said)| (*id, said.host_busy)).chain([(me, busy)]);
         let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
         let mut choices = self.ceding.review(self.now, &self.map, hosts.collect(), work, slow_in);
-        if meridian_world::without("ceding") {
-            choices.clear();
-        }
         for &(region, _) in own.iter().filter(|(region, _)| !self.owned.contains_key(region)) {
             let slow = slow_in(region);
             let others = self.map.servers_of(region).iter().filter(|it| !slow.contains(it));

@@ -166,14 +166,3 @@ fn check_full_house(luck: u64) {
 fn a_cluster_with_no_room_refuses_logins_and_keeps_its_promises_to_those_who_are_in() {
     (0..3).into_par_iter().for_each(check_full_house);
 }
-
-/// Plays more lucks, for a trial with `MERIDIAN_WITHOUT`.
-#[test]
-#[ignore = "a measurement"]
-fn trial() {
-    for crowd in [FANS_ALONE, CONCERT] {
-        let fails = |&luck: &u64| std::panic::catch_unwind(|| check(crowd, luck)).is_err();
-        let failed: Vec<u64> = (0..21u64).into_par_iter().filter(fails).collect();
-        println!("trial on {} servers: {} failed {failed:?}", crowd.servers, failed.len());
-    }
-}
