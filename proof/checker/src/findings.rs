@@ -30,6 +30,7 @@ pub(crate) struct Findings {
     pub worst_misses: WorstMisses,
     troubles: Troubles,
     pub sight_lag: Lags,
+    pub uncrowded_sight_lag: Lags,
     pub teleport_lag: Lags,
     pub login: Lags,
     pub state_age: Lags,
@@ -101,6 +102,7 @@ impl Findings {
         other.worst_misses.into_misses().for_each(|miss| self.worst_misses.offer(miss));
         self.troubles.add(other.troubles);
         self.sight_lag.add(other.sight_lag);
+        self.uncrowded_sight_lag.add(other.uncrowded_sight_lag);
         self.teleport_lag.add(other.teleport_lag);
         self.login.add(other.login);
         self.state_age.add(other.state_age);
@@ -160,6 +162,7 @@ impl Findings {
             },
             fault_trouble_ms: run.faults.iter().map(|fault| trouble_ms(time(fault.at))).collect(),
             sight_lag_ms: self.sight_lag.percentiles(),
+            uncrowded_sight_lag_ms: self.uncrowded_sight_lag.percentiles(),
             teleport_lag_ms: self.teleport_lag.percentiles(),
             login_ms: self.login.percentiles(),
             state_age_ms: self.state_age.percentiles(),
@@ -186,7 +189,7 @@ impl Findings {
 }
 
 /// Lengths of time, rounded up to tenths of a millisecond and kept to three digits.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Lags(Option<Histogram<u64>>);
 
 impl Lags {
@@ -200,7 +203,7 @@ impl Lags {
         histogram.record(units).expect("the histogram grows to fit");
     }
 
-    fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         match (&mut self.0, other.0) {
             (Some(ours), Some(theirs)) => ours.add(theirs).expect("the histogram grows to fit"),
             (None, theirs) => self.0 = theirs,

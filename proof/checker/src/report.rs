@@ -111,6 +111,8 @@ pub struct Report {
     pub missed_share: MissedShare,
     /// From a lasting change in a pair's visibility until the set agrees.
     pub sight_lag_ms: Percentiles,
+    /// The same, for the witnesses that were never crowded.
+    pub uncrowded_sight_lag_ms: Percentiles,
     /// From a witness's move of over 100 m until the last of its set agrees.
     pub teleport_lag_ms: Percentiles,
     /// From a witness's login until its set is full.

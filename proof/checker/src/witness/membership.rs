@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Miss, MissedChange, Promise,
-    findings::Findings,
+    findings::{Findings, Lags},
     rule::distance_squared,
     spans::{DEADLINE, MS, Span, Spans, Time, seconds},
 };
@@ -24,6 +24,7 @@ impl Witness<'_> {
         pair: &Pair,
         stretches: &[(Span, Verdict)],
         arrivals: &mut Arrivals,
+        sight_lag: &mut Lags,
         findings: &mut Findings,
     ) {
         let login_at = self.sights.login_at;
@@ -65,7 +66,7 @@ impl Witness<'_> {
             }
             if let Some(wait) = wait.filter(|wait| !excused.touches((*wait).clone())) {
                 if is_flip {
-                    findings.sight_lag.record(wait.end - start.counted);
+                    sight_lag.record(wait.end - start.counted);
                 }
                 if wait.start == login_at || is_flip && self.teleports_at(wait.start) {
                     let done = arrivals.entry(wait.start).or_insert(wait.end);

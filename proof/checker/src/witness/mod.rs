@@ -18,7 +18,7 @@ use self::{
 };
 use crate::{
     HistoryError, Miss, MissedChange, Promise, Terms,
-    findings::Findings,
+    findings::{Findings, Lags},
     history::Log,
     misses::moment,
     spans::{NEVER, SECOND, Span, Spans, Time, time},
@@ -118,10 +118,11 @@ impl Witness<'_> {
 
         let mut census = Census::new(self.span.clone());
         let mut arrivals = Arrivals::new();
+        let mut sight_lag = Lags::default();
         let mut certain = Vec::with_capacity(pairs.len());
         for pair in &pairs {
             let stretches = pair.stretches(self.span.clone(), census.of_one_object());
-            self.check_membership(pair, &stretches, &mut arrivals, findings);
+            self.check_membership(pair, &stretches, &mut arrivals, &mut sight_lag, findings);
             let known = stretches.into_iter().filter(|(_, verdict)| *verdict != Verdict::Either);
             certain.push(known.map(|(span, _)| span).collect::<Spans>());
         }
@@ -134,6 +135,10 @@ impl Witness<'_> {
             crowd.crowded = Spans::default();
         }
         findings.crowded_witnesses += u64::from(!crowd.crowded.is_empty());
+        if crowd.crowded.is_empty() {
+            findings.uncrowded_sight_lag.add(sight_lag.clone());
+        }
+        findings.sight_lag.add(sight_lag);
         for (index, (pair, certain)) in pairs.iter().zip(&certain).enumerate() {
             let near = crowd.near(index, pair);
             self.check_freshness(pair, certain, &crowd, &near, findings);

@@ -35,6 +35,7 @@ fn the_figures_run_from_the_scheduled_time() {
         (report.sight_lag_ms.p50, report.sight_lag_ms.max, report.sight_lag_ms.samples),
         (100.0, 200.0, 3)
     );
+    assert_eq!(report.uncrowded_sight_lag_ms, report.sight_lag_ms);
     assert_eq!((report.teleport_lag_ms.max, report.login_ms.max), (100.0, 100.0));
     assert_eq!((report.state_age_ms.max, report.state_age_ms.samples), (100.0, 2));
     assert_eq!(report.ack_ms.max, 30.0);
@@ -240,7 +241,8 @@ fn concert(count: u32, rank: u32, delay_ms: u64) -> Story {
 
 #[test]
 fn a_crowded_viewer_is_owed_its_nearest_200_promptly_and_the_rest_in_two_seconds() {
-    assert_eq!(concert(1502, 201, 2000).check(&[]).crowded_witnesses, 1);
+    let report = concert(1502, 201, 2000).check(&[]);
+    assert_eq!((report.crowded_witnesses, report.uncrowded_sight_lag_ms.samples), (1, 0));
     concert(1502, 201, 2100).check(&[Stale]);
     concert(1502, 200, 300).check(&[Stale]);
     concert(1500, 201, 300).check(&[Stale]);
