@@ -17,7 +17,7 @@ mod held_groups;
 use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
-use meridian_index::{Eye, Index, Look};
+use meridian_index::{Eye, Index, Look, Slot};
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, HashSet, ObjectId, RegionId, Stamp, Viewpoint};
 
@@ -30,6 +30,8 @@ use crate::{
 
 /// Time enough for a read that goes to an id's home and on from there, and still within the deadline.
 const READ_STEPS: Step = 8;
+/// A search of the brought objects costs about as much as looking up so many ids in the mirror.
+const SEARCH_OVER_LOOKUP: usize = 2;
 
 /// How far each region's feed is complete.
 #[derive(Debug)]
@@ -75,12 +77,22 @@ pub(crate) struct Claims {
 }
 
 impl Claims {
-    fn note(&mut self, brought: &[Brought], objects: &Objects) {
+    /// Matches the two lists, by searching for each object of the shorter one.
+    fn note(&mut self, brought: &[Brought], entered: &[(Slot, Key)], objects: &Objects) {
         self.positions.resize(objects.key_count(), None);
-        for (brought, position) in brought.iter().zip(1..) {
-            if let Some(key) = objects.last_key(brought.id) {
-                self.positions[key as usize] = NonZeroU32::new(position);
-                self.keys.push(key);
+        let mut claim = |key: Key, at: usize| {
+            self.positions[key as usize] = NonZeroU32::new(at as u32 + 1);
+            self.keys.push(key);
+        };
+        if SEARCH_OVER_LOOKUP * entered.len() < brought.len() {
+            for (&(_, key), entry) in entered.iter().zip(objects.entries(entered, |&(_, key)| key))
+            {
+                let found = brought.binary_search_by_key(&entry.object.id, |it| it.id);
+                found.into_iter().for_each(|at| claim(key, at));
+            }
+        } else {
+            for (at, brought) in brought.iter().enumerate() {
+                objects.last_key(brought.id).into_iter().for_each(|key| claim(key, at));
             }
         }
     }
@@ -118,6 +130,8 @@ struct Brought {
     position: u32,
     /// The client may be using it to find out what has become of the object.
     is_probe: bool,
+    /// The mirror has shown it to be in view.
+    is_in_view: bool,
     is_rebound: bool,
     /// The mirror's state is fit to send, so it is gone if it is not in view. Only for children.
     is_mirrored: bool,
@@ -227,6 +241,7 @@ impl Admission {
             id,
             position,
             is_probe: self.is_replayable && is_claimed(position),
+            is_in_view: false,
             is_rebound: false,
             is_mirrored: false,
             read: None,
@@ -269,7 +284,7 @@ impl Admission {
         self.is_holding_back = false;
         let entered = look.entered_slots();
         if !entered.is_empty() && !self.brought.is_empty() {
-            claims.note(&self.brought, gate.objects);
+            claims.note(&self.brought, entered, gate.objects);
         }
         let entries = gate.objects.entries(entered, |&(_, key)| key);
         for (&(slot, key), entry) in entered.iter().zip(entries) {
@@ -277,6 +292,7 @@ impl Admission {
             if !is_pinned {
                 if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
                     let known = brought.known(&self.held);
+                    brought.is_in_view = true;
                     if is_current(entry, Some(known), self.floor, gate) {
                         moves.rebinds.push((brought.position, key, lack(known, entry)));
                         brought.is_rebound = true;
@@ -321,7 +337,7 @@ impl Admission {
                 return true;
             }
             let is_unseen = brought.is_mirrored && groups.is_some_and(|it| it.is_child(brought.id));
-            let gone_by = if is_unseen {
+            let gone_by = if is_unseen || brought.is_out_of_sight(&self.held, gate) {
                 Some(floor)
             } else {
                 brought.gone_by(&self.held, floor, began, gate)
@@ -345,6 +361,14 @@ impl Brought {
     #[inline(always)]
     fn known(&self, held: &HeldObjects) -> Known {
         held.known(self.position as usize)
+    }
+
+    /// Whether the last view's news puts it out of sight, and this mirror has not brought it into view.
+    /// That settles nearly all of a set after a teleport, with no search of the mirror.
+    #[inline(always)]
+    fn is_out_of_sight(&self, held: &HeldObjects, gate: &Gate) -> bool {
+        !self.is_in_view
+            && matches!(self.known(held), Known::Observed { last, .. } if !gate.sees(last))
     }
 
     /// Its key, if the mirror has it and the viewer may learn that.
