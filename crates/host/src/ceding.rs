@@ -6,6 +6,8 @@
 //!
 //! - A leader that is too busy cedes the region to a follower that is less than half as busy. It rests
 //!   there for a while, since a region may be too much for every host.
+//! - A leader on a slow machine doesn't wait until it is too busy, since a change of owner is work too.
+//!   It knows itself by being far busier than a follower.
 //! - A leader doesn't hand the region to the map's first choice, if that would be the busier for it.
 //!
 //! Only the leader decides, and it tells nobody.
@@ -20,6 +22,8 @@ use meridian_world::{Moment, RegionId, ServerId, timing};
 const TOO_BUSY: Load = Load(75);
 /// A follower that is no busier than this would be about half busy as the leader.
 const EASY: Load = Load(25);
+/// A host that is this busy with a growing crowd is soon too busy, if it must also feed new helpers.
+const BUSY: Load = Load(40);
 /// The part of a region's measure of work that each heartbeat leaves.
 const KEPT_A_BEAT: f32 = 0.8;
 
@@ -28,7 +32,7 @@ pub(crate) struct Ceding {
     /// As of the last heartbeat.
     hosts: Hosts,
     led: BTreeMap<RegionId, Led>,
-    /// Since when this host has been too busy, and has ceded nothing.
+    /// Since when this host has had a region to cede, and has ceded none.
     too_busy_since: Option<Moment>,
 }
 
@@ -57,10 +61,11 @@ impl Ceding {
     /// One of the region's other `replicas` has handed it to this server.
     pub fn handle_handover(&mut self, now: Moment, region: RegionId, replicas: &[ServerId]) {
         let others = replicas.iter().filter(|&&it| it != self.me);
-        if others.filter_map(|it| self.hosts.get(it)).any(|&busy| busy > TOO_BUSY) {
-            let until = now + timing::FIRST_REST_WHEN_SLOW;
-            self.led
-                .insert(region, Led { kept_until: until, rests_until: until, ..Led::default() });
+        let busiest = others.filter_map(|it| self.hosts.get(it)).max();
+        if let Some(&busy) = busiest.filter(|&&busy| busy > BUSY) {
+            let kept_until = now + timing::FIRST_REST_WHEN_SLOW;
+            let rests_until = if busy > TOO_BUSY { kept_until } else { now };
+            self.led.insert(region, Led { kept_until, rests_until, ..Led::default() });
         }
     }
 
@@ -78,8 +83,8 @@ impl Ceding {
     ) -> Vec<(RegionId, ServerId)> {
         self.measure(work);
         self.hosts = hosts;
-        self.cede(now, map, slow_in);
-        self.keep(now, map);
+        self.cede(now, map, &slow_in);
+        self.keep(now, map, &slow_in);
         let choice = |led: &Led| led.successor.or((now < led.kept_until).then_some(self.me));
         let placed =
             self.led.iter().filter(|(region, _)| map.servers_of(**region).contains(&self.me));
@@ -102,14 +107,15 @@ impl Ceding {
             let slow = slow_in(region);
             let replicas = map.servers_of(region).iter().filter(|it| !slow.contains(it));
             let idlest = replicas.filter_map(|&it| Some((*hosts.get(&it)?, it))).min();
-            idlest.filter(|(theirs, _)| 2 * theirs.0 < busy.0).map(|(_, server)| server)
+            idlest.filter(|&(theirs, _)| is_outdone(busy, theirs)).map(|(_, server)| server)
         };
         for (&region, led) in &mut self.led {
             led.successor = led.successor.and_then(|_| successor(region));
         }
         let since = self.too_busy_since.unwrap_or(now);
-        let is_due = busy > TOO_BUSY && now - since >= timing::LOAD_MEMORY;
-        self.too_busy_since = (busy > TOO_BUSY && !is_due).then_some(since);
+        let has_cause = self.led.keys().any(|&region| successor(region).is_some());
+        let is_due = has_cause && now - since >= timing::LOAD_MEMORY;
+        self.too_busy_since = (has_cause && !is_due).then_some(since);
         let may_go = |led: &Led| is_due && led.successor.is_none() && now >= led.rests_until;
         let offers = self.led.iter_mut().filter(|(_, led)| may_go(led));
         let offers = offers.filter_map(|(&region, led)| Some((region, successor(region)?, led)));
@@ -119,18 +125,26 @@ impl Ceding {
         }
     }
 
-    fn keep(&mut self, now: Moment, map: &Map) {
+    fn keep(&mut self, now: Moment, map: &Map, slow_in: impl Fn(RegionId) -> Vec<ServerId>) {
         let all_work: f32 = self.led.values().map(|led| led.recent_work).sum();
         for (&region, led) in &mut self.led {
             let first = map.servers_of(region).first().filter(|&&it| it != self.me);
             let Some(&theirs) = first.and_then(|it| self.hosts.get(it)) else { continue };
             // A region that is most of the work here would double the work there.
             let factor = if 2.0 * led.recent_work > all_work { 2 } else { 1 };
-            if theirs > EASY && factor * theirs.0 > self.hosts[&self.me].0 {
+            let is_slow = first.is_some_and(|it| slow_in(region).contains(it));
+            if is_slow || theirs > EASY && factor * theirs.0 > self.hosts[&self.me].0 {
                 led.kept_until = led.kept_until.max(now + timing::SETTLING_AFTER_OVERLOAD);
             }
         }
     }
+}
+
+/// Whether a leader that is so `busy` should cede to a follower that is as busy as `theirs`.
+///
+/// A crowd's leader is up to four times as busy as a follower that is just as fast.
+fn is_outdone(busy: Load, theirs: Load) -> bool {
+    busy > TOO_BUSY && busy.0 > 2 * theirs.0 || busy > BUSY && busy.0 > 5 * theirs.0
 }
 
 #[cfg(test)]
@@ -180,6 +194,12 @@ mod tests {
     #[test]
     fn a_region_goes_only_to_a_follower_that_would_lead_it_with_more_ease() {
         let stages = [(5, [70, 20, 20]), (5, [95, 60, 55]), (1, [95, 60, 33])];
+        assert_eq!(choices(0, &[1], &stages), [None, None, Some(2)]);
+    }
+
+    #[test]
+    fn a_slow_leader_cedes_a_growing_crowd_while_it_still_has_time_to() {
+        let stages = [(5, [30, 5, 4]), (5, [50, 27, 14]), (1, [50, 8, 6])];
         assert_eq!(choices(0, &[1], &stages), [None, None, Some(2)]);
     }
 
