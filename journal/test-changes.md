@@ -602,3 +602,11 @@ A second reader, who wrote none of it, went through every change to a test, a ch
 | The test of the alert `FrontBusy` now feeds it the views' time. | Weaker. The half of that alert that watches the front has no test. |
 | The bench names three slow steps for a miss, and not two, and measures its workers' clocks all at once. | As strict. Neither changes what counts as a miss. |
 | `known-failures.txt` was not changed, so no new failure is excused. | **Not acceptable as it is**, since its test fails. At 0f37235, 49 of its 97 seeds pass, with no known cure, and six fail in another way. With `--overload`, [more seeds miss a deadline than before](simulated-overload.md#since-the-views-have-had-their-own-thread), and the new ones are not listed. |
+
+## A move no longer overtakes its slice
+
+`no_slice_is_sent_to_a_mirror_that_takes_no_steps_but_changes_are`, in `feed/tests/order.rs`, moved an object that was waiting for its slice, and expected the mirror to have it at once.
+Such a move [now waits](rushes.md#a-new-helper-took-in-half-of-the-crowd-at-once) if the mirror's old interest doesn't see it. The test's change now sets the object's data too, so the test no longer covers a plain move.
+A new test in `feed/tests/cohort.rs` does: a move out of sight waits, and a move into sight of the old interest comes at once.
+
+**Not yet read by a second person.**

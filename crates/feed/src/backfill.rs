@@ -2,7 +2,8 @@
 //!
 //! A crowded region told in one page would stop its owner for tens of milliseconds, and the mirror's
 //! viewers for hundreds. So it is told in slices, and the feed of changes goes on meanwhile. Each
-//! slice has the objects as they are by then. One that changes before its slice is told at once.
+//! slice has the objects as they are by then. One that changes before its slice is told at once,
+//! but for the moves that a [cohort](crate::cohort) can do without.
 
 use std::collections::VecDeque;
 

@@ -3,12 +3,16 @@
 //! They share one [`Backfill`], so each slice and each change is encoded once for them all, and may
 //! go by the [tree](crate::Tree). A mirror that joins late has every object listed again. The others
 //! then hear of some objects twice, which does no harm, and each leaves once it has had them all.
+//!
+//! Half of a crowd moves in every tenth of a second. If each of those objects were told in full at its
+//! move, the slices would pace nothing. So an object that only moves still waits for its slice. A member
+//! that has it already takes the move as usual, and the others ignore it.
 
 use bytes::Bytes;
-use meridian_region::Region;
+use meridian_region::{Region, Transition};
 use meridian_world::Stamp;
 
-use crate::{backfill::Backfill, subscriber::Subscriber};
+use crate::{Interest, backfill::Backfill, interest::Reach, subscriber::Subscriber};
 
 /// The others wait so long for a member to make room for a slice. Then they go on without it.
 const PATIENCE_TICKS: u32 = 10;
@@ -20,21 +24,50 @@ pub(crate) struct Cohort {
     /// stamp then. The next to join can use them too, unless some of the rest has been told since.
     first_page: Option<(Stamp, Bytes)>,
     waited_ticks: u32,
+    /// Where members may have had viewers since before they joined.
+    old_interests: Vec<Interest>,
+    /// Whether a member may have old copies of objects, which a move alone would not put right.
+    has_old_copies: bool,
 }
 
 impl Cohort {
     /// What has yet to be told to some of the members.
-    pub fn rest(&mut self) -> &mut Backfill {
-        &mut self.rest
+    pub fn rest(&self) -> &Backfill {
+        &self.rest
     }
 
     /// Makes ready for a new member, and returns the events of its first page. `list` returns those,
-    /// and defers every other object of the region.
-    pub fn admit(&mut self, region: &Region, list: impl FnOnce(&mut Backfill) -> Vec<u8>) -> Bytes {
+    /// and defers every other object of the region. The member's mirror is up to date for the `old`
+    /// interest, if there is one.
+    pub fn admit(
+        &mut self,
+        region: &Region,
+        old: Option<&Interest>,
+        list: impl FnOnce(&mut Backfill) -> Vec<u8>,
+    ) -> Bytes {
+        self.has_old_copies |= old.is_none();
+        self.old_interests.extend(old.filter(|it| !self.old_interests.contains(it)).cloned());
         self.first_page.take_if(|(stamp, _)| *stamp != region.stamp());
         self.rest.make_room(region.id_count());
         let listed = || (region.stamp(), list(&mut self.rest).into());
         self.first_page.get_or_insert_with(listed).1.clone()
+    }
+
+    /// Whether an object that has changed was waiting for its slice, and can wait no longer. If so, the
+    /// caller must now tell of it in full. It had one reach `before`, and has another `after`.
+    #[inline]
+    pub fn take(
+        &mut self,
+        transition: &Transition<'_>,
+        [before, after]: [Option<Reach>; 2],
+    ) -> bool {
+        let Transition { id, sets_data, departure, group, .. } = *transition;
+        let is_move =
+            before.and(after).is_some() && !sets_data && departure.is_none() && group.is_none();
+        let comes_into = |old: &Interest| old.is_reached_by(after) && !old.is_reached_by(before);
+        let may_wait =
+            || is_move && !self.has_old_copies && !self.old_interests.iter().any(comes_into);
+        self.rest.has(id) && !may_wait() && self.rest.take(id)
     }
 
     /// Sends the `members` a slice, if they all have room for one, and returns its size.

@@ -11,7 +11,7 @@ use meridian_region::{Admission, Answer, Effects, InGroup, Transition};
 use meridian_world::{Area, Bounds, Emitted, Land, ObjectId, RegionId, ServerId};
 
 use crate::{
-    backfill::Backfill,
+    cohort::Cohort,
     interest::{Reach, Ruler},
     large_objects::LargeObjects,
     message::Event,
@@ -87,7 +87,7 @@ pub struct Edition<'a> {
     audience: &'a Audience,
     subscribers: &'a mut [Subscriber],
     large_objects: &'a mut LargeObjects,
-    cohort: Option<&'a mut Backfill>,
+    cohort: Option<&'a mut Cohort>,
     shared: Shared,
     reached: usize,
 }
@@ -96,7 +96,7 @@ impl<'a> Edition<'a> {
     pub(crate) fn new(
         ruler: Ruler,
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
-        (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Backfill>),
+        (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Cohort>),
     ) -> Self {
         let shared = Shared::default();
         Self { ruler, audience, subscribers, large_objects, cohort, shared, reached: 0 }
@@ -125,7 +125,8 @@ impl<'a> Edition<'a> {
                 Event::repeat(transition, events);
             }
         };
-        let is_new_to_cohort = self.cohort.as_mut().is_some_and(|it| it.take(transition.id));
+        let is_new_to_cohort =
+            self.cohort.as_mut().is_some_and(|it| it.take(transition, [before, after]));
         let first = if self.audience.shares([before, after]) {
             if !self.audience.sharing.is_empty() {
                 tell(before.is_some(), after.is_some(), &mut self.shared.up_to_date);
@@ -180,7 +181,7 @@ impl<'a> Edition<'a> {
             }
             event.append_to(events);
         };
-        let is_new_to_cohort = self.cohort.as_ref().is_some_and(|it| it.has(id));
+        let is_new_to_cohort = self.cohort.as_ref().is_some_and(|it| it.rest().has(id));
         let first = if self.audience.shares(reaches) {
             if !self.audience.sharing.is_empty() {
                 tell(published.is_none(), &mut self.shared.up_to_date);

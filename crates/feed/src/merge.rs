@@ -135,6 +135,12 @@ struct Mirrored<K> {
 }
 
 impl<K: Copy> Mirrored<K> {
+    /// Whether it has had every change from that region's feed. Once a region has given an object up,
+    /// its feed may pass over some.
+    fn follows(&self, region: RegionId) -> bool {
+        self.teller == region && !self.is_orphan && !self.is_departing
+    }
+
     fn show(&mut self, newcomer: Newcomer, source: Source, scene: &mut impl Scene<Key = K>) {
         let key = *self.key.insert(scene.insert(newcomer.object, source));
         newcomer.group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
@@ -265,7 +271,7 @@ impl<K: Copy> Merge<K> {
         let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
         if let Some(known) = self.objects.get_mut(id) {
             // An event without data builds on an earlier one of its feed, which must have counted.
-            if stamp < known.stamp || (data.is_none() && known.teller != page.region) {
+            if stamp < known.stamp || (data.is_none() && !known.follows(page.region)) {
                 return;
             }
             if let Some(key) = known.key {

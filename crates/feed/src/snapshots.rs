@@ -49,10 +49,9 @@ impl Snapshots {
         }
     }
 
-    /// What must hear of each of `region`'s transitions: its large objects, and its cohort's backfill.
-    pub fn listeners(&mut self, region: RegionId) -> (&mut LargeObjects, Option<&mut Backfill>) {
-        let cohort = self.cohorts.get_mut(&region).map(Cohort::rest);
-        (self.large_objects.entry(region).or_default(), cohort)
+    /// What must hear of each of `region`'s transitions: its large objects, and its cohort.
+    pub fn listeners(&mut self, region: RegionId) -> (&mut LargeObjects, Option<&mut Cohort>) {
+        (self.large_objects.entry(region).or_default(), self.cohorts.get_mut(&region))
     }
 
     pub fn cohorts(&mut self) -> &mut BTreeMap<RegionId, Cohort> {
@@ -85,7 +84,7 @@ impl Snapshots {
         let area = self.land.area_of(region.id());
         let owned = match (old.is_some_and(|old| old.covers(area)), new.covers(area)) {
             (true, true) => Bytes::new(),
-            (false, true) => self.join_cohort(region, new, rest),
+            (false, true) => self.join_cohort(region, (old, new), rest),
             (_, false) => self.tell_alone(region, (old, new), rest),
         };
         // An object in mid-handoff must not flicker. That it is gone is not this region's to say.
@@ -105,10 +104,15 @@ impl Snapshots {
     }
 
     /// The cohort is told of every object, so whatever was left in `rest` can be dropped.
-    fn join_cohort(&mut self, region: &Region, interest: &Interest, rest: &mut Remainder) -> Bytes {
+    fn join_cohort(
+        &mut self,
+        region: &Region,
+        (old, new): (Option<&Interest>, &Interest),
+        rest: &mut Remainder,
+    ) -> Bytes {
         let mut cohort = self.cohorts.remove(&region.id()).unwrap_or_default();
-        let list = |rest: &mut _| self.events_between(region.owned(), (None, interest), rest);
-        let events = cohort.admit(region, list);
+        let list = |rest: &mut _| self.events_between(region.owned(), (None, new), rest);
+        let events = cohort.admit(region, old.filter(|_| rest.is_nothing()), list);
         *rest = match cohort.rest().is_done() {
             true => Remainder::default(),
             false => Remainder::Shared { until: cohort.rest().end() },

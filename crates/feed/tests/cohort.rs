@@ -113,6 +113,11 @@ impl Stage {
         self.commit(id, edit);
     }
 
+    fn move_to(&mut self, id: u64, x: u32) {
+        let (place, size_mm) = (Some(Place::new(x, 0, 0)), Some(1));
+        self.commit(ObjectId(id), Edit::Update(Patch { place, size_mm, ..Patch::default() }));
+    }
+
     fn take_on(&mut self, mirror: usize, area: Area) {
         self.mirrors[mirror].0.set_interest(Interest::new([area]));
     }
@@ -147,6 +152,16 @@ impl Stage {
             mirror.handle_delivery(self.now, OWNER, delivery, shown);
         }
         postcard::to_extend(&Bundle(deliveries), Vec::new()).unwrap().len()
+    }
+
+    fn check_that_nothing_is_invented(&self) {
+        for (it, (_, Shown(shown))) in
+            self.region.owned().flat_map(|it| self.mirrors.iter().map(move |mirror| (it, mirror)))
+        {
+            if let Some(shown) = shown.get(&it.id).filter(|shown| shown.version == it.version) {
+                assert_eq!(Some((shown.pose, &shown.data)), it.after);
+            }
+        }
     }
 
     /// Whether the mirror says that it is complete. If so, it must have every object as it is.
@@ -191,6 +206,25 @@ fn a_mirror_that_makes_no_room_is_sent_no_slice_and_holds_up_the_others_only_bri
 }
 
 #[test]
+fn an_object_that_moves_waits_for_its_slice_unless_it_comes_into_sight_of_the_old_interest() {
+    let (mut stage, corner) = (Stage::new(0), Area::under(Place::new(0, 0, 0)));
+    (1..=OBJECTS).for_each(|id| stage.move_to(id, 500));
+    stage.take_on(0, corner);
+    (0..5).for_each(|_| _ = stage.step());
+    stage.take_on(0, stage.land.area());
+    stage.step();
+    let mut count_after_moves_to = |x| {
+        (1..=OBJECTS).for_each(|id| stage.move_to(id, x));
+        stage.step();
+        stage.mirrors[0].0.object_count()
+    };
+    assert!(count_after_moves_to(600) < 20);
+    assert_eq!(count_after_moves_to(0), OBJECTS as usize);
+    (0..15).for_each(|_| _ = stage.step());
+    assert!(stage.has_everything(0));
+}
+
+#[test]
 fn mirrors_that_join_leave_and_lag_at_any_time_are_exact_whenever_they_are_complete() {
     for seed in 0..500 {
         println!("seed {seed}");
@@ -212,6 +246,7 @@ fn mirrors_that_join_leave_and_lag_at_any_time_are_exact_whenever_they_are_compl
             }
             (0..seed % 4).for_each(|_| stage.change_something());
             stage.step();
+            stage.check_that_nothing_is_invented();
             let complete = covering.iter().filter(|&&mirror| stage.has_everything(mirror)).count();
             assert!(round < 249 || complete == covering.len());
         }

@@ -516,7 +516,9 @@ fn no_slice_is_sent_to_a_mirror_that_takes_no_steps_but_changes_are() {
     assert!(publisher.poll_delivery().is_none());
 
     let id = region.owned().map(|it| it.id).find(|id| !run.shown.objects.contains_key(id)).unwrap();
-    let edit = Edit::Update(Patch { place: Some(Place::new(5, 0, 0)), ..Patch::default() });
+    // A move alone would wait for its slice, since the old interest doesn't see it.
+    let (place, data) = (Some(Place::new(5, 0, 0)), Some(Data::from(&[1][..]).bytes().clone()));
+    let edit = Edit::Update(Patch { place, data, ..Patch::default() });
     run.submit(0, Change { id, edit, expected: None });
     let (_, delivery) = run.owners[0].publisher.poll_delivery().unwrap();
     run.mirror.handle_delivery(run.now, ServerId(0), &delivery, &mut run.shown);

@@ -253,6 +253,19 @@ fn an_orphan_goes_only_if_a_read_finds_it_deleted_or_out_of_reach() {
 }
 
 #[test]
+fn a_move_without_data_is_not_applied_to_a_copy_that_its_region_had_given_up() {
+    let mut departed = with_an_object();
+    departed.tell(0, page(0, 10, Changes, &[event(POSE, &[], departure_to(1))]));
+    for mut stage in [with_an_orphan(), departed] {
+        let (id, version) = (ObjectId(7), Version(3));
+        let (data, departure, group_layer) = (None, None, None);
+        let moved = Event::Present { id, version, pose: POSE, data, departure, group_layer };
+        stage.tell(0, page(0, 20, Changes, &[moved]));
+        assert_eq!(stage.shown.list(), [(7, 1)]);
+    }
+}
+
+#[test]
 fn a_read_says_nothing_of_an_orphan_that_has_been_heard_of_since() {
     for is_lost_again in [false, true] {
         let mut stage = with_an_orphan();
