@@ -7,9 +7,9 @@ use meridian_world::{Moment, RegionId, ServerId, limits, timing};
 
 use crate::{coverage::Coverage, hosted_view::HostedView};
 
-/// A view weighs as much as its set has objects. But it costs as much as this many to serve or to move,
-/// however small its set.
-const LEAST_WEIGHT: usize = 3_000;
+/// A view weighs as much as its set has objects, and this many more. Those stand for what any view costs
+/// to serve or to move, such as its client's socket and handshakes.
+const OWN_WEIGHT: usize = 3_000;
 
 /// One step's look at some of the views.
 ///
@@ -45,7 +45,7 @@ impl<'a> Review<'a> {
         coverage: &mut Coverage,
         tally: &mut BTreeMap<RegionId, Weight>,
     ) -> Option<ServerId> {
-        let (lot, weight) = (view.lot(now), view.viewer().set_size().max(LEAST_WEIGHT));
+        let (lot, weight) = (view.lot(now), view.viewer().set_size() + OWN_WEIGHT);
         let is_drawn = |share: f32| {
             f32::from((lot >> 32) as u16) < share * self.period_s * f32::from(u16::MAX)
         };

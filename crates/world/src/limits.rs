@@ -42,7 +42,7 @@ pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// The views that set out in one second, while they could stay, have about this many objects in their
-/// sets: five hundred views in a city, and over a hundred in a crowd.
+/// sets, counting 3,000 more for each view: 375 views in a city, and about 90 in a crowd.
 pub const MOVED_OBJECTS_PER_S: usize = 1_500_000;
 /// The most clients that are asked to move in one step. Each costs two servers a handshake.
 pub const REDIRECTS_PER_STEP: usize = 10;
