@@ -13,7 +13,7 @@ use crate::{
     group::{self, Group},
     horizon::Horizon,
     record::{Body, Record},
-    record_table::RecordTable,
+    record_table::{RecordTable, Records},
 };
 
 /// Each level's rounding can put an object this much farther out than its offset is long.
@@ -58,8 +58,8 @@ impl Forest {
     }
 
     /// In the same order.
-    pub fn records(&self) -> &[(ObjectId, Record)] {
-        self.0.as_slice()
+    pub fn records(&self) -> &Records {
+        self.0.records()
     }
 
     /// The object, its parent, and so on up to its root.

@@ -46,6 +46,7 @@ mod id_table;
 mod merged;
 mod outbox;
 mod packing;
+mod paged_list;
 mod permit;
 mod placement;
 mod plan;

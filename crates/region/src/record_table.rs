@@ -8,11 +8,13 @@ use std::{num::NonZeroU32, ops::Range};
 use meridian_index::prefetch;
 use meridian_world::ObjectId;
 
-use crate::{IdTable, record::Record, snapshot::PartialSnapshot};
+use crate::{IdTable, paged_list::PagedList, record::Record, snapshot::PartialSnapshot};
+
+pub(crate) type Records = PagedList<(ObjectId, Record)>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RecordTable {
-    records: Vec<(ObjectId, Record)>,
+    records: Records,
     positions: IdTable<Position>,
     /// The position to try first. One change looks its record up about ten times.
     focus: usize,
@@ -78,11 +80,11 @@ impl RecordTable {
                 self.remove(self.records[at].0);
             }
         }
-        self.records.shrink_to(2 * self.records.len());
+        self.records.shrink();
         self.positions.shrink();
     }
 
-    pub fn as_slice(&self) -> &[(ObjectId, Record)] {
+    pub fn records(&self) -> &Records {
         &self.records
     }
 
@@ -219,7 +221,7 @@ mod tests {
                         tree.insert(id, record);
                     }
                 }
-                prop_assert_eq!(table.as_slice().len(), tree.len());
+                prop_assert_eq!(table.records().len(), tree.len());
                 prop_assert!((0..30).map(ObjectId).all(|id| table.get(id) == tree.get(&id)));
             }
         }

@@ -6,15 +6,11 @@
 
 use std::{hint::black_box, ops::Range};
 
-use meridian_world::ObjectId;
-
-use crate::{append, record::Record};
+use crate::{append, record_table::Records};
 
 /// A millisecond or two of work. An ordinary region is one part.
 const PART_RECORDS: usize = 8192;
 const USUAL_RECORD_BYTES: usize = 128;
-
-type Records = [(ObjectId, Record)];
 
 #[derive(Clone, Debug)]
 pub(crate) struct PartialSnapshot {
@@ -40,8 +36,7 @@ impl PartialSnapshot {
     #[inline(never)]
     pub fn keep(&mut self, records: &Records, positions: Range<usize>) {
         let owed = self.is_owed.get_mut(positions.start..).unwrap_or_default();
-        let records = records.get(positions.start..).unwrap_or_default();
-        for (is_owed, record) in owed.iter_mut().zip(records).take(positions.len()) {
+        for (is_owed, record) in owed.iter_mut().zip(records.within(positions)) {
             if std::mem::take(is_owed) {
                 append(record, &mut self.bytes);
             }
