@@ -62,12 +62,35 @@ The planted bug `a-full-cluster-takes-logins` shows that the test needs the rule
 
 These are runs of the first command, with 20,000 fans, on ten cores of a shared machine:
 
-| flags | seed | fans let in | other violations than `refused` |
+| what differs | seed | fans let in | other violations than `refused` |
 | --- | --- | --- | --- |
 | `--seconds 40` | 2844496421 | 9,664 | none |
+| The same, at 4126433 | 2449627446 | 11,560 | none |
+| `--seconds 36 --uneven --faults hiccups`, in which 18,000 come | 3493736321 | 7,947 | none |
+| `--seconds 14 --fan-logins-per-s 2000` | 3077119980 | 8,370 | 75 `late`, 19 `leaked` and 108 `stale`, nearly all in the second in which refusals began |
+
+The rush into 24 servers had no refusal in its timed part (seed 3429708904), and at most 8% of its steps overran. It had 347 misses, and had had 3,144 without the rule. The rule did not act in either run, so that difference is chance.
+`churn --servers 6 --seconds 20 --server-load 60` had no refusal either, and 75 misses (seed 3580456234).
+
+## Memory in an over-full cluster
+
+The bench's set-up logs everybody in before anything moves, when viewers are cheap. So the rule does not keep `concert --servers 8` from being overloaded, and that run's memory had risen from 4.2 to 6.2 GB since the views had their own thread.
+We read the servers' resident memory every five seconds, in `concert --servers 8` on ten cores:
+
+| flags | seed | violations | the peak in set-up, MiB | in the timed part, MiB |
+| --- | --- | --- | --- | --- |
+| `--slow-time 3 --seconds 15 --serve-arg=--threads=8` | 754323845 | none | 5,300 | 4,100 to 4,300 |
+| The same for 8 s, with `MIMALLOC_PURGE_DELAY=0` | 142004882 | none | 4,600 | 3,400 to 3,500 |
+| `--slow-time 3 --seconds 8 --serve-arg=--threads=2` | 2068314880 | 2 | 6,200 | 3,000 to 3,300 |
+| `--slow-time 2 --seconds 40 --serve-arg=--threads=8`, which was overloaded throughout | 301318021 | 12.5 million, and the run was invalid | 4,900 | 4,700 to 5,100 |
+
+Memory levels off under overload, about a sixth higher than without it. The bench, which reads it more often, saw a peak of 5.9 GB in that run. Some 0.7 GB is freed memory that the allocator keeps, and six more threads in each pool take about 1 GB.
+We did not take a profile of the heap, nor run the old design beside it, so the rise itself is not fully explained.
 
 ## What is left
 
 - The two older reasons to refuse a login remain, since both are about one server: its line of new views is too long, or it is far behind. The second is also what refuses logins before writers are pushed back.
+- A full cluster lets a few more players in whenever the overruns dip. With `concert --servers 2 --seconds 5 --slow-time 2 --serve-arg=--threads=2` (seed 3243432805), thousands of players kept trying during the set-up.
+  The cluster was full at about 23,500 viewers who stood still, and had let in all 24,688 a minute later. We have not run a full cluster for longer than that.
 - Only logins are refused. A cluster is still overloaded if those who are in become more work, as when they teleport into one crowd, or all log in before anything moves.
 - Only the front and the views are measured. A region whose owner's host is full, while other servers have room, does not make the cluster full.
