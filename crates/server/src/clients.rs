@@ -34,7 +34,7 @@ const MAX_HELLO_BYTES: usize = 16 << 10;
 const VANISHED_AFTER: Duration = Duration::from_secs(20);
 /// For TLS and the upgrade together, and again for a goodbye.
 const DOORWAY_TIME: Duration = Duration::from_secs(5);
-/// With this many in the doorway or yet to say Hello, newcomers wait in the kernel and idlers get less time.
+/// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 /// Bounds the handshakes by which a step can be late.
@@ -64,7 +64,17 @@ enum Slot {
     /// Its WebSocket has yet to open, or it has been told goodbye.
     Doorway { since: Moment },
     /// The front has it, and was last told that it has a backlog or that it has none.
-    Served { id: ConnectionId, is_batched: bool, has_backlog: bool },
+    /// Until it says Hello, it is still in the doorway.
+    Served { id: ConnectionId, stranger_since: Option<Moment>, has_backlog: bool },
+}
+
+impl Slot {
+    fn in_doorway_since(&self) -> Option<Moment> {
+        match *self {
+            Self::Doorway { since } => Some(since),
+            Self::Served { stranger_since, .. } => stranger_since,
+        }
+    }
 }
 
 pub struct Clients {
@@ -78,10 +88,8 @@ pub struct Clients {
     /// Clients never get the last of the process's files: a log that can't open one is fatal.
     max_slots: usize,
     sockets: Sockets,
-    /// The slots that the front does not have, oldest first.
+    /// The slots of those who have yet to say Hello or have been told goodbye, oldest first.
     doorway: BTreeSet<(Moment, usize)>,
-    /// How many of the front's sockets have yet to say Hello, as last counted.
-    strangers: usize,
     /// Slots that had more to read than their turn allowed, or that the front pushed back on.
     unread: Vec<usize>,
     /// Slots whose connections have ended, and why. They are freed once nothing waits to be sent to them.
@@ -103,7 +111,6 @@ impl Clients {
             max_slots: files - (files / 10).max(MIN_SPARE_FILES).min(files / 2),
             sockets: Sockets::default(),
             doorway: BTreeSet::new(),
-            strangers: 0,
             unread: Vec::new(),
             ended: Vec::new(),
         })
@@ -131,7 +138,6 @@ impl Clients {
         let keys = note_events(&self.prompt_events, &mut self.sockets);
         let served = keys.len();
         self.read(now, front, keys, pool);
-        self.strangers = front.sessions().stranger_count();
         for _ in 0..(PROMPT_BATCH - served).min(self.room()) {
             let Some(tcp) = self.listener.accept() else { break };
             if let Err(error) = self.accept(now, tcp) {
@@ -147,7 +153,7 @@ impl Clients {
         front: &mut Front<Client>,
         pool: &Pool,
     ) -> io::Result<()> {
-        self.clear_doorway(now);
+        self.clear_doorway(now, front);
         wait(&mut self.batched, &mut self.batched_events, Duration::ZERO)?;
         let mut keys = mem::take(&mut self.unread);
         keys.extend(note_events(&self.batched_events, &mut self.sockets));
@@ -180,9 +186,7 @@ impl Clients {
 
     /// How many more connections may be accepted now.
     fn room(&self) -> usize {
-        DOORWAY_ROOM
-            .saturating_sub(self.doorway.len() + self.strangers)
-            .min(self.max_slots - self.slots.len())
+        DOORWAY_ROOM.saturating_sub(self.doorway.len()).min(self.max_slots - self.slots.len())
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
@@ -262,24 +266,31 @@ impl Clients {
 
     /// Gives a client to the front, unless the front has it already.
     fn admit(&mut self, now: Moment, front: &mut Front<Client>, key: usize) -> ConnectionId {
-        match self.slots[key] {
-            Slot::Served { id, .. } => return id,
-            Slot::Doorway { since } => self.doorway.remove(&(since, key)),
-        };
+        if let Slot::Served { id, .. } = self.slots[key] {
+            return id;
+        }
         let client = Client { key, outbox: self.sockets.outbox.clone(), backlog_bytes: 0 };
         let id = front.handle_connect(now, client);
-        self.slots[key] = Slot::Served { id, is_batched: false, has_backlog: false };
+        self.replace(key, Slot::Served { id, stranger_since: Some(now), has_backlog: false });
         id
     }
 
+    fn replace(&mut self, key: usize, slot: Slot) {
+        let entry = slot.in_doorway_since().map(|since| (since, key));
+        if let Some(since) = mem::replace(&mut self.slots[key], slot).in_doorway_since() {
+            self.doorway.remove(&(since, key));
+        }
+        self.doorway.extend(entry);
+    }
+
     fn batch_if_settled(&mut self, front: &Front<Client>, key: usize) -> io::Result<()> {
-        if let Slot::Served { id, is_batched: is_batched @ false, .. } = &mut self.slots[key]
-            && !front.sessions().is_stranger(*id)
+        if let Slot::Served { id, stranger_since: Some(_), has_backlog } = self.slots[key]
+            && !front.sessions().is_stranger(id)
             && let Some(socket) = self.sockets.get_mut(key)
         {
-            *is_batched = true;
             socket.deregister(self.prompt.registry())?;
             socket.register(self.batched.registry(), Token(key))?;
+            self.replace(key, Slot::Served { id, stranger_since: None, has_backlog });
         }
         Ok(())
     }
@@ -298,26 +309,33 @@ impl Clients {
     /// Keeps a socket until the client hangs up, so that its last message is not cut off.
     fn linger(&mut self, now: Moment, key: usize) {
         self.sockets.get_mut(key).into_iter().for_each(Socket::close);
-        if let Slot::Doorway { since } =
-            mem::replace(&mut self.slots[key], Slot::Doorway { since: now })
-        {
-            self.doorway.remove(&(since, key));
-        }
-        self.doorway.insert((now, key));
+        self.replace(key, Slot::Doorway { since: now });
         self.unread.push(key);
     }
 
     fn remove(&mut self, key: usize) {
-        if let Slot::Doorway { since } = self.slots.remove(key) {
+        if let Some(since) = self.slots.remove(key).in_doorway_since() {
             self.doorway.remove(&(since, key));
         }
         self.sockets.remove(key);
     }
 
-    fn clear_doorway(&mut self, now: Moment) {
-        let allowed = if self.room() == 0 { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
-        while let Some(&(_, key)) = self.doorway.first().filter(|(since, _)| now - *since > allowed)
-        {
+    /// Frees the slots of those who have idled in the doorway. While there is room, the wait for a
+    /// Hello is left to the front, whose timeouts stretch in an overload.
+    fn clear_doorway(&mut self, now: Moment, front: &mut Front<Client>) {
+        let is_full = self.room() == 0;
+        let allowed = if is_full { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
+        let idlers = self.doorway.iter().take_while(|(since, _)| now - *since > allowed);
+        for key in Vec::from_iter(idlers.map(|&(_, key)| key)) {
+            if let Slot::Served { id, .. } = self.slots[key] {
+                // One that the front has just closed is about to be told goodbye.
+                if !is_full || front.handle_disconnect(now, id).is_none() {
+                    continue;
+                }
+                let why = "no Hello came in time, and others are waiting; send it first";
+                let socket = self.sockets.get_mut(key);
+                socket.into_iter().for_each(|it| say_why(it, Reason::TooSlow, why.to_owned()));
+            }
             self.remove(key);
         }
     }

@@ -1,7 +1,5 @@
 //! One client's connection, from its upgrade to its end.
 
-use std::time::Duration;
-
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
     Malformed,
@@ -90,10 +88,9 @@ impl<O: Outlet> Connection<O> {
         self.session().and_then(Session::viewing).is_some_and(|viewing| viewing.needs_attention())
     }
 
-    /// Greets the client when it is time, and fails if no Hello has followed within `patience`.
+    /// Greets the client when it is time, and fails if no Hello has followed in time.
     pub(crate) fn await_hello(
         &mut self,
-        patience: Duration,
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
@@ -106,7 +103,7 @@ impl<O: Outlet> Connection<O> {
                 self.line.speak(cx.now);
                 self.stage = Stage::Greeted { at: cx.now };
             }
-            Stage::Greeted { at } if cx.now - at > patience => {
+            Stage::Greeted { at } if cx.now - at > timing::HELLO_TIME => {
                 return Err(Farewell::new(Reason::TooSlow, "no Hello came in time; send it first"));
             }
             _ => {}

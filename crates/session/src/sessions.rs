@@ -7,7 +7,7 @@ use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
+use meridian_world::{Moment, RegionId, ServerId, World, limits};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
@@ -16,7 +16,6 @@ use crate::{
 
 /// So many connections are fetched at a time.
 const LOOKAHEAD: usize = 16;
-const FLOOD: usize = 2048;
 
 /// One server's clients.
 pub struct Sessions<O> {
@@ -50,9 +49,7 @@ impl<O: Outlet> Sessions<O> {
     pub fn handle_connect(&mut self, cx: &mut Context, outlet: O) -> ConnectionId {
         let id = self.table.insert(cx.now, outlet);
         self.strangers.insert(id);
-        self.act(cx, id, |connection, cx, shared| {
-            connection.await_hello(timing::HELLO_TIME, cx, shared)
-        });
+        self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         id
     }
 
@@ -136,13 +133,8 @@ impl<O: Outlet> Sessions<O> {
         // Slow steps must not slow the writers too.
         self.shared.spare_intake =
             limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
-        let patience = if self.strangers.len() >= FLOOD {
-            timing::HELLO_TIME_IN_A_FLOOD
-        } else {
-            timing::HELLO_TIME
-        };
         for id in self.strangers.clone() {
-            self.act(cx, id, |connection, cx, shared| connection.await_hello(patience, cx, shared));
+            self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         }
         for id in mem::take(&mut self.unplaced) {
             self.act_on_session(cx, id, |session, line, cx, shared| {
@@ -229,11 +221,6 @@ impl<O: Outlet> Sessions<O> {
     /// Whether this client has yet to say Hello.
     pub fn is_stranger(&self, id: ConnectionId) -> bool {
         self.strangers.contains(&id)
-    }
-
-    /// How many have yet to.
-    pub fn stranger_count(&self) -> usize {
-        self.strangers.len()
     }
 
     /// How long a viewer's `session` has had no connection here, if it has lately had one.

@@ -123,8 +123,6 @@ pub const AVATAR_SEARCH: Duration = TICK;
 
 /// How long a client has for its Hello.
 pub const HELLO_TIME: Duration = ms(5000);
-/// The same, while thousands of others have yet to send theirs.
-pub const HELLO_TIME_IN_A_FLOOD: Duration = ms(1000);
 /// How long a viewer has to follow its Hello with a Watch, and to close a connection that has moved.
 pub const WATCH_TIME: Duration = ms(10_000);
 /// How long a session has to log in, counted from when its avatar's region can answer.

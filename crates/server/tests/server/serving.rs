@@ -1,5 +1,6 @@
 use meridian_protocol::wire::{self, close::Reason, request::Kind};
 use meridian_world::Version;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tungstenite::Message;
 
 use crate::kit::*;
@@ -100,4 +101,16 @@ fn bad_input_ends_its_own_connection_with_the_reason_and_no_other() {
 #[test]
 fn a_client_that_never_says_hello_is_sent_away() {
     Cluster::start(1, |_| {}).connect().check_closed(Reason::TooSlow, "no Hello");
+}
+
+#[test]
+fn a_player_gets_in_though_silent_clients_have_filled_the_doorway() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let cluster = Cluster::start(1, |_| {});
+    let mut early = cluster.join(hello(0));
+    let mut silent = Vec::from_iter((0..4096).map(|_| cluster.connect()));
+    assert_eq!(cluster.join(hello(0)).write(create(1, 0)), Ok(Version(1)));
+    assert_eq!(early.write(create(2, 0)), Ok(Version(1)));
+    silent.swap_remove(0).check_closed(Reason::TooSlow, "no Hello");
 }
