@@ -3,7 +3,8 @@
 ## Problem
 
 Each mechanism that reacts to load can feed another, and [overload has outlived its cause](overload-rules.md) in that way. There were 20 of them at 50ae1f8, and 27 at b2a2ed5.
-The goal for the new balancer was at most 14. **That goal is missed: there are 32.** The new design removed two and added eight. We then tried taking most of them out, one at a time, and the trials are still going on.
+The goal for the new balancer was at most 14. **That goal is missed, and the count has risen to 33.** The new design removed two loops and added nine.
+We then switched 21 of the loops off, one at a time, to find those that are no longer needed. None could be shown to be needless. Two others were made into one.
 
 ## What is counted
 
@@ -17,6 +18,7 @@ unless it has a measure of its own. Paths are under `crates/`.
 | --- | --- | --- |
 | **What gives way** | | |
 | The overload ladder: ration, refuse logins, push back | `balancer/src/overload.rs` | the same |
+| Refuse logins once no server in the cluster has room | | **new:** `balancer/src/balancer.rs` |
 | Slow distant objects under overload | `view/src/ration.rs` | the same |
 | Ration a crowded viewer | `view/src/ration.rs` | the same |
 | A quota of changes for each step, and pushing back on writers | `session/src/sessions.rs` | the same |
@@ -24,7 +26,7 @@ unless it has a measure of its own. Paths are under `crates/`.
 | Merge queued moves | `gateway/src/track.rs` | the same |
 | New views wait in line | `view-server/src/arrivals.rs`, by a learned size of set | `view-server/src/server.rs`, by the time that is left |
 | Less time for a handshake when the server is full | `server/src/clients.rs` | the same |
-| Less time for a Hello in a flood | `session/src/sessions.rs` | **gone** |
+| Less time for a Hello in a flood | `session/src/sessions.rs` | **gone**, since the row above now covers it |
 | **Sharing a server's time** | | |
 | Borrow threads | `view-server/src/threading.rs` | `server/src/pool.rs` |
 | Read sockets on a second thread | `node/src/front.rs` | **gone** |
@@ -56,5 +58,119 @@ unless it has a measure of its own. Paths are under `crates/`.
 | The tree avoids forwarders that are behind | `feed/src/tree.rs` | the same |
 | A mirror grants slices of a snapshot | `feed/src/mirror.rs` | the same |
 | Mirrors that share a snapshot leave a slow one behind | | **new:** `feed/src/cohort.rs` |
-| **In all** | **27** | **32** |
+| **In all** | **27** | **33** |
 
+## Two rules for a flood became one
+
+A server has room for 4,096 connections that have yet to say Hello. When that room was full, the shell gave a handshake 1 s in place of 5. Apart from that, the sessions gave a Hello 1 s once 2,048 clients owed one.
+A client that the sessions sent away then kept its place for another second, while its goodbye was delivered. Now the shell alone decides: when the room is full, it drops whoever has idled there for a second.
+
+A throwaway script opened silent WebSockets to `meridian up --servers 1` for 8 s, and timed an honest client's wait for its Greeting. Each figure is the longest wait in one run. Where the server fell behind, the script did too.
+
+| silent connections offered in a second | two rules | one rule |
+| --- | --- | --- |
+| 1,000 | 20 ms | 73 ms |
+| 3,000 | 1,870 ms | 45 ms |
+| 6,000 | 1,988 ms | 946 ms |
+
+The bound on such connections is unchanged. One cost is that a flood now fills the room before anything is shortened. A new test, `a_player_gets_in_though_silent_clients_have_filled_the_doorway`, covers the path.
+`city --side 4 --servers 4 --tls --seconds 12 --attackers 13 --seed 2219414345` repelled `no_hellos`, and had no violation. With `city --side 4 --servers 6 --links 40 --tls --seconds 18 --faults reconnect --seed 45954264`,
+the last client was back after 2.5 s with two rules and 2.3 s with one. Both of those runs were invalid, and neither is large enough to fill the room.
+
+## Switching each loop off
+
+Commit 8d3cd24 has the switches, and the next commit removes them. `MERIDIAN_WITHOUT` names the loops to switch off. The figures are from those switches on the servers of 0f37235, so a run at 8d3cd24 will differ a little.
+
+### In the simulator
+
+    MERIDIAN_WITHOUT=fifth simulate 11318000 --count 800 --overload
+
+Each row compares the same seeds with the loop and without it. The last three columns are the change in the geometric mean of a run's recovery time, of its near objects' longest pause, and of its worst client's pause.
+Each time has 100 ms added, since many are zero. The margins are two standard errors.
+
+| switch | what is switched off | seeds | seeds that fail, with and without | recovery | near pause | worst pause |
+| --- | --- | --- | --- | --- | --- | --- |
+| `outlier` | A slow server ejects itself | 300 | 19, **43** | +7% ± 5 | +4% ± 3 | **+19% ± 6** |
+| `waiting-for-front` | The views wait for a late front | 300 | 19, **39** | **+24% ± 4** | **+29% ± 4** | +4% ± 2 |
+| `merging` | Merging queued moves | 300 | 19, **33** | **+29% ± 6** | **+14% ± 3** | +3% ± 1 |
+| `stretch` | Stretched timeouts, and with them the clients' longer silence | 300 | 19, 24 | **+14% ± 6** | +6% ± 3 | +2% ± 1 |
+| `silence` | Only the clients' longer silence | 300 | 19, 25 | **+13% ± 6** | +4% ± 3 | +1% ± 1 |
+| `dropping` | Dropping steps: up to four are always made up | 300 | 19, 25 | **+9% ± 3** | **+11% ± 2** | +3% ± 1 |
+| `making-up` | Making up any missed step | 300 | 19, 19 | −11% ± 3 | −4% ± 2 | +5% ± 4 |
+| `fifth` | Reading a fifth of the clients | 800 | 50, **62** | −11% ± 2 | +3% ± 1 | −1% ± 1 |
+| `starved` | A starved server passes on no work | 800 | 50, 50 | +2% ± 2 | **+4% ± 1** | 0% |
+| `handover` | A slow leader hands over. Its followers still depose it | 800 | 50, 51 | +1% ± 1 | 0% | +1% ± 1 |
+| `deposing` | Followers depose a slow leader. It still hands over | 800 | 50, 49 | 0% | 0% | 0% |
+| `batch-patience` | The wait before a retry follows the latency. It is always 400 ms | 800 | 50, 51 | +1% ± 1 | 0% | 0% |
+| `shed-writers` | Shedding writers | 300 | 19, 20 | +1% ± 2 | 0% | 0% |
+| `ceding` | A busy leader cedes | 300 | 19, 19 | 0% | 0% | 0% |
+| `readier` | Passing on a waiting view | 300 | 19, 19 | 0% | 0% | 0% |
+| `forwarders` | The tree avoids those that are behind. Seeds from 11319000, with `fan_out` set to 2 so that there is a tree | 1,200 | 60, 63 | 0% ± 1 | 0% | +1% ± 1 |
+
+Without merging, seed 11318079 never came to rest.
+
+The [two stories of crowds](simulated-overload.md#crowds) were played on lucks 0 to 20, with `cargo test -p meridian-simulator --lib crowds::trial -- --ignored --nocapture`.
+
+| switched off | lucks that fail, with the fans alone | with the whole concert |
+| --- | --- | --- |
+| nothing | 0 | 3 |
+| `weights`: every member of a team is as likely to be drawn | **4** | **9** |
+| `making-up` | 0 | **8** |
+| `shed-writers` | 1 | 2 |
+| `fifth`, `readier`, `ceding`, `paces`, `forwarders`, `stragglers` or `shed-views` | 0 | 3, the same lucks |
+
+### On real processes
+
+These ran on seven cores of a busy machine, or on four for the deeper squeeze. All have `--links 40`. A cell lists its runs in the order of their seeds.
+
+`city --side 4 --servers 6 --seconds 22 --faults squeeze:0.125:10`, on seeds 958515501, 939623076 and 2844910956. At this depth the near pause is over its limit of 5 s in every run.
+
+| switched off | recovery, in seconds | near pause, in seconds | |
+| --- | --- | --- | --- |
+| nothing | 1.1, 1.3, 0.8 | 6.6, 8.0, 5.8 | |
+| `fifth` | 0.5, 0.5, 0.4 | **8.2, 8.7, 7.9** | The last run had 498 violations. With `squeeze:0.25:10` and seed 21398112, the near pause rose from 2.1 s to 2.6. |
+| `batch-patience` | **1.6, 1.4, 1.4** | 6.2, 9.0, 9.2 | |
+| `pacing`, of the applying of entries | **1.7, 3.2, 2.1** | 7.8, 6.7, 7.4 | The first two runs were invalid. |
+
+`concert --servers 12 --fans 7000 --seconds 9 --uneven --fan-logins-per-s 1000 --serve-arg=--threads=2 --slow-time 3`, on seeds 73312333 and 27140191:
+
+| switched off | missed deadlines | sight lag at p99.9, in ms |
+| --- | --- | --- |
+| nothing | 23, 53 | 176, 179 |
+| `early-feeding`: the views begin on a heavier feed sooner | **15,795, 167** | 301, 179 |
+| `readier` | 2,092, 2 | 210, 177 |
+| `forwarders`, with `stragglers` too in the first run | 5, 111 | **190, 194** |
+
+With `--slow-time 4` and seed 153273461, that concert had no miss with every loop, and 1,105 with those four off, in one second in which the machine stalled.
+
+| run | seed | switched off | with the loop | without it |
+| --- | --- | --- | --- | --- |
+| `stampede --fans 200 --servers 8 --seconds 8 --serve-arg=--threads=4 --slow-time 2` | 3022426300 | `shed-writers` | No miss, and the busiest front was 49% busy | No miss, and 58% |
+| the same with `--servers 12 --uneven` | 1117031719 | `shed-writers` | No miss, and 34% | **1.8 million misses**, and 98% |
+| `crowd-sudden --servers 12 --fans 7000 --scale 0.5 --seconds 14 --uneven --serve-arg=--threads=2 --slow-time 3` | 3254212152 | `readier` | No miss, and a sight lag of 168 ms at p99.9 | The same |
+| the same | the same | `forwarders` | the same run | No miss, and 174 ms |
+| `city --side 4 --servers 4 --seconds 10 --serve-arg=--threads=4` | 2133131765 | `borrowing`: every batch is shared among all threads | 1.60 cores | **1.83 cores** |
+
+## Choice
+
+A loop could go only if the runs made it act, and nothing got worse without it. Those with a figure in bold stay for that reason. The rest stay because the runs did not settle the matter:
+
+- **Passing on a waiting view** changed nothing in the simulator, where a view never waits for time. The real runs disagree with each other. It is the likeliest to go, and needs the whole concert on 24 servers to decide.
+- **Ceding, and the faster follower standing first**, were made for a region far busier than any in these runs. [The failover's runs](failover.md#runs) are the evidence for them.
+- **A slow leader's handover** has two halves, and either covers for the other. Taking out one half would not lower the count. Ceding can't replace them, since it goes by how busy a host is, and a slow disk or a starved CPU doesn't show in that.
+- **Shedding viewers, and leaving a slow mirror behind**, have little to do in the simulated crowds. Without the second, one stalled helper would hold up the snapshots of all the others.
+
+The evidence for the tree's avoidance of forwarders is weak too: the sight lag was 3 to 8% longer without it in three runs of three, and the simulator shows almost nothing.
+
+These twelve were not switched off: the ladder, refusing logins in a full cluster, slowing distant objects, rationing, the quota of changes, the line of new views, the time for arrivals,
+the time for a handshake, naming helpers, retiring helpers, the coordinator's moves, and the granting of slices. Most are what the promises or a crowd directly require.
+
+## Wrong guesses
+
+- **That a thread for the views would make the rules for late steps needless.** Reading a fifth of the clients and making up steps both still matter, and the new thread brought two more rules.
+- **That a front without views could take all of a crowd's writers.** One of full speed just can. One of half speed collapses.
+- **That a sweep which shows no change means that a loop is needless.** The simulator saw nothing in shedding writers or in the wait before a retry, and real runs did.
+
+## What is left
+
+Reaching 14 needs another design, and not deletions. Five loops decide who leads a region: the coordinator's moves, a slow server's rest, its handover, ceding, and the followers' paces. One measure of how fast each server is might serve them all.
