@@ -1,5 +1,7 @@
 //! Several balancers that hear each other's announcements, with no mirrors or sockets.
 
+mod crowds;
+
 use std::time::Duration;
 
 use meridian_placement::{Member, Standing};

@@ -1,0 +1,158 @@
+//! Whole clusters of balancers under crowds. Each server is the usual one for a region, and every view costs the same.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+/// So many views take one percent of a server's time.
+const VIEWS_PER_PERCENT: usize = 20;
+/// The viewers that each region has anyway.
+const RESIDENTS: usize = 300;
+
+struct Town {
+    cluster: Cluster,
+    /// Each viewer's region and server.
+    viewers: Vec<(RegionId, ServerId)>,
+    moves: usize,
+    lot: u64,
+    /// This server says that it is behind, though its views take little time.
+    behind: Option<ServerId>,
+}
+
+fn middle(region: RegionId) -> Place {
+    Place::new(u32::from(region.0) * 256_000 + 128_000, 128_000, 0)
+}
+
+fn next(lot: &mut u64) -> u64 {
+    *lot = lot.wrapping_mul(0x5851_F42D_4C95_7F2D).wrapping_add(1);
+    *lot ^ *lot >> 29
+}
+
+impl Town {
+    fn of(size: u32) -> Self {
+        let cluster = Cluster::new(Arc::new(map(size, size, size)));
+        let mut town = Self { cluster, viewers: Vec::new(), moves: 0, lot: 0, behind: None };
+        (0..size).for_each(|region| town.arrive(region, RESIDENTS));
+        town
+    }
+
+    fn arrive(&mut self, region: u32, count: usize) {
+        let (servers, region) = (&self.cluster.servers, RegionId(region as _));
+        for door in servers.iter().cycle().take(count) {
+            let server = door.routes.server_for(middle(region), next(&mut self.lot));
+            self.viewers.push((region, server.unwrap()));
+        }
+    }
+
+    fn run(&mut self, reviews: usize) {
+        for _ in 0..reviews {
+            self.move_views();
+            let Cluster { servers, now, .. } = &mut self.cluster;
+            *now = *now + REVIEW;
+            let mut views = vec![BTreeMap::<RegionId, Weight>::new(); servers.len()];
+            for (region, server) in &self.viewers {
+                views[server.0 as usize].entry(*region).or_default().all += 1;
+            }
+            let said = Vec::from_iter(servers.iter().map(|it| (it.me, it.presence().clone())));
+            for (server, views) in servers.iter_mut().zip(views) {
+                let count: usize = views.values().map(|it| it.all).sum();
+                let frames = Load((count / VIEWS_PER_PERCENT) as u16);
+                let load = if self.behind == Some(server.me) { Load::BEHIND } else { frames };
+                let mirrored = Vec::from_iter(server.mirrored_regions());
+                server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
+                server.note_step(*now, load, Busy { frames, ..Busy::default() }, false);
+                server.review(*now, &mirrored, &views);
+            }
+        }
+    }
+
+    /// Does what the view servers do with their balancers' advice.
+    fn move_views(&mut self) {
+        for (region, server) in &mut self.viewers {
+            let (balancer, lot) = (&self.cluster.servers[server.0 as usize], next(&mut self.lot));
+            let chance = balancer.excess_share() * REVIEW.as_secs_f32();
+            let is_shed = f32::from((lot >> 32) as u16) < chance * f32::from(u16::MAX);
+            let to = match balancer.routes.judge(middle(*region), lot) {
+                Verdict::Belongs(region) if is_shed => balancer.routes.roomier(region, lot),
+                Verdict::Elsewhere(other) => Some(other),
+                _ => None,
+            };
+            self.moves += usize::from(to.is_some());
+            *server = to.unwrap_or(*server);
+        }
+    }
+
+    fn busiest(&self) -> usize {
+        self.cluster.servers.iter().map(|it| usize::from(it.busy().frames.0)).max().unwrap()
+    }
+
+    /// The servers that have views of `region`.
+    fn team(&self, region: RegionId) -> BTreeSet<ServerId> {
+        self.viewers.iter().filter(|it| it.0 == region).map(|it| it.1).collect()
+    }
+
+    /// Brings these crowds, as (region, size), over ten seconds, and lets them settle.
+    fn gather(&mut self, crowds: &[(u32, usize)]) {
+        for _ in 0..100 {
+            crowds.iter().for_each(|&(region, size)| self.arrive(region, size / 100));
+            self.run(1);
+        }
+        self.run(200);
+    }
+}
+
+/// Crowds must end up spread, stay put, and need no helpers once they have gone.
+fn check(crowds: &[(u32, usize)]) {
+    let mut town = Town::of(8);
+    town.gather(crowds);
+    let mean = town.viewers.len() / 8 / VIEWS_PER_PERCENT;
+    assert!(town.busiest() <= mean.max(50) * 3 / 2, "{crowds:?}: {}% busy", town.busiest());
+    assert!(town.moves < town.viewers.len(), "{crowds:?}: {} moves", town.moves);
+
+    town.moves = 0;
+    town.run(600);
+    assert_eq!(town.moves, 0, "{crowds:?}: a steady crowd keeps moving");
+
+    town.viewers.truncate(8 * RESIDENTS);
+    town.run(400);
+    assert!(town.cluster.servers.iter().all(|it| it.presence().helping.is_empty()), "{crowds:?}");
+    assert_eq!(town.busiest(), RESIDENTS / VIEWS_PER_PERCENT, "{crowds:?}");
+}
+
+#[test]
+fn a_crowd_spreads_stays_put_and_leaves_no_helpers_behind() {
+    [1500, 4000, 20_000].into_iter().for_each(|size| check(&[(3, size)]));
+}
+
+#[test]
+fn so_do_several_crowds_at_once() {
+    check(&[(0, 1500), (1, 1500), (2, 1500), (3, 1500)]);
+    check(&[(0, 5000), (1, 5000), (2, 5000), (3, 5000)]);
+    check(&[(0, 12_000), (5, 3000), (7, 800)]);
+}
+
+#[test]
+fn a_team_grows_as_far_as_its_crowd_needs_and_then_stays_put() {
+    for (fans, sizes) in [(12_000, 12..=20), (36_000, 36..=60)] {
+        let mut town = Town::of(64);
+        town.gather(&[(0, fans)]);
+        town.moves = 0;
+        town.run(300);
+        let size = town.team(RegionId(0)).len();
+        assert!(sizes.contains(&size), "{fans} fans have {size} servers");
+        assert_eq!(town.moves, 0);
+    }
+}
+
+#[test]
+fn a_member_that_is_behind_is_sent_no_views() {
+    let mut town = Town::of(8);
+    town.gather(&[(3, 4000)]);
+    let helper = town.team(RegionId(3)).into_iter().next_back().unwrap();
+    town.behind = Some(helper);
+    town.run(2);
+    let held = |town: &Town| town.viewers.iter().filter(|it| it.1 == helper).count();
+    let before = held(&town);
+    town.gather(&[(3, 4000)]);
+    assert_eq!(held(&town), before);
+}
