@@ -13,8 +13,8 @@ use crate::{
     teams::Teams,
 };
 
-/// The side of a patch.
-const PATCH_MM: u32 = 1 << 15;
+/// The weight of the member that has the most room. One that has a whole target's less has none.
+const BEST_WEIGHT: u64 = (TARGET as u64).pow(2);
 
 /// What each server that can be reached last said, this one included.
 pub(crate) type Heard = BTreeMap<ServerId, Presence>;
@@ -94,18 +94,12 @@ impl Routes {
     }
 
     /// Where to open a view at `place`. Among a crowd's servers, `lot` helps to choose.
-    pub fn server_for(&self, place: Place, _lot: u64) -> Option<ServerId> {
+    pub fn server_for(&self, place: Place, lot: u64) -> Option<ServerId> {
         let region = self.land.region_at(place);
         let Some(members) = self.crowds.get(&region) else { return self.usual[region.index()] };
-        // Each patch of land has its own order of preference, so that neighbours share a server's work.
-        let patch = u64::from(place.x / PATCH_MM) << 48 | u64::from(place.y / PATCH_MM) << 32;
-        let score = |it: &Member| {
-            let mix = |it: u64| (it ^ it >> 29).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-            let chance =
-                (mix(mix(patch | u64::from(it.server.0))) >> 11) as f64 / (1u64 << 53) as f64;
-            it.weight as f64 / -chance.ln()
-        };
-        members.iter().max_by(|a, b| score(a).total_cmp(&score(b))).map(|it| it.server)
+        // A view that runs beside its session saves the client a move of its connection.
+        let is_drawn = |it: &Member| (lot >> 24) % BEST_WEIGHT < it.weight;
+        Some(self.own_part(region).filter(is_drawn).unwrap_or_else(|| draw(members, lot)).server)
     }
 
     /// Whether one of this server's views, at `place`, should stay.
