@@ -70,6 +70,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
 | [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |
 | [Failover in a crowd](failover.md) | Mirrors carry on when an owner fails, new helpers share their slices, and the faster follower takes over. | slices measured; the rest simulated, and run five times |
+| [Rushes](rushes.md) | A teleport drops a set without searching the mirror, a slow owner cedes early, and moves wait for their slices. | argued; the choices are measured, one or two runs each |
 | [Separate machines](separate-machines.md) | Only busy servers give up regions, snapshots are paced, and a large crowd's owner only feeds. | argued; the choice is measured |
 | [Collapse](collapse.md) | A lost delivery is sent again, heirs take a slow server's clients, and nothing looks at all the withheld. | argued; the choice is measured |
 | [A crowd's feed](feed-tree.md) | Helpers share their events and pass them on in a tree that keeps nothing. New ground comes in slices. | measured against pages; topics argued |

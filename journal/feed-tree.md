@@ -22,7 +22,7 @@ A new helper was also sent the region's 70,000 objects in one page, which stoppe
 **For new ground:**
 
 1. **The mirror reads a large page over several steps.** The region's changes would wait behind it, and the viewers already on that server would be late. Not built.
-2. **The owner sends slices, and the changes go on meanwhile.** It lists what the mirror has yet to be told. An object that changes while it is listed is told in full at once. The mirror grants one slice of 256 kB in each of its steps.
+2. **The owner sends slices, and the changes go on meanwhile.** It lists what the mirror has yet to be told. An object that changes while it is listed is told in full at once. The mirror grants one slice of 256 kB in each of its steps. ([Since changed](rushes.md#a-new-helper-took-in-half-of-the-crowd-at-once) for plain moves.)
 
 ## Measurements
 
