@@ -20,7 +20,7 @@ struct Town {
 }
 
 fn middle(region: RegionId) -> Place {
-    Place::new(u32::from(region.0) * 256_000 + 128_000, 128_000, 0)
+    Place::new(region.0 * 256_000 + 128_000, 128_000, 0)
 }
 
 fn next(lot: &mut u64) -> u64 {
@@ -37,7 +37,7 @@ impl Town {
     }
 
     fn arrive(&mut self, region: u32, count: usize) {
-        let (servers, region) = (&self.cluster.servers, RegionId(region as _));
+        let (servers, region) = (&self.cluster.servers, RegionId(region));
         for door in servers.iter().cycle().take(count) {
             let server = door.routes.server_for(middle(region), next(&mut self.lot));
             self.viewers.push((region, server.unwrap()));
