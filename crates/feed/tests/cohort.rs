@@ -252,3 +252,59 @@ fn mirrors_that_join_leave_and_lag_at_any_time_are_exact_whenever_they_are_compl
         }
     }
 }
+
+#[test]
+fn the_old_interest_stays_exact_while_moves_wait_for_their_slices() {
+    for seed in 0..200 {
+        let mut stage = Stage::new(seed);
+        let posts = [0, 250, 500, 750, 999].map(|x| Place::new(x, 0, 0));
+        (0..MIRRORS).for_each(|mirror| stage.take_on(mirror, Area::under(posts[mirror])));
+        (0..15).for_each(|_| _ = stage.step());
+        for round in 0..80 {
+            if round % 3 == 0 && round / 3 < MIRRORS {
+                stage.take_on(round / 3, stage.land.area());
+            }
+            for _ in 0..10 {
+                let (id, pose) =
+                    (ObjectId(stage.random.random_range(1..=OBJECTS)), stage.some_pose());
+                let (place, size_mm) = (Some(pose.place), Some(pose.size_mm));
+                stage.commit(id, Edit::Update(Patch { place, size_mm, ..Patch::default() }));
+            }
+            stage.step();
+            stage.check_that_nothing_is_invented();
+            for (post, (_, Shown(shown))) in posts.iter().zip(&stage.mirrors) {
+                for it in stage.region.owned() {
+                    let (pose, _) = it.after.unwrap();
+                    // The threshold is a half.
+                    if pose.place.x.abs_diff(post.x) < 2 * pose.size_mm {
+                        let version = shown.get(&it.id).map(|it| it.version);
+                        assert_eq!(version, Some(it.version), "seed {seed}, round {round}");
+                    }
+                }
+            }
+        }
+        assert!((0..MIRRORS).all(|mirror| stage.has_everything(mirror)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_move_is_not_applied_to_a_copy_from_before_a_gap_in_the_feed() {
+    let mut stage = Stage::new(0);
+    stage.take_on(0, stage.land.area());
+    (0..20).for_each(|_| _ = stage.step());
+    assert!(stage.has_everything(0));
+
+    stage.publisher.unsubscribe(ServerId(0));
+    for id in (1..=OBJECTS).map(ObjectId) {
+        let data = Some(Data::from(&[7][..]).bytes().clone());
+        stage.commit(id, Edit::Update(Patch { data, ..Patch::default() }));
+    }
+    stage.mirrors[0].0.request_again();
+    for x in 0..20 {
+        stage.step();
+        stage.check_that_nothing_is_invented();
+        (1..=OBJECTS).for_each(|id| stage.move_to(id, x));
+    }
+    stage.step();
+    assert!(stage.has_everything(0));
+}
