@@ -590,7 +590,7 @@ A second reader, who wrote none of it, went through every change to a test, a ch
 
 | what changed | verdict |
 | --- | --- |
-| The nine tests in `balancer/src/crowds/tests.rs` went with the old balancer. Four of them played a whole cluster for up to two minutes. Their successors test one decision at a time. | **Not acceptable as it is.** No test now shows that a steady crowd stops moving, that several crowds share a cluster, or that a team of over 16 settles. Nor does one show that a member that is behind is sent no views. The rules for all of these are still there. |
+| The nine tests in `balancer/src/crowds/tests.rs` went with the old balancer. Four of them played a whole cluster for up to two minutes. Their successors test one decision at a time. | **Not acceptable as it is.** No test now shows that a steady crowd stops moving, that several crowds share a cluster, or that a team of over 16 settles. Nor does one show that a member that is behind is sent no views. The rules for all of these are still there. 1cfb5e4 has since [answered this](#whole-clusters-of-balancers-are-played-again). |
 | The two tests of shedding writers were among those. The one new test covers only a server that is short of CPU. | It was too weak. Tests are back for a writer that would only move the problem, for how many writers go at once, and for a server that is too far behind to be named a helper. |
 | 0fc6948 halved the help that a busy member may ask for. It raised the tests' shares from 60 and 90 to 100, so that they expect the same numbers. | It was too weak, since at 100 the new rule has no effect, and no test had it. One has now. |
 | 65d3653 lowered the decider's share from 60 to 15 in the test of retiring helpers, since a team now shrinks only while it has little to do. Its other change only mended a call. | As strict for the new rule. It has two cases in which nobody may retire, where it had one. |
@@ -609,4 +609,31 @@ A second reader, who wrote none of it, went through every change to a test, a ch
 Such a move [now waits](rushes.md#a-new-helper-took-in-half-of-the-crowd-at-once) if the mirror's old interest doesn't see it. The test's change now sets the object's data too, so the test no longer covers a plain move.
 A new test in `feed/tests/cohort.rs` does: a move out of sight waits, and a move into sight of the old interest comes at once.
 
-**Not yet read by a second person.**
+**Read by a second person:** weaker but justified. The old test asked for more than is promised, since no viewer stands on new ground until all of it has come. It still shows that no slice comes without a grant, and that a change does.
+One part of the new rule had no test: a move must not wait if a mirror may have a copy from before a gap in its feed. All the feed's tests passed with that part taken out. Two tests in `feed/tests/cohort.rs` are new.
+One covers that part, and the other checks after every step that all that the old interest sees is exact. Each fails if its part of the rule is taken out.
+
+## Whole clusters of balancers are played again
+
+1cfb5e4 added `balancer/src/balancer/tests/crowds.rs`. A second reader compared it with the tests that went with the old balancer, and played the old cases that it leaves out.
+
+| what is tested | verdict |
+| --- | --- |
+| Crowds spread, stay put, and leave no helpers behind. | As strict. It has the five old cases and one more, with the same bounds and lengths, and plays the whole balancer. As before, the test has its own copy of how views follow the balancer's advice. |
+| A member that is behind is sent no views. | Stricter for views, since a second crowd arrives meanwhile, where the old test asked for one decision. |
+| A large team settles. | Weaker but justified. It must still make no move at all. But the crowds are smaller, arrive over ten seconds and not at once, and may have more servers. Crowds of the old sizes, 16,000 and 48,000, get 22 and 64 servers, where the old bounds were 20 and 48. The new balancer expects less of each helper, on purpose. |
+| A member that has lost most of its share is filled again. | Weaker, since this has no successor. Played once, with every server overloaded, the member was filled, but to 1.5 times the mean. |
+| An idle server helps with only a few regions. | It has no successor, and the limit of four regions went with the old balancer. Played once, one server helped with five, and the busiest was 70% busy. |
+
+**Read by a second person:** weaker but justified on the whole. All four gaps that the earlier verdict named are closed.
+
+## What came unlisted with the refusal of logins
+
+The same reader went through every other change to a test, a checker, a bot or a fault plan from ea04b99 to c9e2fa8. No limit, seed, fault plan or list of known failures changed.
+
+| what changed | verdict |
+| --- | --- |
+| With `bench --give-up`, a player whose first login is refused as `BUSY` stays away. | As strict without the flag, which is off by default and is recorded in the JSON. A run with it is easier, since refused players add no load, and a refused witness checks nothing. The refusals still count as `refused`. So it shows how those who got in fared, and must not stand in for a run without the flag. |
+| A simulated player may give up in the same way. | As strict. Only the new story of a full cluster uses it. That story allows no violation but `refused`, and exactly one for each player who gave up. |
+| The checker also reports the sight lag of witnesses that were never crowded. | As strict. The old figure has the same samples, nothing that counts as a violation changed, and two tests gained an assertion. The new figure leaves out the hardest viewers, so it belongs beside the old one. |
+| The random test in `feed/tests/cohort.rs` also checks after each step that no state is invented. | Stricter. Its seeds and steps are the same. |
