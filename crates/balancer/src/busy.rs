@@ -70,7 +70,9 @@ impl Busy {
             [self.host, self.front, self.feeds, self.on_views(), Load::FULL].map(|it| it.0 as i16);
         // The feeds cost the same however few views there are, so they can't use up all the room.
         let target = (feeds + HELPERS_ROOM).clamp(TARGET, full - TOLERANCE - NOISE);
-        let others = host.max(front).max((self.load.0 as i16 / 2).min(full));
+        // A server that overruns a quarter of its steps is at its target, however little it seems to do.
+        let lateness = (self.load.0 / 2).max(2 * self.overruns.0).min(Load::FULL.0) as i16;
+        let others = host.max(front).max(lateness);
         Room((TARGET - others).min(target - feeds - views))
     }
 
@@ -110,6 +112,14 @@ mod tests {
         let rooms = [[40, 5, 5, 5], [5, 70, 5, 5], [5, 5, 10, 20]].map(|it| room(it, 0));
         assert_eq!(rooms, [10, -20, 20]);
         assert_eq!(room([5, 5, 5, 5], 300), -50);
+    }
+
+    #[test]
+    fn a_server_whose_steps_overrun_sheds_views_though_its_feeds_excuse_how_busy_it_is() {
+        let slow = Busy { feeds: Load(39), frames: Load(23), load: Load(63), ..Busy::default() };
+        let [on_time, late] = [10, 53].map(|it| Busy { overruns: Load(it), ..slow });
+        assert_eq!((on_time.room(), on_time.excess_share()), (Room(2), 0.0));
+        assert_eq!((late.room(), late.excess_share()), (Room(-50), 0.5));
     }
 
     #[test]
