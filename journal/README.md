@@ -32,8 +32,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
 | [A cluster with no room](no-room.md) | Logins are refused once no server has room and a quarter of all steps overrun. | measured against mean load and four other shares |
-| [Threads and teams](threads-and-teams.md) | A thread for the views, and helpers by measured room, are built but not in use. They help the concert, and harm the city. | both built and measured |
-| [Slow machines](slow-machines.md) | While steps overrun, a server borrows threads, and then gives up viewers. | measured |
+| [Threads and teams](threads-and-teams.md) | The views have their own thread, and a crowd is dealt out by lot to servers that have measured room. | measured against the old balancer, patches of land, and sending feeds directly |
+| [Slow machines](slow-machines.md) | While steps overrun, a server borrows threads, and then gives up viewers. [Threads and teams](threads-and-teams.md) has replaced this. | measured |
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
 | [Backlogs](backlogs.md) | Logins are refused only when rationing fails, and a backlog leaves few receipts. | measured together; two rivals argued |
 | [The overload rules](overload-rules.md) | Seven rules on one measure of load, none of which answers slowness with work. | measured against the old rules; one rival built |

@@ -41,7 +41,7 @@ So the last column divides by the host of a follower of the same region in the s
 
 With pages, eight more helpers added half a follower's work or more. With the tree they added between nothing and 0.3, which is about what these single runs can tell apart.
 A tree of 4 was no better by enough to put a city's neighbours behind each other. Sight lag at p99.9 was 137 ms with pages, 169 with the tree of 8 on a machine that was nearly full, and 141 with the tree of 4.
-Slowed time hides what a hop costs in a real thread's time. We did not measure a giant with 256 watchers, or time a helper's longest step before and after the slices.
+Slowed time hides what a hop costs in a real thread's time. [A later entry](threads-and-teams.md#the-feed-tree-against-sending-directly) measures giants with 256 watchers, where the tree loses. We did not time a helper's longest step before and after the slices.
 
 The simulator ran 6,900 seeds with slices of a few objects and trees of one to three branches, and none failed: `simulate 100000000000000 --count 6000` is most of them.
 Another 1,000 with `--links internet` had four that were `stale`, all on an object of the players' scenario that is late without these feeds too.

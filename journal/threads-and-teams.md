@@ -1,97 +1,130 @@
 # A thread for the views, and teams by measured room
 
-**This design is built, but it is not in use.** It runs from d5c93d7 to 09c89d0, and f65543a takes it out. `git revert f65543a` brings it back, with its tests and documents.
-It nearly holds the concert on 24 uneven servers, where the present design fails badly. But it made two other rows of the scoreboard worse, and it fails an overload seed that the present design passes.
+The concert is 20,000 fans and 50,000 objects in one region. This entry records how a cluster now shares it out, and how far that holds.
+**It holds in most runs on 24 uneven servers in slowed time. On 24 separate machines it still misses deadlines**, though far fewer than before.
 
 ## Problem
 
-The present balancer estimates a server's work from counts, and each overloaded server looks for help on its own. So a slow machine is given as many fans as a fast one, and can't get rid of them.
-One thread, the front, reads the sockets, takes in the feeds and starts the frames, so a server is late long before its cores are full.
+The old balancer estimated a server's work from counts, and each overloaded server looked for help on its own. So a slow machine was given as many fans as a fast one, and couldn't get rid of them.
+One thread, the front, read the sockets, took in the feeds and started the frames, so a server was late long before its cores were full.
 
-At c20d459, `concert --servers 24 --uneven` in slowed time had 834,617 `late`, 2.5 million `stale` and 2.5 million refused changes. Its slow owner fell so far behind that 190,165 states were still wrong when the run ended.
+At c20d459, `concert --servers 24 --uneven` in slowed time had 834,617 `late`, 2.5 million `stale` and 2.5 million refused changes. On 24 separate machines it had 304,537 `late` and 4.8 million `stale` (seed 1586902408).
 
-## What was built
+## The design
 
 | part | design |
 | --- | --- |
-| Threads | The mirror, the index and the views have their own thread, and get the feeds straight from the host. The front keeps the sockets, the sessions and the gateway. Each begins a batch alone, and wakes its pool only if the batch would take over 3 ms. |
-| Room | A server measures how busy each thread is, and aims to keep the busiest one half busy. What is left of that half is its room. Nothing is estimated from counts. |
-| One decider | A region's usual server names helpers when the whole team has no room, and lists them in its heartbeats. A new view goes to the roomier of two members that are drawn by lot. |
+| Threads | The mirror, the index and the views have their own thread, and get the feeds straight from the host. The front keeps the sockets, the sessions and the gateway. Each begins a batch alone, and wakes its pool only if the batch would be long. |
+| Room | A server measures how busy each thread is, and aims to keep the busiest one half busy. What is left of that half is its room. One that overruns a quarter of its steps has none. Nothing is estimated from counts. |
+| One decider | A region's usual server names helpers when the whole team has no room, and lists them in its heartbeats. A new view goes to a member that is drawn by lot, with more chances for more room. |
 | Arrivals | New views begin only in the time that running views leave. |
-| The owner | Once four servers share a region's viewers, its owner serves none. An owner that is still too slow passes the region to a clearly faster follower. |
+| The owner | It keeps a quarter of its time for the region's changes. An owner that is still too slow passes the region to a clearly faster follower. |
 
-By a quick count, that leaves about 22 control loops that react to load. There were 27 at b2a2ed5, and the goal is 14.
+The design alone was not enough. It first ran from d5c93d7 to 09c89d0, and f65543a took it out, because it made the city with hiccups and the concert on 8 servers worse in six pairs of runs out of six.
+fb82817 brought it back, and these entries record what then made it hold:
 
-**Not built:** dealing viewers by patches of land, and mirrors that hold only what a patch can see. In the view benchmark (seed 5), a helper whose fans were dealt by lot took 0.47 cores, 0.46 million changes a second and 24.8 µs a frame.
-With a patch, it took 0.26 to 0.33 cores, 0.21 to 0.25 million changes and 17 to 21 µs. But the owner encodes its changes once for all helpers, and a feed for each patch would end that. Nobody has measured that cost.
+- [What one change costs](cost-of-a-change.md) an owner and a mirror was halved, and [a crowded viewer](crowded-viewers.md) became cheaper.
+- [A failover](failover.md) no longer sends every helper a new snapshot, and snapshots are taken a part at a time.
+- [Rushes](rushes.md) to and from the crowd had five causes of their own.
+- [A full cluster](no-room.md) refuses logins.
 
-## Where it is better
+The price is more mechanisms, where the plan was fewer: [33 loops now react to load](control-loops.md), and there were 27.
 
-These are single runs, and the local ones shared their machine with builds. They show a direction, and meet no goal.
+## Patches of land against dealing by lot
 
-| run | present design | new design |
-| --- | --- | --- |
-| `concert --servers 24 --uneven --links 40 --slow-time 3`, on different seeds | 834,617 late, 2.5 million stale | 16 stale, on 30.5 cores (seed 2076613038). The views' thread was at most 61% busy on a fast server, and 85% on a slow one |
-| `concert` on 24 separate machines of 4 cores, with TLS and a real 40 ms round trip, seed 1586902408 | 304,537 late, 321,289 leaked, 4,838,125 stale, 17,803 refused. State age 22.3 s at p99.9, on 22.1 cores | 37,684 late, 19,411 leaked, 528,435 stale, none refused. State age 3.7 s, on 30.9 cores |
+A helper whose fans all stand in one patch of land sees less of the crowd, and could mirror less of it. In the view benchmark (seed 5), that took a helper from 0.47 cores to between 0.26 and 0.33, and halved its changes.
 
-On the separate machines, the network's tunnels took about 1.1 cores of each. Both versions ran on the same machines.
+ed4032e deals views by patches of 32 m, with each patch preferring servers by weighted rendezvous hashing. d4b7016 takes that out. These are three pairs in turn, on an idle virtual machine of 32 cores:
 
-## Where it is worse
+    meridian bench concert --servers 24 --seconds 12 --uneven --links 40 --serve-arg=--threads=4 --slow-time 4 --seed SEED
 
-These are three pairs of runs in turn, on an otherwise idle virtual machine of 32 cores, with seeds 27100 to 27102. The new design was at 53726a3. The machine is slower than the scoreboard's, and its own host delayed it at times.
-A star marks a run that the bench called invalid.
+| seed | misses, by patch | by lot | cores, by patch | by lot | memory in GB, by patch | by lot |
+| --- | --- | --- | --- | --- | --- | --- |
+| 28100 | 0 | 0 | 28.9 | 27.1 | 6.9 | 6.4 |
+| 28101 | 0 | 0 | 28.1 | 36.2\* | 7.3 | 6.6 |
+| 28102 | 0 | 1,182\* | 28.4 | 35.4\* | 7.3 | 6.6 |
 
-| run | present design: stale | new design: stale | present: cores | new: cores |
-| --- | --- | --- | --- | --- |
-| `city --servers 16 --tls --links 120 --faults hiccups` | 8,471; 41; 11 | 411,989\*; 3,487,362\*; 3,467 | 14.2; 13.4; 13.1 | 15.7; 17.2; 15.0 |
-| `concert --servers 8` | 3.7; 4.3; 1.0 million | 5.2\*; 5.1\*; 5.4 million | 17.6; 15.5; 17.6 | 18.8; 18.9; 18.9 |
-| `fleet --servers 6 --tls` | 14,400; 1,184; 0 | 0; 122,165; 0 | 13.5; 11.9; 12.2 | 12.2; 15.0; 12.9 |
+In the runs with a star, the machine's own host kept its cores waiting for 107 and 358 s, against 2 to 10 s in the others. So only the first pair compares the two fairly, and it shows no gain from patches. **Dealing by lot stays**, since it is simpler, and is needed anyway for fans on one spot.
 
-In the third concert, the new design also ended with 140,982 states still wrong. In the fleet, its views' thread was 78 to 89% busy, where the goal is 60%.
+This tests only half of the idea. **Mirrors that hold just what a patch can see were not built**, so every helper still takes in the whole crowd. The owner encodes its changes once for all helpers, and a feed for each patch would end that. The owner is what limits the largest crowd, so that cost matters, and nobody has measured it.
 
-In the city, the new design moved 1,707, 166 and 2,252 views for balance, and the present one moved 4, 2 and 7. On the scoreboard's machine, at 09c89d0, its busiest thread was 36% busy. There it moved 8 views, and had 10 `stale` (seed 930093899).
-So our guess is that on a slower machine a hiccup pushes a thread past its half, and the moves that follow cost more than they save. That has not been traced.
+## The feed tree against sending directly
 
-Three more pairs, with seeds 27200 to 27202, compared 15e985f with the new design's last commit, 09c89d0. All six runs were valid, and the new design was again worse in every pair.
+`--serve-arg=--feed-fan-out=65535` makes an owner write to every mirror itself. The first command has 512 moving giants that all 256 servers see. The second has one owner with about 60 helpers.
 
-| run | present design | new design | present: cores | new: cores |
-| --- | --- | --- | --- | --- |
-| the city with hiccups, stale | 508; 71; 83 | 711; 2,992; 3,665 | 13.3; 13.2; 13.0 | 13.5; 13.6; 14.3 |
-| the concert on 8 servers, late | 144,086; 98,581; 147,600 | 887,619; 582,543; 810,501 | 17.4; 17.8; 17.6 | 19.2; 18.8; 18.8 |
+    meridian bench giants --side 16 --scale 0.01 --servers 256 --seconds 8 --links 40 --serve-arg=--threads=4 --slow-time 4 --seed SEED
+    meridian bench concert --fans 50000 --side 8 --servers 64 --seconds 6 --links 40 --serve-arg=--threads=4 --slow-time 8 --seed SEED
 
-This time the city moved only 11 to 58 views, so moves can't be its whole trouble. Its sight lag at p99.9 was 3 to 9 ms longer, which may be the cost of passing through one more thread.
-The concert's state age at p99.9 was 15 to 84 s, against 18 to 26 s, and its third run ended with 321,177 states still wrong. So when no server has room, the new design degrades worse than the present one.
+| run | seed | misses, with the tree | directly | cores, with the tree | directly | busiest host, with the tree | directly |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| giants | 28200, while the machine's host was busy | 35,349 | 6 | 79.5 | 73.1 | 27% | 32% |
+| | 28201 | 0 | 0 | 73.2 | 66.7 | 26% | 29% |
+| | 28202 | 0 | 0 | 73.6 | 66.9 | 26% | 29% |
+| 50,000 fans | 28302 | 1.8 million | 1.9 million | 114.0 | 105.6 | 81% | 95% |
 
-**Overload seed 281** pauses a near object for 5.5 s, where 5 s are allowed and the present design takes 3.9 s. A server returns in the middle of a general squeeze, and is given four regions, five views and three writers within four seconds.
-Two of the writers send their backlogs again, which keeps its front silent for 1.8 s, so they leave again. The present balancer moves no writer during a general overload, and the new one had lost that rule.
-With the rule back (09c89d0), the same seed fails by a viewer's pause of 5.7 s, whose cause we didn't find. Of `simulate --overload 7100000 --count 200`, 7 seeds miss a deadline with the present design, and 10 with the new one.
+**With giants the tree loses.** It costs a tenth more CPU, and saves the busiest host only 3 points, since a giant's change is a few bytes and forwarding it costs as much as sending it.
+It stays for crowds alone. There it takes a seventh off the one thread that limits the crowd, though that rests on one pair of overloaded runs. Sending small deliveries directly would likely get both gains.
 
-## The other rows that were tried
+## On separate machines
 
-Each ran once, on the 24 uneven servers, and each misses its goal.
+These had 24 servers and 24 machines of bots, all of 4 virtual cores, with TLS and a real 40 ms round trip. Packets went through tunnels that took 0.5 to 1.5 cores of each machine. [The guide](../docs/benchmarking.md#several-machines) has the commands; the workload was `concert --real-round-trip 40 --seconds 20`.
 
-| run | result |
-| --- | --- |
-| Logins at 1,000 a second (seed 3526086237) | 88,768 late and 1,186 refused. The 20 cores that it had were full |
-| `crowd-sudden` at twice its rate (seed 2279814793) | 1.6 million late. The usual server took 3,400 views, and the fronts were full with relaying |
-| Killing the owner (seed 3531104324) | A pause of 8.7 s. A slow server won the election, and 22 helpers' snapshots began again |
-| Killing a follower and a helper (seed 346102878) | A pause of 5.0 s, and 111,652 stale, mostly from one slow server's front before the first kill |
-| The view benchmark, on 8 cores against 1 | One core serves 2,750 fans on time. Eight served 15,000 just late, at 21.2 ms a step, in the one undisturbed run |
+| servers | machines | seed | `late` | `leaked` | `stale` | `refused` | sight lag at p99.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| c9e2fa8 | first set | 3856469097 | 365 | 341 | 2,301 | 0 | 249 ms |
+| | | 845599413 | 9,677 | 9,945 | 2,309 | 0 | 302 ms |
+| | | 100177837 | 274 | 326 | 4,784 | 0 | 248 ms |
+| the same, with a power loss on the owner; invalid | | 111565253 | 22,602 | 28,397 | 341,821 | 0 | 439 ms |
+| c9e2fa8; invalid | second set | 28501 | 8,924 | 7,055 | 122,519 | 0 | 374 ms |
+| 67a703c | | 28501 | 1,083 | 1,240 | 27,811 | 415 | 269 ms |
 
-`crowd-spot`, `stampede`, a power loss on separate machines, and the worlds of 64 and 256 servers were not run.
+The servers used 20 to 22 cores. The two invalid runs had bots that read late. No run lost a change or gave a wrong state. **After the power loss the pause was 5.2 s**, where the goal is 3 s, and the slowest servers went on missing deadlines until 10 s after it.
+
+The servers' metrics and the explained misses show three causes.
+
+- **The machines differ by up to nine times.** The same feed took 5% of one server's thread of views and 45% of another's. That slowest server overran 43 to 67% of its steps in all three runs, and shed almost none of its 300 to 600 views, because a heavy feed raises a server's target.
+  Since 67a703c, overrunning takes room away. On the second set of machines, the worst server then overran 25% of its steps, against 32%. That is one pair, of which one run is invalid.
+- **Threads wait for a core.** In many other misses, the viewer's server had several steps in a row of 30 to 100 ms, of which it spent over half waiting to run. A server sheds views after such a burst, which is too late for it.
+- **One commit took 0.9 s** in the last run, with no slow step on the owner to explain it. Its cause was not found.
+
+The control for the first two is the same code in slowed time, on one machine with no tunnels, where most runs are clean.
+
+## Large worlds and large crowds
+
+All have `--links 40 --serve-arg=--threads=4`, and ran once each, before 67a703c. *Uncrowded* is the sight lag at p99.9 of the witnesses that were never crowded.
+
+| run | slowed | seed | misses | cores for 1,000 viewers | uncrowded | busiest host |
+| --- | --- | --- | --- | --- | --- | --- |
+| `city --servers 16` | 2 | 28400 | 0 | 0.51 | 152 ms | 16% |
+| `city --side 16 --servers 64` | 5 | 28400 | 0 | 0.68 | 151 ms | 23% |
+| `concert --side 16 --servers 64` | 5 | 28400 | 316,098 | 0.98 | 328 ms | 69% |
+| `city --side 32 --servers 256`; invalid | 12 | 28300 | 10.7 million | 0.81 | 2,483 ms | 33% |
+| `concert --side 32 --servers 256` | 12 | 28300 | the bench failed | | | |
+| `concert --fans 35000 --side 8 --servers 64` | 6 | 28402 | 0 | 1.67 | 164 ms | 72% |
+| `concert --fans 50000 --side 8 --servers 64` | 8 | 28302 | 1.8 million | 1.66 | 572 ms | 81% |
+
+- **A viewer of the city costs 1.34 times as much on 64 servers as on 16**, and the goal is 1.1. The two runs were slowed by different amounts, which may account for some of that.
+- **The concert harms the larger city.** Its worst misses waited 550 to 585 ms to be committed, while the owner's host had steps of 100 to 150 ms in which it applied and published entries. The mean mirror shows that nearly all 64 servers had become helpers.
+- **The largest crowd that held was 35,000 fans.** What stops 50,000 is the owner's one host thread, which commits every change of the region and publishes it.
+- The city's 256 servers alone used 20 of the machine's 32 cores, and its bots fell behind. Both runs on 256 servers need to be repeated with time slowed further.
+
+In [the view benchmark](../docs/benchmarking.md#one-servers-views), one core served 3,575 fans on time and eight served 14,000 (seed 28301). That is 3.9 times, and the goal is five. Three other searches on eight cores gave 9,687 to 10,937.
+A frame takes 23 µs of CPU when eight threads write them and 17 to 20 µs on one, and 2.9 ms of each step are not shared. For the same 2,469 viewers on one core (`view concert --servers 1 --one-in 10`, seeds 28200 to 28202),
+b2a2ed5 took 0.73, 1.07 and 0.71 of the core, and this design 0.49, 0.58 and 0.55.
 
 ## Wrong guesses
 
-- The first version had every server without room ask for help. Everyone recruited everyone, 12,000 views moved, and 261,000 changes were late. A server's want of room must be capped by what its views cost, since helpers can take nothing else.
-- On separate machines, servers without room passed 1,267 views a second among themselves, and that work kept them full. A view must move only to real room.
-- We expected the viewers to be the owner's only trouble. A slow owner's host was 96% busy with the region's changes alone, and 223,000 were late until it could give the region away.
-- With a thread of their own, the views outran a slow front, and made its steps several times as long. Two threads that share a CPU quota need to wait for each other.
-- We compared the new design with the old one on the ordinary rows last. That should have come first, and for the threads alone, before the balancer changed too.
+- **That every server without room should ask for help.** Everyone recruited everyone, 12,000 views moved, and 261,000 changes were late. A server's want of room must be capped by what its views cost, since helpers can take nothing else.
+- **That any move towards more room helps.** Servers without room passed 1,267 views a second among themselves, and that work kept them full. Passing on every view that had to wait was worse still, with 28,000 moves in one rush.
+- **That the viewers were the owner's only trouble.** A slow owner's host was 96% busy with the region's changes alone.
+- **That the helper with the least work is the one to retire.** That was the fastest one. The one with the least room goes first now.
+- **That a busy server is always helped by giving work away.** When all are short of CPU, the moves only add work. A server that is starved now passes nothing on.
+- **That the views' threads should have a lower priority than the host.** On separate machines that gave 338,849 misses, against 6,093 (seeds 2168204730 and 2369346714).
+- **That eight machines were enough for the bots.** Their tunnels filled, and a plain ping took up to 3 s.
+- We first compared the new design with the old one on the ordinary rows last. That should have come first.
 
 ## What to do next
 
-1. Bring the threads back without the new balancer, and compare the city with hiccups on a slow machine. That tells which half made it worse.
-2. Find why a cluster with no room falls so far behind. It should refuse logins, and keep its promises to those who are in.
-3. Let a server ask for help only when it is busier than its peers, as well as short of room. In a cluster that is evenly half full, no move can help.
-4. Give a server that returns during an overload its work by degrees.
-5. Have the helpers' feeds carry on across a change of owner, as they do in [a planned one](carrying-on.md), and send no new snapshots.
+1. Take the publishing of entries off the owner's host thread. It limits both the largest crowd and the concert in a large city.
+2. Retire a helper whose feed alone takes a third of its thread. It serves few fans, and many of the misses on separate machines were on such a server.
+3. Build mirrors of a patch, once publishing has a thread to pay for them.
