@@ -119,9 +119,8 @@ impl Earshot<'_> {
         let Bounds { size_mm, radius_mm, .. } = event.group.unwrap_or(event.pose.into());
         let sight_mm = self.from.threshold.sight(size_mm).radius_mm().saturating_add(2 * radius_mm);
         let range_mm = event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm));
-        travelled_mm > 0
-            && here.distance_squared(event.pose.place).isqrt()
-                <= travelled_mm + u64::from(range_mm) + ROUNDING_MM
+        let reach_mm = travelled_mm + u64::from(range_mm) + ROUNDING_MM;
+        travelled_mm > 0 && here.distance_squared(event.pose.place) <= reach_mm.saturating_pow(2)
     }
 
     /// Whether an object that couldn't be seen itself is in the set, and its group may have been seen.

@@ -3,7 +3,7 @@
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::Set;
 use meridian_view::{Features, HeldSet};
-use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Stamp};
+use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Place, Stamp};
 
 use crate::{
     stage::{AVATAR, Client, Stage, east},
@@ -66,6 +66,21 @@ fn a_radius_includes_its_edge() {
         let event = Emitted { radius_mm: Some(radius_mm), ..event(&stage, BELL, stamp, 1) };
         stage.view.hear(ObjectId(BELL), event, false);
     }
+    stage.step([&mut client]);
+    assert_eq!(heard(&client), [11]);
+}
+
+#[test]
+fn the_allowance_for_a_viewer_that_has_moved_is_exact_too() {
+    let (mut stage, mut client) = scene();
+    stage.put(AVATAR, east(1));
+    // That is 9,000.6 mm from the avatar, which is allowed its metre and 10 mm for rounding.
+    stage.put(BELL, Place { y: east(10).y + 100, ..east(10) });
+    for (stamp, radius_mm) in [(10, 7_990), (11, 7_991)] {
+        let event = Emitted { radius_mm: Some(radius_mm), ..event(&stage, BELL, stamp, 1) };
+        stage.view.hear(ObjectId(BELL), event, false);
+    }
+    stage.put(BELL, east(2));
     stage.step([&mut client]);
     assert_eq!(heard(&client), [11]);
 }
