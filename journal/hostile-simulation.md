@@ -64,9 +64,12 @@ Each row is `simulate FIRST --count 100000 --hostile`, on seeds that had never b
 | 3000000 | af0f957 | 1 | 617 |
 | 4000000 | c20d459 | 0 | 679 |
 | 6000000 | 15e985f | 3. One was [a false refusal](rights.md#a-login-that-is-refused), and two were the checker's mistakes | 624 |
-| 7000000 | 645b8b7 | 1, which was [the checker's mistake](test-changes.md#an-unanswered-revocation-that-is-an-ids-first-version) | 659, which are [listed](../proof/simulator/tests/late-hostile-seeds.txt) |
+| 7000000 | 645b8b7 | 1, which was [the checker's mistake](test-changes.md#an-unanswered-revocation-that-is-an-ids-first-version) | 659 |
 
-The last sweep was not repeated after the checker was mended. Its one seed then passed.
+The last of those was not repeated after the checker was mended. Its one seed then passed.
+
+A sweep with the new balancer, at 67a703c, ran 157,100 seeds: the first 1,500 to 5,000 of each 10,000, from 9000000 to 9489999. **Six were reported as wrong.** 1,293 only missed a deadline, and are [listed](../proof/simulator/tests/late-hostile-seeds.txt).
+That is 0.82%, against 0.62 to 0.80% in the sweeps above.
 
 **One clean sweep proves less than it seems to.** All three seeds of the fourth row fail at c20d459 too, whose own sweep was clean. Faults that show once in 100,000 seeds probably remain, in the servers and in the checker.
 

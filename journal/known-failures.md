@@ -27,6 +27,10 @@ Two lines were changed by hand, since none of the next 2,000 seeds failed in the
 At 645b8b7, 35 lines no longer failed as they said. Searching onward from each would have taken hours, so each was replaced by a seed with the same flags and symptoms from a large sweep. `473 --overload` has its `near_pause` again.
 None of the 9,600 seeds from `1000000003283` failed at all, so a seed with groups that is `late` stands in for that one.
 
+With the new balancer, at 67a703c, 55 lines no longer failed as they said. Each was again replaced by a seed with the same flags and symptoms from a sweep, and four that now fail in another way are listed as well.
+There were three exceptions. Only one of 9,800 seeds with `--links 120` failed, so two seeds with `--links internet` stand in for the others. And none of 4,900 seeds with `--overload` was both `stale` and paused, so `473` is listed with its pause alone.
+Of those 4,900, from seed 500 on, 239 missed a deadline, nearly all by a pause of near objects. The list has only a sample of them.
+
 **New planted bugs are patches**, in `proof/simulator/planted-bugs`, so that the servers' code has no more hooks for them. `scripts/plant` applies each, and makes sure that the tests which it names fail.
 That takes too long for every check, so `scripts/check` only makes sure that the patches still apply.
 

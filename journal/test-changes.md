@@ -637,3 +637,9 @@ The same reader went through every other change to a test, a checker, a bot or a
 | A simulated player may give up in the same way. | As strict. Only the new story of a full cluster uses it. That story allows no violation but `refused`, and exactly one for each player who gave up. |
 | The checker also reports the sight lag of witnesses that were never crowded. | As strict. The old figure has the same samples, nothing that counts as a violation changed, and two tests gained an assertion. The new figure leaves out the hardest viewers, so it belongs beside the old one. |
 | The random test in `feed/tests/cohort.rs` also checks after each step that no state is invented. | Stricter. Its seeds and steps are the same. |
+
+## The known failures, after the new balancer
+
+55 of the 97 lines of `known-failures.txt` no longer failed as they said, and [were replaced](known-failures.md#choice). Three of the replacements differ from their lines in flags or symptoms. No line was dropped.
+
+Not yet read by a second person.
