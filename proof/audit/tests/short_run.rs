@@ -36,6 +36,7 @@ async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
         viewers: 30,
         objects: 600,
         crowd: 0,
+        crowd_offset_m: 0,
         fans: 0,
         builders: 2,
         links: Links::Fixed(0),

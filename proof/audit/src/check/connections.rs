@@ -3,7 +3,7 @@
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use crate::record::{Entry, MS, SECOND};
-use crate::wire::{self, FEATURES, MIN_WINDOW, Notice, PROTOCOL};
+use crate::wire::{self, FEATURES, MIN_WINDOW, Notice, PROTOCOL, close::Reason};
 
 /// The promised 250 ms, and some for the network and for this program's own reading.
 const SILENCE_US: u64 = 350 * MS;
@@ -20,6 +20,7 @@ pub(super) struct Connections<'a> {
     /// Whether it has sent a Watch that no frame has answered yet.
     awaits_view: bool,
     was_offered_transfer: bool,
+    has_had_frame: bool,
 }
 
 impl<'a> Connections<'a> {
@@ -33,6 +34,7 @@ impl<'a> Connections<'a> {
             awaits_welcome: false,
             awaits_view: false,
             was_offered_transfer: false,
+            has_had_frame: false,
         }
     }
 
@@ -56,6 +58,8 @@ impl<'a> Connections<'a> {
                     self.check_silence(&notice, at_us);
                     self.check_order(&notice, !frame.is_empty(), at_us);
                     self.check_redirect(&notice, at_us);
+                    self.check_busy(&notice, at_us);
+                    self.has_had_frame |= !frame.is_empty();
                 }
                 Entry::Lost { url, why } => {
                     self.heard_us = None;
@@ -139,6 +143,18 @@ impl<'a> Connections<'a> {
             self.was_offered_transfer = true;
             self.report.tally("offers of a transfer", 1);
             self.report.tally("transfers from a leaving server", redirect.leaving.into());
+        }
+    }
+
+    /// A server that is too busy for a client must say when to try again.
+    fn check_busy(&self, notice: &Notice, at_us: u64) {
+        let Some(close) = notice.close.as_ref().filter(|it| it.reason() == Reason::Busy) else {
+            return;
+        };
+        self.report.tally("closes as BUSY", 1);
+        self.report.tally("closes as BUSY after a first frame", self.has_had_frame.into());
+        if close.retry_after_ms == 0 {
+            self.broken(Promise::Protocol, at_us, "sent BUSY with no time to retry");
         }
     }
 

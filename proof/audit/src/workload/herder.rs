@@ -9,7 +9,7 @@ use super::route::{Route, spread};
 use super::{FIRST_OBJECT, HERD, Load, Stage, data, emit, layer, properties, step, whole};
 use crate::record::{Log, MS};
 use crate::wire::{Change, change::Verb};
-use crate::world::{MAX_SIZE_MM, World};
+use crate::world::MAX_SIZE_MM;
 
 const TICK_US: u64 = 50 * MS;
 const GIANTS: u64 = 2;
@@ -57,11 +57,11 @@ struct Beast {
 }
 
 impl Beast {
-    fn act(&mut self, world: World, rng: &mut StdRng, changes: &mut Vec<Change>) {
+    fn act(&mut self, stage: &Stage, rng: &mut StdRng, changes: &mut Vec<Change>) {
         let id = self.id;
         let Some(route) = self.route else {
             if rng.random_bool(0.05) {
-                changes.push(self.create(world, rng));
+                changes.push(self.create(stage, rng));
             }
             return;
         };
@@ -94,14 +94,14 @@ impl Beast {
         match rng.random_range(0..7) {
             0 => changes.push(Change { data: Some(data(rng)), ..update }),
             1 | 2 => changes.push(Change { size_mm: Some(self.size_mm(rng)), ..update }),
-            3 => changes.push(step(id, self.reroute(world, rng).place_now(), rng)),
+            3 => changes.push(step(id, self.reroute(stage, rng).place_now(), rng)),
             // Each of these sets off before the one before it has arrived.
             4 => changes
-                .extend([(); 4].map(|()| step(id, self.reroute(world, rng).place_now(), rng))),
+                .extend([(); 4].map(|()| step(id, self.reroute(stage, rng).place_now(), rng))),
             5 => changes.extend([
                 emit(id, rng),
                 Change::new(Verb::Delete, id),
-                self.create(world, rng),
+                self.create(stage, rng),
                 emit(id, rng),
             ]),
             _ => {
@@ -111,13 +111,15 @@ impl Beast {
         }
     }
 
-    fn create(&mut self, world: World, rng: &mut StdRng) -> Change {
-        whole(Verb::Create, self.id, self.reroute(world, rng).place_now(), self.size_mm(rng), rng)
+    fn create(&mut self, stage: &Stage, rng: &mut StdRng) -> Change {
+        whole(Verb::Create, self.id, self.reroute(stage, rng).place_now(), self.size_mm(rng), rng)
     }
 
-    fn reroute(&mut self, world: World, rng: &mut StdRng) -> Route {
-        let choose = if self.breed == Breed::Crowd { Route::in_crowd } else { Route::random };
-        *self.route.insert(choose(world, rng))
+    fn reroute(&mut self, stage: &Stage, rng: &mut StdRng) -> Route {
+        *self.route.insert(match self.breed {
+            Breed::Crowd => Route::in_crowd(stage.world, stage.load.crowd_offset_m, rng),
+            _ => Route::random(stage.world, rng),
+        })
     }
 
     fn size_mm(&self, rng: &mut StdRng) -> u32 {
@@ -137,7 +139,7 @@ pub(super) async fn play(stage: Arc<Stage>, herd: Herd, mut rng: StdRng) -> Vec<
     while stage.tick(&mut session, TICK_US, &mut rng).await {
         let mut changes = Vec::new();
         for beast in &mut beasts {
-            beast.act(stage.world, &mut rng, &mut changes);
+            beast.act(&stage, &mut rng, &mut changes);
         }
         session.submit(changes);
     }

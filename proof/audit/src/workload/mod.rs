@@ -53,6 +53,9 @@ pub struct Load {
     /// How many more stand in one crowd and move twenty times a second. 1,500 throttle a viewer
     #[arg(long, default_value_t = 0)]
     pub crowd: u64,
+    /// How far that crowd stands from a corner of four regions. At 30, one region has nearly all of it
+    #[arg(long, value_name = "METRES", default_value_t = 0)]
+    pub crowd_offset_m: u8,
     /// How many more viewers never leave that crowd. Each adds up to 200 kB a second to the record
     #[arg(long, default_value_t = 0)]
     pub fans: u64,

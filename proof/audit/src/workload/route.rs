@@ -41,9 +41,11 @@ impl Route {
         }
     }
 
-    /// A stroll within the crowd, which stands on the corner in the middle of the land.
-    pub fn in_crowd(world: World, rng: &mut StdRng) -> Self {
-        let middle = |regions: u32| f64::from(regions / 2 * world.side_mm);
+    /// A stroll within the crowd, which stands `offset_m` along both axes from the corner in the
+    /// middle of the land.
+    pub fn in_crowd(world: World, offset_m: u8, rng: &mut StdRng) -> Self {
+        let middle =
+            |regions: u32| f64::from(regions / 2 * world.side_mm) + f64::from(offset_m) * 1000.0;
         Self {
             centre_mm: (middle(world.columns), middle(world.rows)),
             radius_mm: rng.random_range(1000.0..35_000.0),

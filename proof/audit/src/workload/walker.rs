@@ -104,7 +104,11 @@ impl Life {
 fn route(stage: &Stage, avatar: u64, rng: &mut StdRng) -> Route {
     let is_fan = avatar >= FIRST_AVATAR + stage.load.viewers;
     let joins_crowd = is_fan || stage.load.crowd > 0 && rng.random_bool(0.1);
-    (if joins_crowd { Route::in_crowd } else { Route::random })(stage.world, rng)
+    if joins_crowd {
+        Route::in_crowd(stage.world, stage.load.crowd_offset_m, rng)
+    } else {
+        Route::random(stage.world, rng)
+    }
 }
 
 pub(super) async fn play(stage: Arc<Stage>, avatar: u64, mut rng: StdRng) -> Vec<Log> {

@@ -97,6 +97,15 @@ fn only_a_fault_of_its_own_server_may_cost_a_client_its_connection() {
 }
 
 #[test]
+fn a_busy_server_must_name_a_time_to_retry() {
+    for (retry_after_ms, broken) in [(2000, &[][..]), (0, &[Protocol])] {
+        let close = Some(Close { reason: Reason::Busy.into(), retry_after_ms, ..Close::default() });
+        let busy = received(Notice { close, ..Notice::default() }, &[]);
+        expect(broken, |it| it.extras = vec![(5010, busy)]);
+    }
+}
+
+#[test]
 fn a_drain_excuses_no_lateness() {
     expect(&[Late], |it| {
         (it.told[0].0, it.faults) = (1251, vec![described_fault_at(1000, "drain ws://a")]);
