@@ -132,3 +132,52 @@ These are the runs before it. "Safety" means `--safety-only`.
 - **The documents left three things open**, and the audit guessed two of them wrong. An object with no holder that can't be claimed has no term. One that moves straight from a hidden group to another parent doesn't take
   the hidden layer with it. And a revocation holds for a service's avatar too. The check of the first run was repeated with the second of these mended, and the table has that result.
 - Two more safety runs never started, since one server didn't come up. The audit's ports were among those that the machine gave to outgoing connections, which is the likely cause, and they were moved. Then 36 of 36 clusters started.
+
+## The fifth round, 2027-01-02
+
+This check was aimed at a crowd's helpers, at snapshots that are taken under heavy writing, at regions that leave a slow owner, and at refused logins.
+**Nothing was lost, nothing flickered and nothing hidden leaked in 71 faults and two drains. Two events reached viewers who were just out of range, and three of the four runs with valid timing missed deadlines while under load.**
+
+All runs were of `meridian-audit local`, in a release build, on up to 20 cores of a shared machine with real fsyncs. Runs A to K were on c9e2fa8, L on 1bd0e9a and M on aca1920, each with the audit's new `--crowd-offset-m` and its check of `BUSY`.
+The commands and seeds of A to G were fixed in advance. H to K were added to fill the gaps that those left, and L and M because the server had changed. No run was repeated. B ran beside C, and then beside E.
+
+In the table, CROWD stands for `--tls --viewers 200 --objects 4000 --crowd 1500 --crowd-offset-m 30 --witnesses 200`, and FAR for `--links 40 --keep-connections`. There were five servers unless a row says otherwise.
+"Helpers" counts those that the servers' metrics say were named. "Safety" is the 17 results that hold whatever fails. A run with no result for deadlines had `--safety-only`.
+
+| run | options | `--faults` | `--seed` | helpers | safety | deadlines |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | CROWD `--servers 6 --fans 1500 --calm-s 6` | kill, pause, isolate, wipe, rollback, blackout | 800057196 | 3 or more | kept | void: the audit was late for 2.95% of its ticks |
+| B | `--servers 6 --tls --crowd 1500` | the default 16, and the drain | 2766193309 | 0 | kept | **43 `Leaked`, 58 `Stale`** |
+| C | `--servers 4 --viewers 60 --objects 40000 --crowd 3000 --crowd-offset-m 30 --fault-s 3 --calm-s 2`, on 2 × 2 regions | wipe, rollback, blackout, wipe, amnesia, restart, truncate, two-down, rollback, scribble, blackout, kill | 2352682148 | 2 | kept | |
+| D | CROWD FAR `--fans 1500` | kill, mute, kill, sever, restart, kill, drain | 2386309129 | 6 | **no result** | no result |
+| E | `--viewers 100 --objects 3000 --crowd 6000 --crowd-offset-m 30 --fans 200 --fault-s 4`, with a slowed owner | none three times, kill, kill, wipe, pause, kill | 3240894120 | 3 | kept | |
+| F | `--servers 3 --viewers 100 --objects 2000 --crowd 1500 --crowd-offset-m 30 --fans 2000 --fault-s 5 --calm-s 5`, with all servers on two cores for 43 s | none, none, kill, none, none | 3714933570 | 3 | kept | |
+| G | CROWD `--fans 1500 --fault-s 4 --calm-s 3` | two-down, flap, amnesia, deafen, directory, pause, blackout, wipe | 2661674327 | 17 | kept | |
+| H | CROWD FAR `--fans 1100` | kill, mute, kill, sever, restart, kill | 2369808357 | 6 | kept | **28 `Stale`** |
+| I | `--servers 4 --viewers 60 --objects 2000 --crowd 18000 --crowd-offset-m 30 --fans 60 --fault-s 3 --calm-s 3`, with a slowed owner | none three times, kill, kill, wipe | 2208168376 | 4 | kept | |
+| J | CROWD FAR `--fans 900` | drain | 1501616832 | 1 | **1 `WrongEvent`** | none missed under load |
+| K | As I, with `--crowd 30000`, which is 600,000 changes a second | as I | 158400581 | 5 | kept | |
+| L | CROWD FAR `--fans 1200` | kill, pause, wipe, isolate, rollback, blackout | 3872422177 | 10 | **1 `WrongEvent`** | **26 `Stale`** |
+| M | CROWD FAR `--fans 1100`, with 100 witnesses | kill, pause, wipe, isolate, rollback | 1192005068 | 6 | kept | void: the audit was late for 27.7% of its ticks, and counted millions of misses. Other programs shared its cores, at a load average of over 60 |
+
+A slowed owner shared one core with a busy loop from the tenth second on. Only in K did it give up its regions, and it was killed later in that run.
+In A, F, G and L, 261 connections were closed as `BUSY`. Each close named a time to retry, and none was of a session that had been sent a frame.
+
+**The wrong answers.** In J, object 4849 emitted an event at 8.738 s and then jumped towards session 1168. That viewer got the event, though it stood 314 mm outside the radius and had moved only 304 mm in its last two frames.
+In L, session 3368 got an event of avatar 1099511629110 at 20.892 s in the same way, from 313 mm outside. The check allows 10 mm for rounding, and both were about 1 mm or less beyond that. beb15e2 is meant to fix this. M came after it and had no such event,
+but two cases in some 200 million events are too few for one run to confirm the fix.
+
+**The missed deadlines.**
+
+- **A viewer that reconnects is told late of what has gone.** We traced the first miss of each second in B, and all came within about 250 ms of a reconnection. The drop follows the new view's first frame by about 160 ms.
+  Session 858 was greeted at 3.423 s, had its first frame at 3.429 s, and was told at 3.586 s to drop object 2. The same command had four misses in the last round.
+- **Roots of groups go stale in a crowd.** In H, session 2088 stood about 5 m from object 4294967330, which was too small to be in its set except as an ancestor. A change that was sent at 54.063 s showed at 54.500 s.
+- **A crowd needs a little over 5 s after everything is killed.** In L, 25 of the 26 misses came in the sixth second after the servers were started again, and one state was 3.8 s old.
+- **The goal of 3 s after one machine fails** was exceeded five times in B (up to 4.4 s) and once in H (4.6 s). These may be stray misses of the first two kinds. In L the worst was 2.95 s.
+- **H, J and L also fail as `Silent` (192, 39, 180) and `Disconnected` (280, 31, 615).** All of those came after the world had settled, while the audit was ending its sessions, and every server lost touch with every other at once.
+  The links between servers pass through the audit's own process, so it probably stalled them. We didn't prove that. The other deadlines were kept in the four valid runs: `Late`, `MissedEvent`, `Refused` and `Lingered`.
+
+**A drain of the crowd's server took about 55 s** in D. Its copies left within 2 s, but a few connections stayed. The record outgrew the 28 GB that we had, so D was ended unchecked, and its faults are not among the 71. We don't know why the connections stayed.
+
+**Not covered:** separate machines, power loss, crowds of over 2,000 fans, and valid timing on aca1920. Logins were refused, but no server was seen to raise its overload level, so the order of degrading and the deadlines of those who are in a full cluster were not checked.
+The audit sees that mirrors carry on without a snapshot only by the effects. [The audit's page](../docs/audit.md#promised-and-not-checked-here) lists what it never checks.
