@@ -109,7 +109,7 @@ Three runs on a170588 and 4d6f608 had 27, 73 and 91 `Dropped`, and 199, 4 and 97
 
 ## The fourth round
 
-The audit was extended to layers, control, properties, events, subscriptions and attachments, again from the documents alone. [The last check](../docs/guarantees.md#latest-check) describes the machines and the faults.
+The audit was extended to layers, control, properties, events, subscriptions and attachments, again from the documents alone. [The last section](#the-last-two-runs-of-that-round) describes the machines and the faults.
 These are the runs before it. "Safety" means `--safety-only`.
 
 | commit | run | seed | whatever fails | `Late`, `Leaked`, `Stale`, `MissedEvent` |
@@ -132,6 +132,42 @@ These are the runs before it. "Safety" means `--safety-only`.
 - **The documents left three things open**, and the audit guessed two of them wrong. An object with no holder that can't be claimed has no term. One that moves straight from a hidden group to another parent doesn't take
   the hidden layer with it. And a revocation holds for a service's avatar too. The check of the first run was repeated with the second of these mended, and the table has that result.
 - Two more safety runs never started, since one server didn't come up. The audit's ports were among those that the machine gave to outgoing connections, which is the likely cause, and they were moved. Then 36 of 36 clusters started.
+
+### The last two runs of that round
+
+[The audit](../docs/audit.md) ran twice on f853646, in a release build, with TLS and tokens on six servers and every feature in use. **Nothing was lost, nothing hidden leaked, and no answer was wrong.**
+Both runs failed all the same, since deadlines were missed outside any fault's excuse, and two events never came.
+
+- **On separate machines**, each server had a virtual machine of 4 cores, joined by tunnels, and three also ran etcd. The clients had one of 8 cores, at a real round trip of 40 ms, with packets of up to 60,000 bytes.
+  The load was `record --seconds 285 --viewers 400 --objects 10000 --crowd 1500 --fans 40 --builders 6 --real-round-trip 40 --keep-connections`, so viewers reconnected only when they had to.
+- **Its 17 faults** came about 15 s apart: power loss on one machine (4, of which one came back empty and one with an old disk), on two, and on all; partitions that were full, one-way (2), partial and into halves;
+  pauses (2); a disk of 20 operations a second; a clock that jumped an hour (2); and a link that lost 10% for 3 s. Then a server was drained for 12 s. Each excuse began as its fault was ordered.
+- **On one machine** is `scripts/audit --servers 6 --tls --crowd 1500`: its 16 faults, and the drain.
+
+| | separate machines | one machine |
+| --- | --- | --- |
+| seed | 1653432029 | 1651339126 |
+| changes accepted | 15,251,049 | 10,980,454 |
+| border crossings | 894,346 | 453,762 |
+| enters, updates and leaves | 216,947,080 | 174,172,489 |
+| attachments and detachments | 1,898 | 1,353 |
+| events owed to witnesses | 383,612 | 251,315 |
+| witnesses (crowded) | 511 (139) | 513 (165) |
+| all 17 results that hold whatever fails | kept | kept |
+| `Late`, `Leaked`, `Stale` | **277, 1,948, 1,853** | 0, **1, 3** |
+| `MissedEvent` | kept | **2** |
+| `Silent` | **185** | **2** |
+| `Refused`, `Lingered`, `Disconnected` | kept | kept |
+| the last miss after one machine failed (goal 3 s) | **4.7 s** | 1.7 s |
+| ticks for which the audit itself was late (1% is allowed) | 0.05% | 0.23% |
+
+- **The two events** were each a rider's own, sent together with a move. The rider was sent the move, but neither the event nor a count of drops. In the one that we traced, the bus jumped 160 m just after the event,
+  so the rider was probably judged too far from the place where it had emitted.
+- **Nine in ten of the late ones fell in one second**, 7 s after the drain was taken back. The rest were scattered, and many were of attached objects. For one viewer a group's part stayed stale
+  from 6 to 10 s after a power loss, and was 621 ms old at the end of that. We didn't trace these.
+- **The silences** lasted up to about half a second, and all came in the last seconds of their run, as it wound down. We don't know whether the servers or the audit caused them.
+- **Over 3 s** were two power losses (4.4 and 4.6 s), a clock's jump (4.7 s), the lossy link (4.5 s) and a one-way cut (3.3 s). The first three were of single attached objects, and may be stray misses.
+- **Boarding a vehicle in another region is late for players who are 80 to 120 ms away**, by some tens of milliseconds. A run with `--links internet` on 60a0e4e showed that.
 
 ## The fifth round, 2027-01-02
 
