@@ -67,7 +67,8 @@ The checker lets only a child's last version under a parent meet later versions 
 
 A group is handed off whole. So if a parent's newest news is from another region than its child's, and is later, the child has left it. The view now counts such a child as unplaced, as it does one whose parent has changed layers.
 A viewer that holds it starts again, and keeps both as they are until the child's news comes. The price is again that the parent stands still for that viewer while the child's feed is late.
-A child that is in mid-handoff, or that has gone to another region while its parent stayed, can still be carried by its former parent. The checker allows that for its last version.
+The same holds for a child that set out with its parent, once the parent has been told of without it (hostile seed 9351463).
+A child that is in mid-handoff on its own, or that has gone to another region while its parent stayed, can still be carried by its former parent. The checker allows that for its last version.
 
 ## A child waits for a parent that its writer is creating
 

@@ -1,6 +1,6 @@
 # Bugs found, and what found them
 
-Each seed named here is in `proof/simulator/tests/failed-once.txt`. Some were traced message by
+Each seed named here is in `proof/simulator/tests/failed-once.txt`, or in `seeds.rs` beside it if it is hostile. Some were traced message by
 message. Others were put down to a bug by their faults, and passed once it was fixed.
 
 | bug | found by | fix |
@@ -83,3 +83,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | After a teleport, a viewer was sent the last second's events from its new place. | simulator, `leaked` in seed 1000000000184 when there were fewer features | [events.md](events.md#wrong-guesses) |
 | A new subscriber was sent events of an object that wasn't in its set. The mirror had just lost it. | simulator, `stream` in seed 1000000003922 with `--links internet`, one of 2,000 then | The same. `view/tests/view/events.rs` holds both, since those seeds have changed |
 | A new view kept a deleted object up to 200 ms too long. A read by id had found it alive, and counted for more than the mirror's later news. | `view/tests/view/exactness.rs`, once by chance | The newer of the two counts |
+| **A child left a set though it stayed in sight.** Its group set out for a region whose feed was late. There the parent was deleted, and its id was created again in the first region, which carried the old child away. | simulator, `flicker` in hostile seed 9351463 | A child in mid-handoff counts as [left behind](attachments.md#a-parent-in-another-region-doesnt-carry-a-late-child) once the parent that it set out with is told of without it |
+| **A viewer heard its own child from beyond an event's radius.** The viewer then turned, which swung the child off the land, where it counts as being at the edge and so was near. The view took two riders to be always equally far apart. | simulator, `wrong_state` in hostile seed 9420208 | Riders must be in range by their offsets too |

@@ -11,13 +11,13 @@
 use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index, Mask};
-use meridian_world::{Area, Bounds, ObjectId, Place, Viewpoint};
+use meridian_world::{Area, Bounds, Emitted, ObjectId, Place, Viewpoint};
 
 use crate::{
     Key, Source, Step,
     admission::{Admission, Feeds, Moves},
     event_log::Logged,
-    groups::Groups,
+    groups::{self, Groups},
     objects::Objects,
 };
 
@@ -97,7 +97,8 @@ impl Earshot<'_> {
     }
 
     /// Whether the viewer and this object have one root, and nothing else above either has moved
-    /// since the emission. Then they were just as far apart as they are now.
+    /// since the emission. Then they were no farther apart than their offsets put them. The edge of
+    /// the land may have brought them nearer now, so it is the offsets that must be in range.
     fn has_ridden_with(&self, key: Key, logged: &Logged) -> bool {
         // Only stamps can tell, since a repeated event comes after changes that followed it.
         let emitted = logged.event.order.stamp;
@@ -107,7 +108,10 @@ impl Earshot<'_> {
             root.filter(|_| chain.all(is_still))
         };
         let own = self.objects.find(self.avatar, None).and_then(root_if_rigid);
-        own.is_some() && own == root_if_rigid(key)
+        own.is_some()
+            && own == root_if_rigid(key)
+            && groups::distance_mm([self.avatar, logged.id], self.objects)
+                .is_some_and(|apart_mm| apart_mm <= self.range_mm(&logged.event))
     }
 
     /// Whether the viewer has lately come far enough to have been in range of the emission. An event
@@ -116,11 +120,15 @@ impl Earshot<'_> {
         let here = self.from.place;
         let ways = self.trail.into_iter().flatten().map(|it| here.distance_squared(it));
         let travelled_mm = ways.max().unwrap_or(0).isqrt();
+        let reach_mm = travelled_mm + self.range_mm(event);
+        travelled_mm > 0 && here.distance_squared(event.pose.place) <= reach_mm.saturating_pow(2)
+    }
+
+    /// The farthest from its emission that this viewer can be, and hear an event.
+    fn range_mm(&self, event: &Emitted) -> u64 {
         let Bounds { size_mm, radius_mm, .. } = event.group.unwrap_or(event.pose.into());
         let sight_mm = self.from.threshold.sight(size_mm).radius_mm().saturating_add(2 * radius_mm);
-        let range_mm = event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm));
-        let reach_mm = travelled_mm + u64::from(range_mm) + ROUNDING_MM;
-        travelled_mm > 0 && here.distance_squared(event.pose.place) <= reach_mm.saturating_pow(2)
+        u64::from(event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm))) + ROUNDING_MM
     }
 
     /// Whether an object that couldn't be seen itself is in the set, and its group may have been seen.

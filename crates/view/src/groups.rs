@@ -280,6 +280,12 @@ fn narrower(a: Layer, b: Layer) -> Layer {
     }
 }
 
+/// How far apart two objects are, even if either is off the land and counts as being at its edge.
+pub(crate) fn distance_mm(ids: [ObjectId; 2], objects: &Objects) -> Option<u64> {
+    let [a, b] = ids.map(|id| transform_of(id, MAX_GROUP_DEPTH + 1, objects));
+    Some(a?.1.distance_mm(&b?.1))
+}
+
 /// An object's key and transform, and how many levels may hang below its children. It has none if an
 /// ancestor is missing, or if it has `levels` of them or more.
 fn transform_of(id: ObjectId, levels: usize, objects: &Objects) -> Option<(Key, Transform, usize)> {

@@ -39,6 +39,8 @@ struct Life {
     is_avatar: bool,
     /// If it has a parent: that has since been told of by another region.
     is_left_behind: bool,
+    /// If it has a parent and no region: the parent had none either, and has been told of since.
+    is_outrun: bool,
     /// If it has a parent: it has hung there as it does now since this stamp, if not before.
     hung_since: Stamp,
 }
@@ -227,6 +229,7 @@ impl Objects {
             removed: None,
             is_avatar: false,
             is_left_behind: false,
+            is_outrun: false,
             hung_since: source.stamp,
         };
         if (key as usize) < self.entries.len() {
@@ -250,6 +253,15 @@ impl Objects {
 
     pub fn set_left_behind(&mut self, key: Key, is_left_behind: bool) {
         self.lives[key as usize].is_left_behind = is_left_behind;
+    }
+
+    /// Whether its parent has been told of since a time when neither of them had a region.
+    pub fn is_outrun(&self, key: Key) -> bool {
+        self.lives[key as usize].is_outrun
+    }
+
+    pub fn set_outrun(&mut self, key: Key, is_outrun: bool) {
+        self.lives[key as usize].is_outrun = is_outrun;
     }
 
     pub fn mark_avatar(&mut self, key: Key) {

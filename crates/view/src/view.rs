@@ -416,6 +416,18 @@ impl View {
         }
     }
 
+    /// There is news of an object that had no region. Whatever set out with it must have news too.
+    #[cold]
+    fn note_end_of_handoff(&mut self, key: Key) {
+        let id = self.objects.entry(key).object.id;
+        self.objects.set_outrun(key, false);
+        for child in self.groups.children_of(id) {
+            let Some(child) = self.objects.find(child, None) else { continue };
+            self.objects.set_outrun(child, self.objects.entry(child).source.region.is_none());
+        }
+        self.note_arrival(id);
+    }
+
     /// A group is handed off whole. So if another region has told of an object's parent since, the
     /// object had left that parent by then, and its own region's feed is late.
     fn is_left_behind(&self, key: Key) -> bool {
@@ -423,8 +435,11 @@ impl View {
         let parent = child.object.data.parent().and_then(|id| self.objects.find(id, None));
         parent.map(|key| self.objects.entry(key).source).is_some_and(|parent| {
             // A parent in mid-handoff has no region. A child that went with it would have none either.
-            child.source.region.is_some_and(|old| parent.region != Some(old))
-                && parent.stamp > child.source.stamp
+            let is_apart = match child.source.region {
+                Some(old) => parent.region != Some(old),
+                None => self.objects.is_outrun(key),
+            };
+            is_apart && parent.stamp > child.source.stamp
         })
     }
 
@@ -495,7 +510,10 @@ impl Scene for View {
     }
 
     fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
-        if self.objects.entry(key).source.region != source.region {
+        let old = self.objects.entry(key).source;
+        if old.region.is_none() && old != source {
+            self.note_end_of_handoff(key);
+        } else if old.region != source.region {
             self.note_arrival(self.objects.entry(key).object.id);
         }
         let entry = self.objects.entry_mut(key);

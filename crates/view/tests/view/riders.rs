@@ -101,6 +101,21 @@ fn an_event_that_is_repeated_later_is_for_a_fellow_rider_only_if_that_was_near_a
     }
 }
 
+/// What is carried off the land counts as being at its edge, so a turn can bring two riders nearer.
+#[test]
+fn a_whisper_is_not_for_a_rider_whom_only_the_edge_of_the_land_has_brought_near() {
+    let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    stage.put(VAN, Place::new(1000, 50_000, 0));
+    stage.put(AVATAR, Offset::default().into());
+    stage.put(FRIEND, Offset::new(9000, 0, 0).into());
+    (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+    let whisper = whisper_of(&stage, FRIEND);
+    stage.source.stamp = whisper.order.stamp;
+    stage.view.hear(ObjectId(FRIEND), whisper, false);
+    stage.edit(VAN, |van| van.pose.rotation.yaw = 1 << 15);
+    assert_eq!(step(&mut stage, &mut viewer, &mut set).1, 0);
+}
+
 /// The friend whispers from this offset, and is then at 300 mm.
 fn whispers_heard(offset_mm: i32) -> usize {
     let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
@@ -437,6 +452,33 @@ fn set_size_once_the_van_is_made_again(source: Source, edit: impl FnOnce(&mut Ob
 fn a_late_child_is_not_carried_out_of_sight_by_a_former_parent_that_is_in_mid_handoff() {
     let departing = Source { region: None, stamp: Stamp(9) };
     assert_eq!(set_size_once_the_van_is_made_again(departing, |it| it.pose.place = east(300)), 4);
+}
+
+/// The feed of the region that the group set out for is late, and the van has come back without its riders.
+#[test]
+fn a_child_in_mid_handoff_is_not_carried_out_of_sight_by_a_parent_that_has_gone_on_without_it() {
+    for region in [Some(RegionId(0)), Some(RegionId(1)), None] {
+        let (mut stage, _) = ride(Layer::PUBLIC);
+        stage.edit(VAN, |van| van.pose.size_mm = 20_000);
+        stage.put(4, east(1));
+        let mut client = stage.connect(4, 0, Set::default());
+        for id in [VAN, AVATAR, FRIEND] {
+            let (key, Object { version, pose, .. }) = stage.live[&id];
+            stage.view.update(key, version, &pose, None, Source { region: None, stamp: Stamp(7) });
+        }
+        step(&mut stage, &mut client.viewer, &mut client.set);
+        assert_eq!(client.viewer.set_size(), 4);
+        stage.source = Source { region, stamp: Stamp(9) };
+        region.into_iter().for_each(|it| stage.view.set_passed(it, Stamp(9)));
+        stage.put(VAN, east(300));
+        step(&mut stage, &mut client.viewer, &mut client.set);
+        if stage.view.is_overdue(&client.viewer) {
+            let held = stage.export(&client);
+            stage.open(&mut client, &held);
+            step(&mut stage, &mut client.viewer, &mut client.set);
+        }
+        assert_eq!(client.viewer.set_size(), 4, "the van is in {region:?}");
+    }
 }
 
 #[test]
