@@ -85,3 +85,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A new view kept a deleted object up to 200 ms too long. A read by id had found it alive, and counted for more than the mirror's later news. | `view/tests/view/exactness.rs`, once by chance | The newer of the two counts |
 | **A child left a set though it stayed in sight.** Its group set out for a region whose feed was late. There the parent was deleted, and its id was created again in the first region, which carried the old child away. | simulator, `flicker` in hostile seed 9351463 | A child in mid-handoff counts as [left behind](attachments.md#a-parent-in-another-region-doesnt-carry-a-late-child) once the parent that it set out with is told of without it |
 | **A viewer heard its own child from beyond an event's radius.** The viewer then turned, which swung the child off the land, where it counts as being at the edge and so was near. The view took two riders to be always equally far apart. | simulator, `wrong_state` in hostile seed 9420208 | Riders must be in range by their offsets too |
+| **A child left a set when its viewer changed server.** A child changes layer with its root and keeps its version. The new mirror had the client's version on an older, hidden layer, and took it to be current. | simulator, `flicker` in seed 9252202 with `--hostile` | If the layers differ, an equal version isn't enough: the mirror must have passed the viewer's floor |
+| **A former parent carried a child out of sight during a snapshot.** The two had parted while the feed was broken, so they came in different slices. Until the second came, the mirror placed the old child by the new parent. | simulator, `flicker` in seed 9451099 with `--hostile` | A child counts as left behind if a snapshot has told of its parent and not of it |

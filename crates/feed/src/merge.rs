@@ -64,6 +64,8 @@ pub trait Scene {
     /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
     /// a snapshot.
     fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
+    /// A snapshot of `region` begins at `stamp`. Whatever has a lower stamp may have missed changes.
+    fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// The scene has everything that `region` did up to `stamp`.
     fn set_passed(&mut self, region: RegionId, stamp: Stamp);
 }
@@ -202,6 +204,7 @@ impl<K: Copy> Merge<K> {
     pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = matches!(page.kind, PageKind::Snapshot { .. });
+        is_snapshot.then(|| scene.begin_snapshot(page.region, page.stamp));
         let progress = &mut self.regions[page.region.index()];
         progress.snapshots = progress.snapshots.wrapping_add(is_snapshot.into());
         let is_of_snapshot = is_snapshot || progress.is_in_snapshot;

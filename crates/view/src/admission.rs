@@ -19,7 +19,7 @@ use std::num::NonZeroU32;
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look, Slot};
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashMap, HashSet, ObjectId, RegionId, Stamp, Viewpoint};
+use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
 use self::held_groups::HeldGroups;
 use crate::{
@@ -265,7 +265,8 @@ impl Admission {
             let known =
                 self.position_of(entry.object.id).map(|at| self.brought[at].known(&self.held));
             !groups.is_some_and(|groups| groups.is_pinned(entry.object.id))
-                && (is_current(entry, known, self.floor, gate) || known.is_none() && eye.has(key))
+                && (is_current((key, entry), known, self.floor, gate)
+                    || known.is_none() && eye.has(key))
         })
     }
 
@@ -293,12 +294,12 @@ impl Admission {
                 if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
                     let known = brought.known(&self.held);
                     brought.is_in_view = true;
-                    if is_current(entry, Some(known), self.floor, gate) {
+                    if is_current((key, entry), Some(known), self.floor, gate) {
                         moves.rebinds.push((brought.position, key, lack(known, entry)));
                         brought.is_rebound = true;
                         continue;
                     }
-                } else if is_current(entry, None, self.floor, gate) {
+                } else if is_current((key, entry), None, self.floor, gate) {
                     moves.enters.push(key);
                     continue;
                 }
@@ -434,14 +435,25 @@ impl Brought {
 
 /// Whether the mirror's version of this object is as new as any that the client can have had.
 #[inline(always)]
-fn is_current(entry: &Entry, known: Option<Known>, floor: Stamp, gate: &mut Gate) -> bool {
-    matches!(known, Some(Known::Observed { last, .. }) if is_no_older(entry, last))
+fn is_current(
+    (key, entry): (Key, &Entry),
+    known: Option<Known>,
+    floor: Stamp,
+    gate: &mut Gate,
+) -> bool {
+    matches!(known, Some(Known::Observed { last, .. }) if is_no_older((key, entry), last, gate.index))
         || gate.passes(entry.source, floor)
 }
 
 /// The version of a deletion may be too low, so only the floor can show that an object came after.
-fn is_no_older(entry: &Entry, last: Observation) -> bool {
-    last.pose.is_some() && entry.object.version >= last.version
+///
+/// A child changes layer with its root, and keeps its version. So if two mirrors have one version on
+/// different layers, only the floor can show that this mirror's is not the older.
+#[inline(always)]
+fn is_no_older((key, entry): (Key, &Entry), last: Observation, index: &Index) -> bool {
+    let Object { version, ref data, .. } = entry.object;
+    let is_on_same_layer = || data.parent().is_none() || index.layer(key) == last.layer;
+    last.pose.is_some() && (version > last.version || version == last.version && is_on_same_layer())
 }
 
 /// How much of the mirror's object the client lacks.

@@ -53,10 +53,12 @@ pub struct View {
     pub(crate) property_changes: PropertyChanges,
     pub(crate) events: EventLog,
     pub(crate) feeds: Feeds,
+    /// For each region, the stamp at which its newest snapshot began.
+    snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
     /// Objects that are gone, with the news of it. They stay for as long as anything hangs from them.
     leaving: BTreeMap<Key, (Observation, Stamp)>,
-    /// Parents that another region has told of since the last step. Their children should have come too.
+    /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
     arrived_parents: Vec<ObjectId>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
@@ -84,6 +86,7 @@ impl View {
             property_changes: PropertyChanges::default(),
             events: EventLog::default(),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
+            snapshots: vec![Stamp(0); world.land.region_count()],
             readings: Readings::default(),
             leaving: BTreeMap::new(),
             arrived_parents: Vec::new(),
@@ -429,7 +432,8 @@ impl View {
     }
 
     /// A group is handed off whole. So if another region has told of an object's parent since, the
-    /// object had left that parent by then, and its own region's feed is late.
+    /// object had left that parent by then, and its own region's feed is late. A snapshot tells of
+    /// a group whole too, so the same holds if one has told of the parent and not of the object.
     fn is_left_behind(&self, key: Key) -> bool {
         let child = self.objects.entry(key);
         let parent = child.object.data.parent().and_then(|id| self.objects.find(id, None));
@@ -440,7 +444,15 @@ impl View {
                 None => self.objects.is_outrun(key),
             };
             is_apart && parent.stamp > child.source.stamp
+                || self.is_snapshot_between(child.source.stamp, parent)
         })
+    }
+
+    /// Whether the region that gave this news began a snapshot after `older`, and before the news.
+    #[inline]
+    fn is_snapshot_between(&self, older: Stamp, news: Source) -> bool {
+        let began = news.region.map(|region| self.snapshots[region.index()]);
+        began.is_some_and(|began| older < began && began <= news.stamp)
     }
 
     /// Such a child would be carried to where it never was. On the layer that nobody sees it counts as
@@ -513,7 +525,7 @@ impl Scene for View {
         let old = self.objects.entry(key).source;
         if old.region.is_none() && old != source {
             self.note_end_of_handoff(key);
-        } else if old.region != source.region {
+        } else if old.region != source.region || self.is_snapshot_between(old.stamp, source) {
             self.note_arrival(self.objects.entry(key).object.id);
         }
         let entry = self.objects.entry_mut(key);
@@ -595,6 +607,10 @@ impl Scene for View {
         let is_in_step =
             pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
         self.events.push(Logged { id, event, came: self.now + 1, is_repeat, is_in_step });
+    }
+
+    fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {
+        self.snapshots[region.index()] = stamp;
     }
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {

@@ -503,3 +503,64 @@ fn a_former_rider_sees_nothing_from_where_its_vehicle_has_gone_even_before_the_n
     stage.view.set_passed(RegionId(1), Stamp(9));
     assert_eq!([sees(&stage, AVATAR, 4), sees(&stage, 4, FRIEND)], [false; 2]);
 }
+
+#[test]
+fn a_former_rider_is_not_carried_out_of_sight_while_it_waits_for_its_slice_of_a_snapshot() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.edit(VAN, |van| van.pose.size_mm = 20_000);
+    stage.put(4, east(1));
+    let mut client = stage.connect(4, 0, Set::default());
+    let mut size_after_a_step = |stage: &mut Stage| {
+        step(stage, &mut client.viewer, &mut client.set);
+        if stage.view.is_overdue(&client.viewer) {
+            let held = stage.export(&client);
+            stage.open(&mut client, &held);
+            step(stage, &mut client.viewer, &mut client.set);
+        }
+        client.viewer.set_size()
+    };
+    assert_eq!(size_after_a_step(&mut stage), 4);
+    // The feed has missed the riders' stepping off. The first slice has the van, which has gone on.
+    stage.source.stamp = Stamp(9);
+    stage.view.begin_snapshot(RegionId(0), Stamp(9));
+    stage.put(VAN, east(300));
+    assert_eq!(size_after_a_step(&mut stage), 4);
+    stage.tick_clock();
+    for rider in [AVATAR, FRIEND] {
+        stage.edit(rider, |it| {
+            (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
+        });
+    }
+    assert_eq!(size_after_a_step(&mut stage), 4);
+    assert!(stage.view.is_held(&client.viewer, ObjectId(FRIEND)));
+}
+
+#[test]
+fn a_brought_child_stays_when_the_new_mirror_has_its_version_on_an_older_layer() {
+    let [mut ahead, mut behind] = [(); 2].map(|()| ride(ROOM).0);
+    for stage in [&mut ahead, &mut behind] {
+        stage.put(4, east(1));
+        stage.tick_clock();
+        stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer::PUBLIC));
+    }
+    let publish_riders = |stage: &mut Stage| {
+        for rider in [AVATAR, FRIEND] {
+            let (key, Object { version, pose, .. }) = stage.live[&rider];
+            stage.view.update(key, version, &pose, None, stage.source);
+            stage.view.set_group_layer(key, Layer::PUBLIC);
+        }
+    };
+    publish_riders(&mut ahead);
+    let mut client = ahead.connect(4, 0, Set::default());
+    step(&mut ahead, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+    // The other mirror has had the van from a newer source than its riders.
+    [AVATAR, FRIEND].into_iter().for_each(|rider| behind.view.orphan(behind.live[&rider].0));
+    let held = ahead.export(&client);
+    behind.open(&mut client, &held);
+    step(&mut behind, &mut client.viewer, &mut client.set);
+    assert_eq!(client.viewer.set_size(), 4);
+    publish_riders(&mut behind);
+    step(&mut behind, &mut client.viewer, &mut client.set);
+    assert!(behind.view.is_held(&client.viewer, ObjectId(FRIEND)));
+}
