@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use meridian_access::Needed;
-use meridian_world::{Change, HashSet, Layers, Moment, ObjectId, Refusal, Stamp, Viewpoint};
+use meridian_world::{Change, Edit, HashSet, Layers, Moment, ObjectId, Refusal, Stamp, Viewpoint};
 
 use crate::view_link::Address;
 
@@ -114,8 +114,8 @@ impl HeldChanges {
     }
 
     /// Removes the changes that can go on, each with why its region must refuse it, if it must. A
-    /// player that `is_blind` has no avatar, and so sees nothing.
-    pub fn release(&mut self, now: Moment, is_blind: bool) -> Vec<(Accepted, Option<Refusal>)> {
+    /// player that `is_blind` has no avatar, and so sees nothing until a login that is waiting here.
+    pub fn release(&mut self, now: Moment, mut is_blind: bool) -> Vec<(Accepted, Option<Refusal>)> {
         if is_blind {
             self.layers = Layers::NONE;
         }
@@ -128,6 +128,7 @@ impl HeldChanges {
                     (now - since > PATIENCE).then_some(Some(Refusal::Unavailable))
                 }
             };
+            is_blind &= !matches!(accepted.change.edit, Edit::Login(..));
             match verdict.filter(|_| !depends_on(&accepted.change).any(|id| blocked.contains(&id)))
             {
                 Some(veto) => released.push((accepted, veto)),

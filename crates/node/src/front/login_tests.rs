@@ -168,3 +168,26 @@ fn a_player_keeps_the_use_of_a_granted_layer_when_another_login_of_its_is_refuse
         assert_eq!(town.answers(guest), [Ok(Version(1)), Err(refusal), Ok(Version(1))]);
     }
 }
+
+#[test]
+fn a_change_that_follows_a_held_login_is_judged_by_the_layers_of_that_login() {
+    for first in (200..300).step_by(10) {
+        let mut town = Town::quiet();
+        let [avatar, seat, desk] = [0, 1, 2].map(|it| ObjectId(first + it));
+        let guest = town.invite(Grant { layers: vec![Layer(7)].into(), ..grant_of(avatar) });
+        let login = |layer| Edit::Login(pose(190, 190, 1800), on_layer(layer));
+        let hidden = || Edit::Create(pose(10, 10, 1000), on_layer(Layer(7)));
+        let Edit::Create(offset, seated) = create_on(seat) else { unreachable!() };
+        town.submit(guest, avatar, login(Layer(8)));
+        // This waits until the avatar is known to be absent, and both later logins wait behind it.
+        town.submit(guest, seat, hidden());
+        town.submit(guest, avatar, Edit::Login(offset, seated));
+        town.submit(guest, avatar, login(Layer::PUBLIC));
+        town.submit(guest, desk, hidden());
+        town.run(100);
+        let answers = town.answers(guest);
+        let accepted = answers.iter().filter(|it| it.is_ok()).count();
+        assert_eq!((answers.len(), accepted), (5, 2), "{answers:?}");
+        assert_eq!(answers.last(), Some(&Ok(Version(1))));
+    }
+}
