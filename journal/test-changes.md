@@ -643,3 +643,16 @@ The same reader went through every other change to a test, a checker, a bot or a
 55 of the 97 lines of `known-failures.txt` no longer failed as they said, and [were replaced](known-failures.md#choice). Three of the replacements differ from their lines in flags or symptoms. No line was dropped.
 
 Not yet read by a second person.
+
+## Skipped versions in a young world
+
+A region reports only the last version that a log entry makes. In hostile seed 9141594 (at 1bd0e9a), one entry held nine unanswered changes that left an id deleted, a creation that expected version 0 and was
+refused, and a creation that was answered with version 10. The checker took the last to have skipped from version 0, and so called the true `WrongVersion` false.
+
+No home has forgotten anything in a world that is younger than the retry limit, so a creation there has nothing to skip. The checker already applied that rule to histories without commits, and now applies it to those with
+commits too. That is stricter, since changes must now account for each of those versions. The rules for believing refusals are unchanged.
+An id keeps the old rule if a change to it has named a parent, since its empty record takes versions when it travels. A first try without that exception raised four false alarms (hostile seeds 9140554, 9140767, 9141463 and 9142209).
+For such an id, and in a world that is older or of unknown age, the same story would still be called a false refusal.
+`in_a_young_world_the_versions_before_a_creation_were_made_even_if_they_share_its_entry` tests that the refusal is believed, and that a version that no change accounts for is `replayed`. The old rule got both wrong.
+
+Not yet read by a second person.

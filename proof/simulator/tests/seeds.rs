@@ -48,8 +48,8 @@ fn the_first_seeds_with_hostile_players_keep_every_promise() {
 fn the_hostile_seeds_that_failed_once_keep_every_promise() {
     let seeds = [
         1239, 1491, 1811, 3618, 4047, 4468, 11679, 11773, 20080, 101860, 105029, 113360, 117861,
-        120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9351463,
-        9420208, 9252202, 9451099,
+        120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
+        9141594, 9252202, 9351463, 9420208, 9451099,
     ];
     check_recipes(Vec::from(seeds.map(|seed| format!("{seed} --hostile").parse().unwrap())));
 }

@@ -39,7 +39,7 @@ impl Skips {
         for (version, change) in known {
             let at = change.map_or(end, |it| it.answered);
             if version.saturating_sub(last) > 1
-                && run.founded_at.is_none_or(|founded| at - time(founded) >= run.retry_limit())
+                && is_old_enough_to_forget(run, at)
                 && previous.is_none_or(|it| at - it.scheduled >= run.retry_limit())
             {
                 let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
@@ -77,7 +77,12 @@ impl Skips {
                 continue;
             }
             let at = report.committed.unwrap_or_default();
-            if !may_skip(changes, before, at, run) {
+            // An empty record also takes versions when it travels in search of a parent.
+            let names_a_parent =
+                |it: &Submission| it.scheduled <= at && it.more().hanging.named().is_some();
+            if !(is_old_enough_to_forget(run, at) || changes.iter().any(names_a_parent))
+                || !may_skip(changes, before, at, run)
+            {
                 continue;
             }
             let first = made().filter(|(it, _)| *it > before).min_by_key(|(it, _)| *it);
@@ -125,6 +130,10 @@ impl Skips {
 
 fn is_creation(change: &Submission) -> bool {
     matches!(change.verb, Verb::Create | Verb::Login) || change.is_lone_access()
+}
+
+fn is_old_enough_to_forget(run: &Run, at: Time) -> bool {
+    run.founded_at.is_none_or(|founded| at - time(founded) >= run.retry_limit())
 }
 
 /// Whether an id that had no object at version `before` may have been forgotten `at` some time.

@@ -392,6 +392,26 @@ fn an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_una
 }
 
 #[test]
+fn in_a_young_world_the_versions_before_a_creation_were_made_even_if_they_share_its_entry() {
+    for (is_deleted, broken) in [(true, &[][..]), (false, &[Replayed])] {
+        let mut story = town();
+        story.run.founded_at = Some(ms(0));
+        story.write(5000, GUEST, create(250_000)).answer = None;
+        story.write(5001, GUEST, Edit::Delete).answer = None;
+        if is_deleted {
+            let early = story.submit(5002, GUEST, create(1), Some(Err(Refusal::WrongVersion)));
+            (early.session, early.change.expected) = (9, Some(Version(0)));
+        } else {
+            story.entries.pop();
+        }
+        story.quits.push((GUEST, 5005));
+        story.write(5003, GUEST, create(251_000)).session = 9;
+        story.report_commits();
+        story.serve().check(broken);
+    }
+}
+
+#[test]
 fn an_id_is_no_longer_at_version_0_if_an_unanswered_revocation_may_have_made_its_first_version() {
     use meridian_world::{Access, ExtrasPatch, Layer};
 
