@@ -642,7 +642,8 @@ The same reader went through every other change to a test, a checker, a bot or a
 
 55 of the 97 lines of `known-failures.txt` no longer failed as they said, and [were replaced](known-failures.md#choice). Three of the replacements differ from their lines in flags or symptoms. No line was dropped.
 
-Not yet read by a second person.
+**Read by a second person:** as strict, but for the three replacements that differ, which are weaker but justified, since the sweeps found no seeds to match them. The list no longer has a `leaked` with `--links 120`, or a seed that is both `stale` and paused, and a stand-in need not have the cause that the comment above it names.
+No new kind of failure is excused, and at 0579dd5 all 101 lines fail as they say, so the file needed no mending.
 
 ## Skipped versions in a young world
 
@@ -655,4 +656,8 @@ An id keeps the old rule if a change to it has named a parent, since its empty r
 For such an id, and in a world that is older or of unknown age, the same story would still be called a false refusal.
 `in_a_young_world_the_versions_before_a_creation_were_made_even_if_they_share_its_entry` tests that the refusal is believed, and that a version that no change accounts for is `replayed`. The old rule got both wrong.
 
-Not yet read by a second person.
+**Read by a second person:** stricter for the versions before a creation, but weaker in one corner, since the checker must now try the orders of the unanswered changes that made them, and gives up on an object that has too many.
+With 32 such changes from three sessions it gave up, and missed a false refusal, a second creation, a lost object and a wrong state that the old rule caught; with 27, or with 82 from one session, the two rules agreed on every history tried.
+The change is justified, since the old rule called a true refusal false, the checker's tests pass, and it gives up less often on the whole: on 13 objects in the 1,000 hostile seeds from 9500000, against 19 before.
+
+The same reader went through every other change to a test, a checker, a bot or the audit from f51fa4b to 0579dd5. None loosens anything: they add tests, seeds, a check of `BUSY`, and an option of the audit that is off by default.
