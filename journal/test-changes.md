@@ -661,3 +661,10 @@ With 32 such changes from three sessions it gave up, and missed a false refusal,
 The change is justified, since the old rule called a true refusal false, the checker's tests pass, and it gives up less often on the whole: on 13 objects in the 1,000 hostile seeds from 9500000, against 19 before.
 
 The same reader went through every other change to a test, a checker, a bot or the audit from f51fa4b to 0579dd5. None loosens anything: they add tests, seeds, a check of `BUSY`, and an option of the audit that is off by default.
+
+The weaker corner is now closed by a fallback. If the new rule leaves versions of an object untraced, the checker traces the object again by the old rule, and keeps that try if it leaves fewer untraced.
+A promise that the first try found broken is still reported. Such an object is judged as it was before, so a true refusal among the skipped versions would again be called false.
+Five tests in `checker/tests/promises/safety.rs` put 96 unanswered changes from three sessions before a creation. They check that the object is traced, and that a false refusal, a second creation, a lost object and a wrong state
+are each caught. All five fail without the fallback. The test named above now also shows that the fallback keeps a `replayed` that only the new rule finds.
+
+The fallback has not yet been read by a second person.

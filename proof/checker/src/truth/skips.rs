@@ -14,7 +14,16 @@ use crate::{
     spans::{Time, time},
 };
 
-#[derive(Default)]
+/// What a creation is taken to do in a world that is younger than the retry limit.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum YoungWorld {
+    /// This is what the servers do, so changes must account for each version before the creation.
+    SkipsNothing,
+    /// The fallback for an object that can't be traced that way.
+    MaySkip,
+}
+
+#[derive(Default, PartialEq)]
 pub(crate) struct Skips {
     /// The version before each gap, and the one after it, as the servers count.
     gaps: Vec<[u64; 2]>,
@@ -66,6 +75,7 @@ impl Skips {
     pub(super) fn find_among_commits(
         changes: &[Submission],
         commits: &Versions,
+        young: YoungWorld,
         run: &Run,
     ) -> Self {
         let (mut skips, mut last) = (Self::default(), (0, false));
@@ -80,9 +90,10 @@ impl Skips {
             // An empty record also takes versions when it travels in search of a parent.
             let names_a_parent =
                 |it: &Submission| it.scheduled <= at && it.more().hanging.named().is_some();
-            if !(is_old_enough_to_forget(run, at) || changes.iter().any(names_a_parent))
-                || !may_skip(changes, before, at, run)
-            {
+            let world_allows_skip = young == YoungWorld::MaySkip
+                || is_old_enough_to_forget(run, at)
+                || changes.iter().any(names_a_parent);
+            if !world_allows_skip || !may_skip(changes, before, at, run) {
                 continue;
             }
             let first = made().filter(|(it, _)| *it > before).min_by_key(|(it, _)| *it);

@@ -411,6 +411,63 @@ fn in_a_young_world_the_versions_before_a_creation_were_made_even_if_they_share_
     }
 }
 
+/// In a young world, three sessions each make and delete an id 16 times, unanswered, so that there
+/// are too many orders to try. The same log entry ends with an answered creation.
+fn town_with_a_tangled_id() -> Story {
+    let mut story = town();
+    story.run.founded_at = Some(ms(0));
+    for life in 0..48 {
+        for edit in [create(250_000 + life), Edit::Delete] {
+            let entry = story.write(5000, GUEST, edit);
+            (entry.session, entry.answer) = (10 + u64::from(life % 3), None);
+        }
+    }
+    story.quits.extend([10, 11, 12].map(|session| (session, 5005)));
+    story.write(5003, GUEST, create(251_000));
+    story
+}
+
+#[test]
+fn an_object_is_still_checked_if_the_changes_before_its_creation_have_too_many_orders() {
+    let mut story = town_with_a_tangled_id();
+    story.report_commits();
+    assert_eq!(story.serve().check(&[]).untraced_objects, 0);
+}
+
+#[test]
+fn too_many_orders_before_a_creation_hide_no_false_refusal() {
+    let mut story = town_with_a_tangled_id();
+    story.submit(7000, GUEST, move_to(252_000), Some(Err(Refusal::UnknownId)));
+    story.report_commits();
+    story.serve().check(&[Refused]);
+}
+
+#[test]
+fn too_many_orders_before_a_creation_hide_no_second_creation() {
+    let mut story = town_with_a_tangled_id();
+    story.write(7000, GUEST, create(252_000));
+    story.report_commits();
+    story.serve().check(&[TwoOwners]);
+}
+
+#[test]
+fn too_many_orders_before_a_creation_hide_no_lost_object() {
+    let mut story = town_with_a_tangled_id();
+    story.report_commits();
+    let mut story = story.serve();
+    story.stored.retain(|(_, object)| object.id.0 != GUEST);
+    story.check(&[Lost]);
+}
+
+#[test]
+fn too_many_orders_before_a_creation_hide_no_wrong_state() {
+    let mut story = town_with_a_tangled_id();
+    story.write(7000, GUEST, move_to(252_000)).change.edit = move_to(253_000);
+    story.write(8000, GUEST, move_to(254_000));
+    story.report_commits();
+    story.serve().check(&[WrongState]);
+}
+
 #[test]
 fn an_id_is_no_longer_at_version_0_if_an_unanswered_revocation_may_have_made_its_first_version() {
     use meridian_world::{Access, ExtrasPatch, Layer};
