@@ -208,6 +208,7 @@ but two cases in some 200 million events are too few for one run to confirm the 
 - **A viewer that reconnects is told late of what has gone.** We traced the first miss of each second in B, and all came within about 250 ms of a reconnection. The drop follows the new view's first frame by about 160 ms.
   Session 858 was greeted at 3.423 s, had its first frame at 3.429 s, and was told at 3.586 s to drop object 2. The same command had four misses in the last round.
 - **Roots of groups go stale in a crowd.** In H, session 2088 stood about 5 m from object 4294967330, which was too small to be in its set except as an ancestor. A change that was sent at 54.063 s showed at 54.500 s.
+  The index left such objects out of a viewer's nearest, which [has since been fixed](bugs-found.md).
 - **A crowd needs a little over 5 s after everything is killed.** In L, 25 of the 26 misses came in the sixth second after the servers were started again, and one state was 3.8 s old.
 - **The goal of 3 s after one machine fails** was exceeded five times in B (up to 4.4 s) and once in H (4.6 s). These may be stray misses of the first two kinds. In L the worst was 2.95 s.
 - **H, J and L also fail as `Silent` (192, 39, 180) and `Disconnected` (280, 31, 615).** All of those came after the world had settled, while the audit was ending its sessions, and every server lost touch with every other at once.

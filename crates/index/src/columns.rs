@@ -135,6 +135,13 @@ impl Columns {
         BlockMut([&mut x[word], &mut y[word], &mut z[word], &mut sight[word]])
     }
 
+    /// Whether one candidate is within a squared distance of a place.
+    pub fn is_within(&self, slot: Slot, from: Offset, cutoff: f32) -> bool {
+        let block = Block(self.columns.each_ref().map(|column| &column[slot / WORD]));
+        let distance = block.row(pulp::Scalar, slot % WORD).distances_squared(pulp::Scalar, from);
+        distance.at_most(pulp::Scalar.splat(cutoff)) != 0
+    }
+
     /// Finds what is visible `from` a place, asking `is_visible` where floating point can't tell.
     ///
     /// Given a squared distance, it also finds which of those are as `close` as that.

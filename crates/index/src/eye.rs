@@ -148,6 +148,9 @@ impl Eye {
             Some(area) => self.see_area(area, cell, bodies, look),
         }
         cell.groups.add_ancestors(&mut look.seen, &mut look.supporting);
+        if !look.supporting.is_empty() {
+            self.add_close_ancestors(cell, look);
+        }
         look.entered.clear();
         look.left.clear();
         if cell.square == self.square && self.looked >= cell.fits_since {
@@ -187,6 +190,16 @@ impl Eye {
             with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, near, upcoming));
         }
         look.is_filtered = self.filter.apply((cell, bodies), self.place, &mut look.seen);
+    }
+
+    /// What is in view only as an ancestor has failed the rule's test, which also finds what is close.
+    fn add_close_ancestors(&self, cell: &Cell, look: &mut Look) {
+        if self.wants_nearest && self.area.is_none() {
+            let (from, cutoff) =
+                (offset(self.place, cell.origin), self.cutoffs[Order::Nearest as usize]);
+            let is_close = |&slot: &Slot| cell.columns.is_within(slot, from, cutoff);
+            look.supporting.iter().filter(is_close).for_each(|slot| look.close.insert(slot));
+        }
     }
 
     fn see_area(&self, area: Area, cell: &Cell, bodies: &Bodies, look: &mut Look) {
@@ -242,7 +255,7 @@ impl Eye {
         best: &mut Mask,
     ) {
         let (from, cutoff) = (offset(self.place, cell.origin), &mut self.cutoffs[order as usize]);
-        let Look { lineage, scores, passed, close, picked, is_filtered, .. } = look;
+        let Look { lineage, scores, passed, close, picked, is_filtered, supporting, .. } = look;
         let party = self.party.as_ref().map(|plan| lineage.party(cell, plan));
         self.wants_nearest |= order == Order::Nearest;
         if order == Order::Nearest {
@@ -253,7 +266,8 @@ impl Eye {
                 return;
             }
         }
-        let party = party.filter(|_| !*is_filtered);
+        // A party's tests know nothing of what is hidden, or in view only as an ancestor.
+        let party = party.filter(|_| !*is_filtered && supporting.is_empty());
         let mut pick = |columns, among, cutoff: &mut f32, picked: &mut Mask| {
             with_lanes!(lanes => {
                 rank::score(lanes, order, columns, from, scores);

@@ -183,6 +183,34 @@ fn a_crowd_comes_and_goes_while_one_viewer_sleeps() {
     }
 }
 
+#[test]
+fn an_object_that_is_in_view_only_as_an_ancestor_is_among_the_nearest_like_any_other() {
+    const ROOT: Key = 100;
+    const MAST: Key = 101;
+    let east = |mm: u32| Place::new(500_000 + mm, 500_000, 0);
+    for eyes in [1, CROWD] {
+        let mut index = Index::new(&world("0.02", 1_000_000));
+        let mut eyes = Vec::from_iter((0..eyes).map(|_| Eye::default()));
+        let (mut look, mut nearest) = (Look::default(), Mask::default());
+        index.set(ROOT, east(2_500), 10);
+        index.set_cover(ROOT, 200_000);
+        index.carry(MAST, Some(ROOT), east(60_000), 2_000);
+        // The last cut-off is right again while the others stand still, and wrong when they close in.
+        for gap_mm in [2_000, 2_000, 2_000, 1_000, 1_000] {
+            (0..20).for_each(|key| index.set(key, east((key + 1) * gap_mm), 2_000));
+            eyes.iter_mut().for_each(|eye| eye.aim(east(0)));
+            index.advance();
+            index.prepare(&mut Vec::from_iter(&mut eyes));
+            for eye in &mut eyes {
+                index.look(eye, &mut look);
+                index.best(eye, Order::Nearest, 5..=7, &mut look, &mut nearest);
+                let picked = BTreeSet::from_iter(nearest.iter().map(|slot| eye.key(slot)));
+                assert!(picked.contains(&ROOT) && (5..=7).contains(&picked.len()), "{picked:?}");
+            }
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Act {
     /// Puts an object near a viewer, from where it is only just visible or invisible.
