@@ -46,6 +46,13 @@ pub(crate) struct Receipt {
     replaced: Option<Box<Replaced>>,
 }
 
+/// The moves that one receipt stands for, in a form that can be searched.
+#[derive(Default)]
+struct Unpacked {
+    receipt: Option<Key>,
+    sequences: Vec<u64>,
+}
+
 impl Receipt {
     pub fn new(writer: WriterId, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
         let (version, refusal) = (outcome.unwrap_or_default(), outcome.err());
@@ -67,9 +74,14 @@ impl Receipt {
     }
 
     /// The outcome of its writer's change `sequence`, if it stands for that one.
-    fn outcome_of(&self, sequence: u64) -> Option<Outcome> {
+    fn outcome_of(&self, sequence: u64, unpacked: &mut Unpacked) -> Option<Outcome> {
         let back = match (&self.replaced, self.sequence.checked_sub(sequence)?) {
-            (Some(all), 1..) => (all.len() - all.sequences().position(|it| it == sequence)?) as u64,
+            (Some(all), 1..) => {
+                if unpacked.receipt.replace(self.key()) != Some(self.key()) {
+                    unpacked.sequences = all.sequences().collect();
+                }
+                (all.len() - unpacked.sequences.binary_search(&sequence).ok()?) as u64
+            }
             (_, back) => (back <= self.streak.into()).then_some(back)?,
         };
         Some(self.outcome().map(|version| Version(version.0.saturating_sub(back))))
@@ -89,8 +101,24 @@ impl Receipts {
     ///
     /// If any copy of the change was ever made, that was at a stamp above `born`.
     pub fn recall(&self, writer: WriterId, sequence: u64, born: Stamp) -> Option<Outcome> {
+        self.recall_with((writer, sequence), born, &mut Unpacked::default())
+    }
+
+    /// The same for each of some merged moves, up to the first that is new.
+    ///
+    /// Such moves are sent again when their region is overloaded, so this must not cost more for
+    /// each of them as their number grows.
+    pub fn recall_each(&self, writer: WriterId, moves: &Replaced, born: Stamp) -> Vec<Outcome> {
+        let mut unpacked = Unpacked::default();
+        let recall = |sequence| self.recall_with((writer, sequence), born, &mut unpacked);
+        moves.sequences().map_while(recall).collect()
+    }
+
+    #[inline]
+    fn recall_with(&self, key: Key, born: Stamp, unpacked: &mut Unpacked) -> Option<Outcome> {
+        let (writer, sequence) = key;
         let next = self.kept.first_from(writer, sequence);
-        if let Some(outcome) = next.and_then(|receipt| receipt.outcome_of(sequence)) {
+        if let Some(outcome) = next.and_then(|receipt| receipt.outcome_of(sequence, unpacked)) {
             Some(outcome)
         } else if born < self.forgotten || (writer.is_player() && born < self.forgotten_of_players)
         {

@@ -128,7 +128,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let mut recalled = Vec::new();
         if let Some(Record { receipts, .. }) = self.commit.forest.get_mut(attempt.id()) {
             receipts.refuse_before(self.commit.horizon.stamp());
-            recalled.extend(replaced.sequences().map_while(|it| receipts.recall(writer, it, born)));
+            recalled = receipts.recall_each(writer, replaced, born);
         }
         let rest = replaced.skip(recalled.len());
         let answer = self.change(Attempt { replaced: rest.as_deref(), ..attempt });
