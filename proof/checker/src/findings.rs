@@ -80,15 +80,6 @@ impl Findings {
         violations.offer(at, describe);
     }
 
-    /// For a check that was made twice: adds the violations of promises that only the `first` try
-    /// found broken, so that none is lost and none is counted twice.
-    pub fn with_other_promises_broken_in(mut self, first: Self) -> Self {
-        for (promise, violations) in first.violations {
-            self.violations.entry(promise).or_insert(violations);
-        }
-        self
-    }
-
     pub fn paused(&mut self, pause: Option<Pause>) {
         self.longest_pause = self.longest_pause.max(pause);
         pause.into_iter().for_each(|pause| self.troubles.note(pause.trouble()));

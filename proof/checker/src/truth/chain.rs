@@ -9,9 +9,7 @@ use super::{
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
     reports::{Reports, Versions},
-    skips::{
-        Skips, YoungWorld, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders,
-    },
+    skips::{Skips, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders},
     stored::{Record, Stored},
 };
 use crate::{
@@ -45,53 +43,16 @@ pub(super) fn trace(
 ) -> Track {
     let &Evidence { stored, reports, terms, .. } = evidence;
     let own = without_placeholders(reports.of(id), changes, terms.run);
-    if !reports.is_complete {
-        let skips = Skips::find(changes, stored.get(id).map(|record| record.version), terms.run);
-        return trace_with(skips, id, changes, &own, others, evidence, findings);
-    }
-    let [exact, wide] = [YoungWorld::SkipsNothing, YoungWorld::MaySkip]
-        .map(|young| Skips::find_among_commits(changes, &own, young, terms.run));
-    if wide == exact || wide.is_in_doubt {
-        return trace_with(exact, id, changes, &own, others, evidence, findings);
-    }
-
-    // The unanswered changes before a creation may have too many orders to try. Taking their versions
-    // to be skipped leaves those unchecked, but lets the rest of the object's life be checked.
-    let (mut copy, mut found) = (changes.to_vec(), Findings::default());
-    let mut track = trace_with(exact, id, changes, &own, others, evidence, &mut found);
-    if untraced_versions(&track) > 0 {
-        let mut found_again = Findings::default();
-        let again = trace_with(wide, id, &mut copy, &own, others, evidence, &mut found_again);
-        if untraced_versions(&again) < untraced_versions(&track) {
-            changes.swap_with_slice(&mut copy);
-            (track, found) = (again, found_again.with_other_promises_broken_in(found));
-        }
-    }
-    *findings = std::mem::take(findings).merged(found);
-    track
-}
-
-fn untraced_versions(track: &Track) -> u64 {
-    (track.states.len() as u64).saturating_sub(track.untraced_from)
-}
-
-/// Traces an object whose creations made these `skips`. `own` are its reports, without placeholders.
-fn trace_with(
-    skips: Skips,
-    id: ObjectId,
-    changes: &mut [Submission],
-    own: &Versions,
-    others: &Truth,
-    evidence: &Evidence,
-    findings: &mut Findings,
-) -> Track {
-    let &Evidence { stored, reports, terms, .. } = evidence;
+    let skips = match reports.is_complete {
+        true => Skips::find_among_commits(changes, &own, terms.run),
+        false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
+    };
     waive_expecting_nothing(changes, terms.run);
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
-    let lives = unseen_lives(reports.of(id), own, changes);
+    let lives = unseen_lives(reports.of(id), &own, changes);
     let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
-    let reports = own.iter().map(|(&version, it)| (skips.close(version), it.clone())).collect();
+    let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
     let mut track = Track::new(id, skips);
     track.unseen_lives = lives;
     track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());

@@ -14,16 +14,7 @@ use crate::{
     spans::{Time, time},
 };
 
-/// What a creation is taken to do in a world that is younger than the retry limit.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum YoungWorld {
-    /// This is what the servers do, so changes must account for each version before the creation.
-    SkipsNothing,
-    /// The fallback for an object that can't be traced that way.
-    MaySkip,
-}
-
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub(crate) struct Skips {
     /// The version before each gap, and the one after it, as the servers count.
     gaps: Vec<[u64; 2]>,
@@ -48,7 +39,7 @@ impl Skips {
         for (version, change) in known {
             let at = change.map_or(end, |it| it.answered);
             if version.saturating_sub(last) > 1
-                && is_old_enough_to_forget(run, at)
+                && run.founded_at.is_none_or(|founded| at - time(founded) >= run.retry_limit())
                 && previous.is_none_or(|it| at - it.scheduled >= run.retry_limit())
             {
                 let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
@@ -75,7 +66,6 @@ impl Skips {
     pub(super) fn find_among_commits(
         changes: &[Submission],
         commits: &Versions,
-        young: YoungWorld,
         run: &Run,
     ) -> Self {
         let (mut skips, mut last) = (Self::default(), (0, false));
@@ -87,13 +77,7 @@ impl Skips {
                 continue;
             }
             let at = report.committed.unwrap_or_default();
-            // An empty record also takes versions when it travels in search of a parent.
-            let names_a_parent =
-                |it: &Submission| it.scheduled <= at && it.more().hanging.named().is_some();
-            let world_allows_skip = young == YoungWorld::MaySkip
-                || is_old_enough_to_forget(run, at)
-                || changes.iter().any(names_a_parent);
-            if !world_allows_skip || !may_skip(changes, before, at, run) {
+            if !may_skip(changes, before, at, run) {
                 continue;
             }
             let first = made().filter(|(it, _)| *it > before).min_by_key(|(it, _)| *it);
@@ -141,10 +125,6 @@ impl Skips {
 
 fn is_creation(change: &Submission) -> bool {
     matches!(change.verb, Verb::Create | Verb::Login) || change.is_lone_access()
-}
-
-fn is_old_enough_to_forget(run: &Run, at: Time) -> bool {
-    run.founded_at.is_none_or(|founded| at - time(founded) >= run.retry_limit())
 }
 
 /// Whether an id that had no object at version `before` may have been forgotten `at` some time.
