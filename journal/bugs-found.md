@@ -88,5 +88,5 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | **A child left a set when its viewer changed server.** A child changes layer with its root and keeps its version. The new mirror had the client's version on an older, hidden layer, and took it to be current. | simulator, `flicker` in seed 9252202 with `--hostile` | If the layers differ, an equal version isn't enough: the mirror must have passed the viewer's floor |
 | **A former parent carried a child out of sight during a snapshot.** The two had parted while the feed was broken, so they came in different slices. Until the second came, the mirror placed the old child by the new parent. | simulator, `flicker` in seed 9451099 with `--hostile` | A child counts as left behind if a snapshot has told of its parent and not of it |
 | A player's creation on a layer of its token was refused as `FORBIDDEN`, though its login was accepted. An earlier login had been refused, and the good one was waiting in the session behind another change. The session took the player to have no avatar, and sent all that was waiting on with no layers. | simulator, `refused` in hostile seed 9011320 | Changes that follow a waiting login go on waiting for the view. `node/src/front/login_tests.rs` has the story |
-| The checker called a true `WRONG_VERSION` false. One log entry held nine unanswered changes that made and deleted an id, and then an answered creation at version 10. The checker took that creation to have skipped from version 0. | simulator, `refused` in hostile seed 9141594 | The servers were right. [The checker allows fewer skips in a young world](test-changes.md#skipped-versions-in-a-young-world) |
+| The checker called a true `WRONG_VERSION` false. One log entry held nine unanswered changes that made and deleted an id, and then an answered creation at version 10. The checker took that creation to have skipped from version 0. | simulator, `refused` in hostile seed 9141594 | The servers were right. [The checker now believes such a refusal](test-changes.md#skipped-versions-in-a-young-world) |
 | A crowded viewer's near object was updated as seldom as a distant one, if it was in the set only as an ancestor. The index's two short cuts to the nearest objects looked only at those that the rule itself had passed. | the audit, `Stale` in run H of [the fifth round](independent-check.md#the-fifth-round-2027-01-02) | Such ancestors are ranked by distance like the rest of the set. `index/tests/brute_force.rs` tests both short cuts |

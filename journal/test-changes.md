@@ -650,21 +650,13 @@ No new kind of failure is excused, and at 0579dd5 all 101 lines fail as they say
 A region reports only the last version that a log entry makes. In hostile seed 9141594 (at 1bd0e9a), one entry held nine unanswered changes that left an id deleted, a creation that expected version 0 and was
 refused, and a creation that was answered with version 10. The checker took the last to have skipped from version 0, and so called the true `WrongVersion` false.
 
-No home has forgotten anything in a world that is younger than the retry limit, so a creation there has nothing to skip. The checker already applied that rule to histories without commits, and now applies it to those with
-commits too. That is stricter, since changes must now account for each of those versions. The rules for believing refusals are unchanged.
-An id keeps the old rule if a change to it has named a parent, since its empty record takes versions when it travels. A first try without that exception raised four false alarms (hostile seeds 9140554, 9140767, 9141463 and 9142209).
-For such an id, and in a world that is older or of unknown age, the same story would still be called a false refusal.
-`in_a_young_world_the_versions_before_a_creation_were_made_even_if_they_share_its_entry` tests that the refusal is believed, and that a version that no change accounts for is `replayed`. The old rule got both wrong.
+**The first fix was wrong, and has been taken out.** 0579dd5 assumed that no home has forgotten anything in a world that is younger than the retry limit, and so let no creation skip versions there.
+A second reader found that this made the checker give up on some objects that it had traced before, and 324e192 added a fallback for those. Then a sweep raised three false alarms in 6,000 seeds (13000299, 13000695 and 13002483).
+The assumption is false: a home drops an empty record that has no receipts at its first collection, and starts new ids above that record's version. No promise forbids that.
+Histories without commits are still checked on that assumption, so such a false alarm is possible in a real run of over 30 s in which a creation names a parent. We haven't seen one.
 
-**Read by a second person:** stricter for the versions before a creation, but weaker in one corner, since the checker must now try the orders of the unanswered changes that made them, and gives up on an object that has too many.
-With 32 such changes from three sessions it gave up, and missed a false refusal, a second creation, a lost object and a wrong state that the old rule caught; with 27, or with 82 from one session, the two rules agreed on every history tried.
-The change is justified, since the old rule called a true refusal false, the checker's tests pass, and it gives up less often on the whole: on 13 objects in the 1,000 hostile seeds from 9500000, against 19 before.
+The checker is now as it was before 0579dd5, with one change. It already believed a `WrongVersion` if an unanswered creation and an unanswered deletion may have shared an entry that left the id absent.
+It now also does so if a further creation shared that entry, and at least two versions before that creation are unaccounted for.
+`an_id_is_no_longer_at_version_0_if_an_unanswered_life_may_share_an_entry_with_its_creation` tests that, and that the refusal is still called false if no deletion was sent.
 
-The same reader went through every other change to a test, a checker, a bot or the audit from f51fa4b to 0579dd5. None loosens anything: they add tests, seeds, a check of `BUSY`, and an option of the audit that is off by default.
-
-The weaker corner is now closed by a fallback. If the new rule leaves versions of an object untraced, the checker traces the object again by the old rule, and keeps that try if it leaves fewer untraced.
-A promise that the first try found broken is still reported. Such an object is judged as it was before, so a true refusal among the skipped versions would again be called false.
-Five tests in `checker/tests/promises/safety.rs` put 96 unanswered changes from three sessions before a creation. They check that the object is traced, and that a false refusal, a second creation, a lost object and a wrong state
-are each caught. All five fail without the fallback. The test named above now also shows that the fallback keeps a `replayed` that only the new rule finds.
-
-The fallback has not yet been read by a second person.
+Not yet read by a second person.

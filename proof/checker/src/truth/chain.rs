@@ -50,7 +50,7 @@ pub(super) fn trace(
     waive_expecting_nothing(changes, terms.run);
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
-    let lives = unseen_lives(reports.of(id), &own, changes);
+    let lives = unseen_lives(reports.of(id), &own, &skips, changes);
     let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
     let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
     let mut track = Track::new(id, skips);

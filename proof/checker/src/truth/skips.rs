@@ -165,15 +165,19 @@ pub(super) fn without_placeholders(
     kept
 }
 
-/// An entry that makes an object and deletes it again reports just what a placeholder does. These are the
-/// commits that were not `kept`, though unanswered changes may have done that: the version before each, and its time.
-pub(super) fn unseen_lives(
-    commits: &Versions,
-    kept: &Versions,
+/// An entry that makes an object and deletes it again reports just what a placeholder does, and one that
+/// then makes it once more reports just what a skip does. These are the commits that were taken for
+/// either, though unanswered changes may have done that: the version before each, and its time.
+pub(super) fn unseen_lives<'a>(
+    commits: &'a Versions,
+    kept: &'a Versions,
+    skips: &Skips,
     changes: &[Submission],
 ) -> impl Iterator<Item = (u64, Time)> {
     let dropped = commits.iter().filter(|(version, _)| !kept.contains_key(version));
-    dropped.filter_map(|(version, report)| {
+    let wide_gaps = skips.gaps.iter().filter(|[before, after]| after - before > 2);
+    let after_gaps = wide_gaps.filter_map(|[_, after]| kept.range(after..).next());
+    dropped.chain(after_gaps).filter_map(|(version, report)| {
         let at = report.committed?;
         let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
         let before = kept.range(..version).next_back().map_or(0, |(&before, _)| before);

@@ -392,6 +392,24 @@ fn an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_una
 }
 
 #[test]
+fn an_id_is_no_longer_at_version_0_if_an_unanswered_life_may_share_an_entry_with_its_creation() {
+    for (is_deletion_recorded, broken) in [(true, &[][..]), (false, &[Refused])] {
+        let mut story = town();
+        story.write(5000, GUEST, create(250_000)).answer = None;
+        story.write(5001, GUEST, Edit::Delete).answer = None;
+        if !is_deletion_recorded {
+            story.entries.pop();
+        }
+        let early = story.submit(5002, GUEST, create(1), Some(Err(Refusal::WrongVersion)));
+        (early.session, early.change.expected) = (9, Some(Version(0)));
+        story.quits.push((GUEST, 5005));
+        story.write(5003, GUEST, create(251_000)).session = 9;
+        story.report_commits();
+        story.serve().check(broken);
+    }
+}
+
+#[test]
 fn an_id_is_no_longer_at_version_0_if_an_unanswered_revocation_may_have_made_its_first_version() {
     use meridian_world::{Access, ExtrasPatch, Layer};
 
