@@ -657,8 +657,10 @@ Histories without commits are still checked on that assumption, so such a false 
 
 The checker is now as it was before 0579dd5, with one change. It already believed a `WrongVersion` if an unanswered creation and an unanswered deletion may have shared an entry that left the id absent.
 It now also does so if a further creation shared that entry, and at least two versions before that creation are unaccounted for.
-`an_id_is_no_longer_at_version_0_if_an_unanswered_life_may_share_an_entry_with_its_creation` tests that, and that the refusal is still called false if no deletion was sent.
+`an_id_is_no_longer_at_version_0_if_an_unanswered_life_may_share_an_entry_with_its_creation` tests that.
 
 **Read by a second person:** slightly weaker than it needs to be, since it believes two certainly false refusals that the checker before 0579dd5 caught, each followed by a creation that really skipped to version 3.
 In one, that creation itself expected version 0 and was accepted, and in the other, the only unanswered deletion came before the only unanswered creation in the same session, so in neither can an unseen life have come first.
 `unseen_lives` checks for neither case, but the change affects no other verdict, and the region's code does drop an empty record without receipts at any collection, however young the world is.
+
+Both cases are now called false again, by the two conditions that the reader proposed, and the same test has both.

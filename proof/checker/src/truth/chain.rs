@@ -47,11 +47,11 @@ pub(super) fn trace(
         true => Skips::find_among_commits(changes, &own, terms.run),
         false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
     };
+    let lives = unseen_lives(reports.of(id), &own, &skips, changes);
+    let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
     waive_expecting_nothing(changes, terms.run);
     skips.apply(changes);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
-    let lives = unseen_lives(reports.of(id), &own, &skips, changes);
-    let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
     let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
     let mut track = Track::new(id, skips);
     track.unseen_lives = lives;

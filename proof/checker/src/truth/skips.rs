@@ -175,14 +175,23 @@ pub(super) fn unseen_lives<'a>(
     changes: &[Submission],
 ) -> impl Iterator<Item = (u64, Time)> {
     let dropped = commits.iter().filter(|(version, _)| !kept.contains_key(version));
-    let wide_gaps = skips.gaps.iter().filter(|[before, after]| after - before > 2);
+    let expected_nothing =
+        |made| changes.iter().any(|it| it.version() == Some(made) && it.expected == Some(0));
+    let wide_gaps = skips
+        .gaps
+        .iter()
+        .filter(move |&&[before, after]| after - before > 2 && !expected_nothing(after));
     let after_gaps = wide_gaps.filter_map(|[_, after]| kept.range(after..).next());
     dropped.chain(after_gaps).filter_map(|(version, report)| {
         let at = report.committed?;
         let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
         let before = kept.range(..version).next_back().map_or(0, |(&before, _)| before);
-        (open().any(is_creation) && open().any(|it| it.verb == Verb::Delete))
-            .then_some((before, at))
+        let may_be_deleted = |creation: &Submission| {
+            let may_follow =
+                |it: &Submission| it.writer != creation.writer || it.sequence > creation.sequence;
+            open().any(|it| it.verb == Verb::Delete && may_follow(it))
+        };
+        open().any(|it| is_creation(it) && may_be_deleted(it)).then_some((before, at))
     })
 }
 

@@ -393,17 +393,22 @@ fn an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_una
 
 #[test]
 fn an_id_is_no_longer_at_version_0_if_an_unanswered_life_may_share_an_entry_with_its_creation() {
-    for (is_deletion_recorded, broken) in [(true, &[][..]), (false, &[Refused])] {
+    let expects_nothing = Some(Version(0));
+    for (is_deleted_last, expected, broken) in
+        [(true, None, &[][..]), (false, None, &[Refused]), (true, expects_nothing, &[Refused])]
+    {
         let mut story = town();
         story.write(5000, GUEST, create(250_000)).answer = None;
         story.write(5001, GUEST, Edit::Delete).answer = None;
-        if !is_deletion_recorded {
-            story.entries.pop();
+        if !is_deleted_last {
+            let [.., first, second] = &mut story.entries[..] else { unreachable!() };
+            std::mem::swap(&mut first.change.edit, &mut second.change.edit);
         }
         let early = story.submit(5002, GUEST, create(1), Some(Err(Refusal::WrongVersion)));
         (early.session, early.change.expected) = (9, Some(Version(0)));
         story.quits.push((GUEST, 5005));
-        story.write(5003, GUEST, create(251_000)).session = 9;
+        let accepted = story.write(5003, GUEST, create(251_000));
+        (accepted.session, accepted.change.expected) = (9, expected);
         story.report_commits();
         story.serve().check(broken);
     }
