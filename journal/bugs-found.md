@@ -90,3 +90,4 @@ message. Others were put down to a bug by their faults, and passed once it was f
 | A player's creation on a layer of its token was refused as `FORBIDDEN`, though its login was accepted. An earlier login had been refused, and the good one was waiting in the session behind another change. The session took the player to have no avatar, and sent all that was waiting on with no layers. | simulator, `refused` in hostile seed 9011320 | Changes that follow a waiting login go on waiting for the view. `node/src/front/login_tests.rs` has the story |
 | The checker called a true `WRONG_VERSION` false. One log entry held nine unanswered changes that made and deleted an id, and then an answered creation at version 10. The checker took that creation to have skipped from version 0. | simulator, `refused` in hostile seed 9141594 | The servers were right. [The checker now believes such a refusal](test-changes.md#skipped-versions-in-a-young-world) |
 | A crowded viewer's near object was updated as seldom as a distant one, if it was in the set only as an ancestor. The index's two short cuts to the nearest objects looked only at those that the rule itself had passed. | the audit, `Stale` in run H of [the fifth round](independent-check.md#the-fifth-round-2027-01-02) | Such ancestors are ranked by distance like the rest of the set. `index/tests/brute_force.rs` tests both short cuts |
+| A drain could take minutes. A viewer that ignores transfers is offered one again after 5 s, and then after twice as long each time, up to 160 s. A draining server waited for that time before it told the viewer to leave. | the audit, in run D of [the fifth round](independent-check.md#the-fifth-round-2027-01-02) | A draining server doesn't wait, and marks every transfer as `leaving`. In an audit with 130 viewers, a drain and its undoing took 9 s, where they had taken 25 s. `stories/transfers.rs` has the story |

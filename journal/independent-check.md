@@ -214,7 +214,8 @@ but two cases in some 200 million events are too few for one run to confirm the 
 - **H, J and L also fail as `Silent` (192, 39, 180) and `Disconnected` (280, 31, 615).** All of those came after the world had settled, while the audit was ending its sessions, and every server lost touch with every other at once.
   The links between servers pass through the audit's own process, so it probably stalled them. We didn't prove that. The other deadlines were kept in the four valid runs: `Late`, `MissedEvent`, `Refused` and `Lingered`.
 
-**A drain of the crowd's server took about 55 s** in D. Its copies left within 2 s, but a few connections stayed. The record outgrew the 28 GB that we had, so D was ended unchecked, and its faults are not among the 71. We don't know why the connections stayed.
+**A drain of the crowd's server took about 55 s** in D. Its copies left within 2 s, but a few connections stayed. The record outgrew the 28 GB that we had, so D was ended unchecked, and its faults are not among the 71. We didn't know why the connections stayed.
+A smaller run later showed that a draining server waited for its next offer of a transfer before it told a viewer to leave, which [has been fixed](bugs-found.md).
 
 **Not covered:** separate machines, power loss, crowds of over 2,000 fans, and valid timing on aca1920. Logins were refused, but no server was seen to raise its overload level, so the order of degrading and the deadlines of those who are in a full cluster were not checked.
 The audit sees that mirrors carry on without a snapshot only by the effects. [The audit's page](../docs/audit.md#promised-and-not-checked-here) lists what it never checks.

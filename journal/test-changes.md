@@ -664,3 +664,11 @@ In one, that creation itself expected version 0 and was accepted, and in the oth
 `unseen_lives` checks for neither case, but the change affects no other verdict, and the region's code does drop an empty record without receipts at any collection, however young the world is.
 
 Both cases are now called false again, by the two conditions that the reader proposed, and the same test has both.
+
+## The known failures, after drains stopped waiting
+
+Once a draining server told its viewers to leave at once, five lines of `known-failures.txt` no longer failed as they said. Each was replaced by a seed with the same flags and symptoms: four from `--refresh-known-failures`,
+and one from `late-hostile-seeds.txt`. No line was dropped. `2000022001323 --links internet` is now `late` as well, and stays listed. A viewer that was already `stale` during its drain is now overdue by up to 84 ms at the same moment, and we didn't trace why.
+Of the 1,200 seeds from 2000022010000 with `--links internet`, 33 missed a deadline before the change and 32 after it.
+
+Not yet read by a second person.

@@ -126,16 +126,19 @@ impl Redirects {
         let url = cx.url_of(server).filter(|&url| is_healthy && Some(url) != cx.url_of(me));
         let asked_until =
             self.following.filter(|(asked, _)| *asked == server).map(|(_, until)| until);
-        let has_stayed = asked_until.is_some_and(|until| cx.now >= until);
-        if cx.balancer.is_draining() && (url.is_none() || has_stayed) {
-            let redirect = self.leave(cx.balancer.refuges(), lot, cx)?;
-            self.transfer = Some(transfer);
+        if cx.balancer.is_draining() {
+            // The view's own server is best, but a client that has been sent there may be unable to reach it.
+            let is_untried = url.is_some() && asked_until.is_none();
+            let servers = if is_untried { vec![server] } else { cx.balancer.refuges() };
+            let redirect = self.leave(servers, lot, cx)?;
+            (self.following, self.transfer) = (Some((server, cx.now)), Some(transfer));
             return Some(Redirect { transfer: transfer.write(), leaving: true, ..redirect });
         }
+        let has_stayed = asked_until.is_some_and(|until| cx.now >= until);
         let url = url.filter(|_| asked_until.is_none() || has_stayed)?;
         self.patience =
             if has_stayed { LAST_PATIENCE.min(2 * self.patience) } else { FIRST_PATIENCE };
-        self.following = Some((server, cx.now + self.patience));
+        (self.following, self.transfer) = (Some((server, cx.now + self.patience)), Some(transfer));
         Some(Redirect { urls: vec![url.to_owned()], transfer: transfer.write(), leaving: false })
     }
 

@@ -113,6 +113,22 @@ fn and_its_new_server_can_carry_on_the_frames_if_the_views_server_then_dies() {
     });
 }
 
+/// The traveller has ignored two offers of a transfer, so the next is not due for ten seconds.
+#[test]
+fn a_drain_does_not_wait_for_the_next_offer_to_a_viewer_that_ignores_them() {
+    with_luck(LINKS.repeat(2), |luck, links| {
+        let mut scenario = Scenario::before_journey(links, luck);
+        let (entrance, at) = (scenario.server_of(ENTRANCE), after_opening(8000));
+        scenario.faults.push((at..scenario.quiet, Fault::Replan { draining: Some(entrance) }));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        simulation.play_until(at);
+        assert_eq!(simulation.counters(entrance).sessions.redirects, 2, "{scenario}");
+        simulation.play_until(at + Duration::from_secs(3));
+        assert_eq!(simulation.counters(entrance).sessions.connections, 0, "{scenario}");
+    });
+}
+
 /// If it did, the old connection would end, and the client no longer has the new one.
 #[test]
 fn a_hello_that_comes_after_its_client_has_given_the_move_up_adopts_nothing() {
