@@ -666,12 +666,12 @@ In one, that creation itself expected version 0 and was accepted, and in the oth
 Both cases are now called false again, by the two conditions that the reader proposed, and the same test has both.
 
 **Read by a second person:** the checker at ddf9792 is stricter, judged by reading alone, since both conditions only take away reasons to believe a refusal.
-Its test gains those two cases but loses the one in which no deletion was sent, which the checker still calls false, and which should be put back.
+Its test gains those two cases but loses the one in which no deletion was sent, which the checker still calls false, and which should be put back. It has been.
 
 ## The known failures, after drains stopped waiting
 
 Once a draining server told its viewers to leave at once, five lines of `known-failures.txt` no longer failed as they said. Each was replaced by a seed with the same flags and symptoms: four from `--refresh-known-failures`,
-and one from `late-hostile-seeds.txt`. No line was dropped. `2000022001323 --links internet` is now `late` as well, and stays listed. A viewer that was already `stale` during its drain is now overdue by up to 84 ms at the same moment, and we didn't trace why.
+and one from `late-hostile-seeds.txt`. No line was dropped. `2000022001323 --links internet` is now `late` as well, and stays listed. Its viewer 7 asks at 5.412 s to board a vehicle. Before, that change was not made. Now it is committed at 5.631 s, which leaves the viewer's set 40 ms late. That looks like the slow boarding that [the independent checks](independent-check.md) had found, and the drain only shifted the timing. We traced this after the reading below.
 Of the 1,200 seeds from 2000022010000 with `--links internet`, 33 missed a deadline before the change and 32 after it.
 
 **Read by a second person:** judged by reading alone, the five replacements in 39fde8c are as strict, since each has the same flags and symptoms (though perhaps another cause) and no test of the first seeds skips more, but the added line for `2000022001323` is weaker, since it accepts a new, untraced `late` that came with this change.

@@ -393,16 +393,25 @@ fn an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_una
 
 #[test]
 fn an_id_is_no_longer_at_version_0_if_an_unanswered_life_may_share_an_entry_with_its_creation() {
-    let expects_nothing = Some(Version(0));
-    for (is_deleted_last, expected, broken) in
-        [(true, None, &[][..]), (false, None, &[Refused]), (true, expects_nothing, &[Refused])]
-    {
+    enum Deletion {
+        Last,
+        First,
+        NeverSent,
+    }
+    for (deletion, expected, broken) in [
+        (Deletion::Last, None, &[][..]),
+        (Deletion::First, None, &[Refused]),
+        (Deletion::NeverSent, None, &[Refused]),
+        (Deletion::Last, Some(Version(0)), &[Refused]),
+    ] {
         let mut story = town();
         story.write(5000, GUEST, create(250_000)).answer = None;
         story.write(5001, GUEST, Edit::Delete).answer = None;
-        if !is_deleted_last {
-            let [.., first, second] = &mut story.entries[..] else { unreachable!() };
-            std::mem::swap(&mut first.change.edit, &mut second.change.edit);
+        let [.., first, second] = &mut story.entries[..] else { unreachable!() };
+        match deletion {
+            Deletion::Last => {}
+            Deletion::First => std::mem::swap(&mut first.change.edit, &mut second.change.edit),
+            Deletion::NeverSent => _ = story.entries.pop(),
         }
         let early = story.submit(5002, GUEST, create(1), Some(Err(Refusal::WrongVersion)));
         (early.session, early.change.expected) = (9, Some(Version(0)));
