@@ -1,7 +1,7 @@
 # A thread for the views, and teams by measured room
 
 The concert is 20,000 fans and 50,000 objects in one region. This entry records how a cluster now shares it out, and how far that holds.
-**It holds in most runs on 24 uneven servers in slowed time. On 24 separate machines it still misses deadlines**, though far fewer than before.
+**It holds on 24 uneven servers in slowed time, also through kills, but sudden crowds still miss a few deadlines there. On 24 separate machines it still misses deadlines**, though far fewer than before.
 
 ## Problem
 
@@ -29,6 +29,42 @@ fb82817 brought it back, and these entries record what then made it hold:
 - [A full cluster](no-room.md) refuses logins.
 
 The price is more mechanisms, where the plan was fewer: [33 loops now react to load](control-loops.md), and there were 27.
+
+## In slowed time
+
+These are all the runs at 0579dd5, on fresh seeds, on a virtual machine of 32 cores that ran nothing else. All were valid. Each has `--servers 24 --uneven --links 40 --serve-arg=--threads=4 --slow-time 3`, except `fleet`, which ran at full speed.
+*Busiest* is the busiest thread of any server of full speed, and then of any slow one. The goals for the first row are 60% and 90%. In the runs with a star, the machine's own host kept its cores waiting for about 400 s in all, against 2 to 80 s in the others.
+
+| run | seed | misses | busiest | also |
+| --- | --- | --- | --- | --- |
+| `concert --seconds 12` | 1733311648 | 0 | 55%, 71% | |
+| | 1253879783\* | 0 | 49%, 68% | |
+| | 415761780 | 0 | 50%, 73% | |
+| `concert --seconds 22 --fan-logins-per-s 1000` | 899000147 | **153** | 47%, 68% | |
+| | 3925806240\* | **1,031,388** | 48%, 69% | |
+| | 3801558868 | 0 | 47%, 58% | |
+| `concert --seconds 18 --faults kill-crowd` | 1276616497 | 0 | 52%, 71% | The longest pause was 2.6 s |
+| | 621402252\* | 0 | 60%, 86% | 2.9 s |
+| | 2263067168 | 0 | 55%, 76% | **3.9 s**, though neither kill's own trouble lasted over 2.9 s |
+| `crowd-sudden` | 3798736673 | **928** | 31%, 41% | The worst was 97 ms late |
+| | 800958782 | **20** | 30%, 43% | 17 ms |
+| | 1983681107 | 0 | 27%, 41% | |
+| `crowd-spot --seconds 10` | 2013090566 | 0 | 32%, 53% | |
+| | 2670138847 | 0 | 32%, 58% | |
+| | 165653758 | 0 | 32%, 58% | |
+| `stampede --seconds 10` | 3570656148 | **30** | 66%, 93% | 14 ms |
+| | 4178719055 | **19** | 65%, 93% | 26 ms |
+| | 2569453836 | 0 | 62%, 79% | |
+| `fleet --servers 6 --tls --links 40 --seconds 15` | 2856562065 | 0 | **65%** | The goal is 60% |
+| | 2736238640\* | 0 | **81%** | |
+| | 3677183732 | 0 | **66%** | |
+
+The worst miss of each `crowd-sudden` and `stampede` had its viewer on a slow server (2, 5 or 11). In `crowd-sudden` it waited 150 to 180 ms for the viewer's turn. In `stampede`, that server's thread of views was stalled.
+
+**The failed logins look like an 11 s commit, and are most likely refusals.** We ran those two seeds again with `--metrics`, both at once, so that the machine was short of cores. Both missed in the same way, by 8 to 9 s.
+In the one that we read, the owner's commits took under 20 ms on average. But all 24 servers began to overrun within two seconds, even those with under 200 views, so [the cluster counted as full](no-room.md) and refused logins.
+A refused fan gets in later, and the bench puts that wait down to committing. As a control, three seeds that were chosen in advance (32201 to 32203) ran alone with `--slow-time 5`, at 39fde8c. None had a miss or a refusal, and no thread was over 58% busy.
+The rule behaved as designed, but it makes a short stall of every server cost the fans who are logging in several seconds.
 
 ## Patches of land against dealing by lot
 
@@ -105,8 +141,40 @@ All have `--links 40 --serve-arg=--threads=4`, and ran once each, before 67a703c
 
 - **A viewer of the city costs 1.34 times as much on 64 servers as on 16**, and the goal is 1.1. The two runs were slowed by different amounts, which may account for some of that.
 - **The concert harms the larger city.** Its worst misses waited 550 to 585 ms to be committed, while the owner's host had steps of 100 to 150 ms in which it applied and published entries. The mean mirror shows that nearly all 64 servers had become helpers.
-- **The largest crowd that held was 35,000 fans.** What stops 50,000 is the owner's one host thread, which commits every change of the region and publishes it.
+- **The largest crowd that held was 35,000 fans.** What stops 50,000 is the owner's one host thread, which commits, applies and sends on every change of the region.
 - The city's 256 servers alone used 20 of the machine's 32 cores, and its bots fell behind. Both runs on 256 servers need to be repeated with time slowed further.
+
+### The same, with time slowed further
+
+The three runs on 16 and 64 servers were repeated at 39fde8c with `--slow-time 8 --seconds 8 --seed 32100`, at which the servers need at most 9 of the 32 cores. They ran once each, and the first shared its last minutes with two other benches.
+
+| run | misses | cores for 1,000 viewers | uncrowded | busiest host |
+| --- | --- | --- | --- | --- |
+| `city --servers 16` | 0 | 0.57 | 151 ms | 18% |
+| `city --side 16 --servers 64` | 0 | 0.63 | 151 ms | 23% |
+| `concert --side 16 --servers 64` | 40 `stale`, by up to 22 ms | 0.76 | 152 ms | 63% |
+
+Here the concert makes other viewers 1 ms later, and the goal is at most 10. A viewer costs 1.11 times as much on 64 servers as on 16, which is just over the goal, and the shared minutes may have flattered it.
+All 40 misses began in one second, and the worst were on a server whose thread of views had a step of 130 ms. So a crowded machine explains much of the earlier failure. But an owner that is 63% busy has little slack.
+
+### What the owner's host does
+
+This is a profile of that thread in `concert --servers 40 --seconds 8 --links 40 --serve-arg=--threads=4 --slow-time 4` (seed 389652757, no misses), from a build with frame pointers and `perf record -g`.
+
+| work | share |
+| --- | --- |
+| Applying entries, without publishing them | 27% |
+| Publishing: encoding each change, and finding who needs it | 7% |
+| Encoding packets for followers, mirrors and gateways | 9% |
+| Encrypting and sending them | 19% |
+| Receiving, of which 8 points are checking that commands are sound | 19% |
+
+We also profiled the concert on 64 servers while other programs overloaded the machine (`--side 16 --slow-time 5`, seed 2314480847). That run took 44 s to settle after its load stopped, and up to 41% of the owner's thread went on one function.
+A gateway [merges moves](overload-rules.md) that have to wait, and sends them again if no answer comes. The region looked each of them up by walking its receipt from the start, so a retry cost the square of its length, just when the region had no time. 2f21661 makes that a binary search.
+We have not repeated that collapse with the fix. It made little difference when all servers were squeezed: `concert --fans 500 --side 2 --servers 4 --links 40 --seconds 50 --faults squeeze:0.125:30 --seed 31001` recovered in 7.2 s before and 6.5 s after, in one pair of runs.
+Near objects paused for 27 s in both, which is far over the promised 5 s.
+
+### One server's views
 
 In [the view benchmark](../docs/benchmarking.md#one-servers-views), one core served 3,575 fans on time and eight served 14,000 (seed 28301). That is 3.9 times, and the goal is five. Three other searches on eight cores gave 9,687 to 10,937.
 A frame takes 23 µs of CPU when eight threads write them and 17 to 20 µs on one, and 2.9 ms of each step are not shared. For the same 2,469 viewers on one core (`view concert --servers 1 --one-in 10`, seeds 28200 to 28202),
@@ -121,10 +189,12 @@ b2a2ed5 took 0.73, 1.07 and 0.71 of the core, and this design 0.49, 0.58 and 0.5
 - **That a busy server is always helped by giving work away.** When all are short of CPU, the moves only add work. A server that is starved now passes nothing on.
 - **That the views' threads should have a lower priority than the host.** On separate machines that gave 338,849 misses, against 6,093 (seeds 2168204730 and 2369346714).
 - **That eight machines were enough for the bots.** Their tunnels filled, and a plain ping took up to 3 s.
+- **That publishing is what fills the owner's thread.** The trace names one task "applying, publishing and sending", and we planned a thread for publishing. The profile gives it 7%.
 - We first compared the new design with the old one on the ordinary rows last. That should have come first.
 
 ## What to do next
 
-1. Take the publishing of entries off the owner's host thread. It limits both the largest crowd and the concert in a large city.
-2. Retire a helper whose feed alone takes a third of its thread. It serves few fans, and many of the misses on separate machines were on such a server.
-3. Build mirrors of a patch, once publishing has a thread to pay for them.
+1. Take the links off the owner's host thread, which limits the largest crowd. Sending, receiving and checking packets are nearly half of its work, and need none of a region's state.
+2. Let a late answer count. A gateway gives up on a batch after 400 ms, sends a copy, and ignores the first answer. So a slow owner does the work twice, and the writer waits for the second.
+3. Retire a helper whose feed alone takes a third of its thread. It serves few fans, and many of the misses on separate machines were on such a server.
+4. Build mirrors of a patch, once the owner's thread has the time to feed them.
