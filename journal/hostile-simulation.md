@@ -71,6 +71,17 @@ The last of those was not repeated after the checker was mended. Its one seed th
 A sweep with the new balancer, at 67a703c, ran 157,100 seeds: the first 1,500 to 5,000 of each 10,000, from 9000000 to 9489999. **Six were reported as wrong.** 1,293 only missed a deadline, and are [listed](../proof/simulator/tests/late-hostile-seeds.txt).
 That is 0.82%, against 0.62 to 0.80% in the sweeps above.
 
+Five of the six were [bugs in the servers](bugs-found.md), and one was [the checker's mistake](test-changes.md#skipped-versions-in-a-young-world). All are fixed, and their seeds are tests.
+The first fix to the checker was itself wrong, and raised three false alarms in the next 6,000 seeds. After that was put right, these ran:
+
+| seeds | commit | reported as wrong | only miss a deadline |
+| --- | --- | --- | --- |
+| 4,000 from 13100000, and 20,000 from 13200000 | 18ff2f1 and ddf9792 | 0 | 194 |
+| 6,000 from 14200000 | 39fde8c | 0 | 56 |
+| 100,000 from 14000000, without `--hostile` | 39fde8c | 0 | 0 |
+
+30,000 hostile seeds are too few to show that faults as rare as those six are gone.
+
 **One clean sweep proves less than it seems to.** All three seeds of the fourth row fail at c20d459 too, whose own sweep was clean. Faults that show once in 100,000 seeds probably remain, in the servers and in the checker.
 
 ## Wrong guesses

@@ -104,3 +104,20 @@ As a control, we ran the row's command with the first page's commit and with thi
 | 102535372 | clean, 10.9 cores | clean, 11.5 cores |
 
 So the two versions are alike, and the first page was lucky: each is clean in one run of three. For a player who is 120 ms away, the design has no slack for a hiccup. The page keeps the run that it had.
+
+## The rows `internet` and `border`, at 8568ecb
+
+The third page marks both as worse, since they had 3 and 8 misses where they had been clean. All of those were skewed: the viewer and the object stayed at the edge of sight, where the order of their changes decides.
+As a control, we ran `scripts/scoreboard border internet --against f88160d`.
+
+| row | seed | f88160d | 8568ecb |
+| --- | --- | --- | --- |
+| `internet` | 2405024152 | clean | 1 skewed, and 11,111 others |
+| | 2673358449 | 1 skewed | clean |
+| | 3407707603 | clean | clean |
+| `border` | 4207875216 | 3 skewed | 2 skewed |
+| | 1785934478 | 2 skewed | 2 skewed |
+| | 2321632007 | 3 skewed | stopped by a time limit on the command |
+
+So the older version has skewed misses too, and its clean page was lucky. The 11,111 all began in one second, in which the disk that the servers share took 130 ms over one write. A player who is 120 ms away has no slack for that.
+The list of known failures grew from 97 lines to 102, as it was [renewed for the new balancer](test-changes.md#the-known-failures-after-the-new-balancer).
