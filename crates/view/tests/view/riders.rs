@@ -7,7 +7,7 @@ use meridian_world::{
     Emitted, EventOrder, Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version,
 };
 
-use crate::stage::{AVATAR, Stage, east};
+use crate::stage::{AVATAR, Client, Stage, east};
 
 const VAN: u64 = 2;
 const FRIEND: u64 = 3;
@@ -371,41 +371,49 @@ fn a_former_rider_does_not_see_from_a_new_object_that_has_its_deleted_vehicles_i
     assert_eq!(step(&mut stage, &mut viewer, &mut set).0, []);
 }
 
-#[test]
-fn a_late_child_is_not_carried_out_of_sight_by_a_former_parent_that_is_in_another_region() {
+/// A bystander stands beside a van that can be seen from much farther away than its riders.
+fn watch_a_large_van() -> (Stage, Client) {
     let (mut stage, _) = ride(Layer::PUBLIC);
     stage.edit(VAN, |van| van.pose.size_mm = 20_000);
     stage.put(4, east(1));
-    let mut client = stage.connect(4, 0, Set::default());
-    let mut size_after_a_step = |stage: &mut Stage| {
+    let client = stage.connect(4, 0, Set::default());
+    (stage, client)
+}
+
+/// The size of the client's set after one step. A view that is overdue is opened afresh.
+fn size_after_a_step(stage: &mut Stage, client: &mut Client) -> usize {
+    step(stage, &mut client.viewer, &mut client.set);
+    if stage.view.is_overdue(&client.viewer) {
+        let held = stage.export(client);
+        stage.open(client, &held);
         step(stage, &mut client.viewer, &mut client.set);
-        if stage.view.is_overdue(&client.viewer) {
-            let held = stage.export(&client);
-            stage.open(&mut client, &held);
-            step(stage, &mut client.viewer, &mut client.set);
-        }
-        client.viewer.set_size()
-    };
-    assert_eq!(size_after_a_step(&mut stage), 4);
+    }
+    client.viewer.set_size()
+}
+
+#[test]
+fn a_late_child_is_not_carried_out_of_sight_by_a_former_parent_that_is_in_another_region() {
+    let (mut stage, mut client) = watch_a_large_van();
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     // The riders have stepped off, but their region's feed is late. The van has gone on without them.
     let late = stage.source;
     stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
     stage.view.set_passed(RegionId(1), Stamp(9));
     stage.put(VAN, east(300));
-    assert_eq!(size_after_a_step(&mut stage), 4);
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     // The late feed first tells of a change from before they stepped off.
     stage.source = late;
     stage.tick_clock();
     stage.edit(FRIEND, |it| it.pose.size_mm += 1);
     stage.view.set_group_layer(stage.live[&FRIEND].0, Layer::PUBLIC);
-    assert_eq!(size_after_a_step(&mut stage), 4);
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     (0..9).for_each(|_| stage.tick_clock());
     for rider in [AVATAR, FRIEND] {
         stage.edit(rider, |it| {
             (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
         });
     }
-    assert_eq!(size_after_a_step(&mut stage), 4);
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     assert_eq!(stage.view.observe(ObjectId(FRIEND)).unwrap().layer, Layer::PUBLIC);
     assert!(stage.view.is_held(&client.viewer, ObjectId(FRIEND)));
 }
@@ -506,32 +514,20 @@ fn a_former_rider_sees_nothing_from_where_its_vehicle_has_gone_even_before_the_n
 
 #[test]
 fn a_former_rider_is_not_carried_out_of_sight_while_it_waits_for_its_slice_of_a_snapshot() {
-    let (mut stage, _) = ride(Layer::PUBLIC);
-    stage.edit(VAN, |van| van.pose.size_mm = 20_000);
-    stage.put(4, east(1));
-    let mut client = stage.connect(4, 0, Set::default());
-    let mut size_after_a_step = |stage: &mut Stage| {
-        step(stage, &mut client.viewer, &mut client.set);
-        if stage.view.is_overdue(&client.viewer) {
-            let held = stage.export(&client);
-            stage.open(&mut client, &held);
-            step(stage, &mut client.viewer, &mut client.set);
-        }
-        client.viewer.set_size()
-    };
-    assert_eq!(size_after_a_step(&mut stage), 4);
+    let (mut stage, mut client) = watch_a_large_van();
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     // The feed has missed the riders' stepping off. The first slice has the van, which has gone on.
     stage.source.stamp = Stamp(9);
     stage.view.begin_snapshot(RegionId(0), Stamp(9));
     stage.put(VAN, east(300));
-    assert_eq!(size_after_a_step(&mut stage), 4);
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     stage.tick_clock();
     for rider in [AVATAR, FRIEND] {
         stage.edit(rider, |it| {
             (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
         });
     }
-    assert_eq!(size_after_a_step(&mut stage), 4);
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     assert!(stage.view.is_held(&client.viewer, ObjectId(FRIEND)));
 }
 
