@@ -27,6 +27,8 @@ use crate::{
 const PULSE: Duration = Duration::from_millis(250);
 /// Shorter than the time after which a silent server is replaced, or systemd loses patience.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
+/// Time enough for an election, and for the new leader to find a voter silent.
+const VOTERS_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -160,6 +162,7 @@ impl Running {
         }
         if self.server.is_running() {
             self.hand_over()?;
+            self.wait_for_silent_voters_to_be_dropped();
         }
         self.server.stop()
     }
@@ -204,6 +207,7 @@ impl Running {
     fn hand_over(&mut self) -> Result<()> {
         tracing::info!("handing regions and clients over; a second signal stops at once");
         self.membership.leave();
+        self.server.probe().with_host(|host| host.prepare_to_stop());
         let deadline = Instant::now() + HANDOVER_PATIENCE;
         loop {
             let left = self.pulse()?.map(|health| (health.owned.len(), health.clients));
@@ -223,6 +227,20 @@ impl Running {
             let (regions, clients) = left.unzip();
             tracing::warn!(regions, clients, "stopping without a full hand-over, since {obstacle}");
             return Ok(());
+        }
+    }
+
+    /// A region that still counts on a dead server would wait for it, once this one has restarted.
+    fn wait_for_silent_voters_to_be_dropped(&self) {
+        let deadline = Instant::now() + VOTERS_PATIENCE;
+        while self.server.probe().with_host(|host| host.is_ready_to_stop()) == Some(false) {
+            if Instant::now() > deadline {
+                tracing::warn!(
+                    "some regions will wait for a silent server, after this one is back"
+                );
+                return;
+            }
+            std::thread::sleep(PULSE);
         }
     }
 }

@@ -3,6 +3,7 @@
 mod copies;
 mod leaders;
 mod log;
+mod membership;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -78,6 +79,9 @@ pub struct Host {
     presence: Presence,
     announced_at: Moment,
     reachable: Vec<ServerId>,
+    /// Servers that may yet show this disk to be an old one. Until they have said, only replicas
+    /// talk with them, so that a false history reaches no other server's regions, mirror or clients.
+    unconsulted: BTreeSet<ServerId>,
     reach: Reach,
     ceding: Ceding,
     paces: Paces,
@@ -153,6 +157,7 @@ impl Host {
             presence: Presence::default(),
             announced_at: now,
             reachable: Vec::new(),
+            unconsulted: BTreeSet::new(),
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
             paces: Paces::default(),
@@ -192,18 +197,19 @@ impl Host {
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
         self.now = self.timeouts.advance(now);
-        self.mesh.set_members(&map.members.keys().copied().collect());
-        self.replicas.set_servers(map.members.keys().copied());
-        for region in map.world.land.regions() {
-            self.replicas.set_placement(region, map.servers_of(region));
-        }
         self.map = map;
+        self.follow_map();
     }
 
     /// A packet has come from another server.
     pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
         self.now = self.timeouts.advance(now);
-        let Some((from, clock, messages)) = self.mesh.handle_packet(from, &packet) else { return };
+        let mail = self.mesh.handle_packet(from, &packet);
+        if let Some((server, revision)) = self.mesh.take_unlisted() {
+            self.replicas.handle_unlisted(server, revision);
+        }
+        let Some((from, clock, mut messages)) = mail else { return };
+        messages.retain(|message| self.may_exchange(from, message));
         self.clock = self.clock.max(clock);
         for message in messages {
             if message.is_sound(&self.map.world.land) {
@@ -366,6 +372,7 @@ impl Host {
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.replicas.handle_timeout(self.now);
         self.catch_up();
+        self.review_unconsulted();
         self.tend_copies();
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
@@ -432,6 +439,7 @@ impl Host {
         self.reach.running_at.extend(running.map(|(id, _)| (id, self.now)));
         let is_in_reach = |id| id == me || reachable.binary_search(&id).is_ok();
         self.reach.is_majority = self.map.compare_to_half(is_in_reach).is_gt();
+        self.replicas.handle_reachable(reachable.iter().copied());
         self.reachable = reachable;
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
@@ -501,14 +509,14 @@ impl Host {
             self.counters.forwarded_deliveries += bundle.0.len() as u64;
         }
         for (to, bundle) in self.tree.split(bundle) {
-            self.mesh.send(to, Message::Host(ForHost::Bundle(origin, bundle)));
+            self.send(to, Message::Host(ForHost::Bundle(origin, bundle)));
         }
     }
 
     fn send(&mut self, to: ServerId, message: Message) {
         if to == self.settings.me {
             self.receive(to, self.clock, message)
-        } else {
+        } else if self.may_exchange(to, &message) {
             self.mesh.send(to, message)
         }
     }

@@ -73,6 +73,8 @@ struct Beat {
     cut_from: Vec<ServerId>,
     /// Servers from which an envelope has lately gone missing.
     missed: Vec<ServerId>,
+    /// The revision of the sender's map.
+    revision: u64,
     presence: Presence,
 }
 
@@ -123,6 +125,8 @@ pub struct Mesh<M> {
     owed_a_beat: BTreeSet<ServerId>,
     owed_an_envelope: BTreeSet<ServerId>,
     has_heard_of_teams: bool,
+    revision: u64,
+    unlisted: Option<(ServerId, u64)>,
     packets: VecDeque<(ServerId, Bytes)>,
     /// Packets carried between two servers that had lost each other.
     pub relayed: u64,
@@ -141,6 +145,8 @@ impl<M: Payload> Mesh<M> {
             owed_a_beat: BTreeSet::new(),
             owed_an_envelope: BTreeSet::new(),
             has_heard_of_teams: false,
+            revision: 0,
+            unlisted: None,
             packets: VecDeque::new(),
             relayed: 0,
         }
@@ -152,6 +158,17 @@ impl<M: Payload> Mesh<M> {
         for &server in members.iter().filter(|&&server| server != self.me) {
             self.peers.entry(server).or_default();
         }
+    }
+
+    /// Gives the revision of the map that the members are from, which heartbeats pass on.
+    pub fn set_revision(&mut self, revision: u64) {
+        self.revision = revision;
+    }
+
+    /// A server that is no member and has sent a heartbeat since the last call, and the revision of
+    /// its map. All else that such a server sends is dropped.
+    pub fn take_unlisted(&mut self) -> Option<(ServerId, u64)> {
+        self.unlisted.take()
     }
 
     /// How often to call [`Mesh::beat`].
@@ -184,8 +201,8 @@ impl<M: Payload> Mesh<M> {
         };
         let deaf_to = those(&|peer| peer.link_credit == 0);
         let cut_from = those(&|peer| !self.is_linked(peer));
-        self.beat =
-            Beat { deaf_to, cut_from, missed: those(&|peer| peer.loss_credit > 0), presence };
+        let missed = those(&|peer| peer.loss_credit > 0);
+        self.beat = Beat { deaf_to, cut_from, missed, revision: self.revision, presence };
         self.tell_all();
     }
 
@@ -245,7 +262,13 @@ impl<M: Payload> Mesh<M> {
             |silence: Duration| silence.div_duration_f32(self.beat_interval()).ceil() as u32;
         let (link_credit, credit) =
             (beats(timing::LINK_SILENCE).max(2) + 1, beats(timing::PEER_SILENCE).max(3) + 1);
-        self.peers.get_mut(&neighbour)?.link_credit = link_credit;
+        let Some(link) = self.peers.get_mut(&neighbour) else {
+            if let Packet::Direct(Envelope { beat: Some(beat), .. }) = packet {
+                self.unlisted = Some((neighbour, beat.revision));
+            }
+            return None;
+        };
+        link.link_credit = link_credit;
         let (from, mut envelope) = match packet {
             Packet::Direct(envelope) => (neighbour, envelope),
             Packet::Relayed { from, envelope } => (from, envelope),

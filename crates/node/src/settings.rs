@@ -52,7 +52,10 @@ impl Settings {
             token_keys: Vec::new(),
             caps: Caps::default(),
             slot: timing::SLOT,
-            replication: meridian_replication::Config::new(me, incarnation),
+            replication: meridian_replication::Config {
+                first_restart_after: timing::FIRST_RESTART,
+                ..meridian_replication::Config::new(me, incarnation)
+            },
             feed: meridian_feed::Config::default(),
             view: meridian_view::Config::default(),
             #[cfg(feature = "planted-bugs")]

@@ -15,6 +15,9 @@ pub struct Config {
     pub heartbeat: Duration,
     /// How long a leader may be silent before the first follower stands for election.
     pub election_timeout: Duration,
+    /// A process restarts no region until it has run this long. A shell whose links take time to
+    /// open sets it, so that servers with a newer map can first tell it that its own is old.
+    pub first_restart_after: Duration,
     /// A log shorter than this is never worth a snapshot.
     pub min_log_bytes: usize,
     /// How much a leader accepts for one region before some of it is committed.
@@ -44,6 +47,7 @@ impl Config {
             seed,
             heartbeat: timing::HEARTBEAT,
             election_timeout: timing::ELECTION_TIMEOUT,
+            first_restart_after: Duration::ZERO,
             min_log_bytes: 32 << 10,
             max_uncommitted_bytes: 32 << 20,
             max_unsaved_bytes: 256 << 20,
@@ -55,6 +59,11 @@ impl Config {
     /// timeout, so that the first follower to stand finds the other willing to vote.
     pub(crate) fn lease(&self) -> Duration {
         self.election_timeout.saturating_sub(self.heartbeat)
+    }
+
+    /// How long a leader waits for a silent peer before it gives that peer up.
+    pub(crate) fn patience(&self) -> Duration {
+        self.election_timeout * 2
     }
 
     pub(crate) fn has_bug(&self, bug: Bug) -> bool {

@@ -9,6 +9,7 @@ use crate::{
     Config, Counters, Event, Message, Write,
     kept::KeptCopies,
     record::{Record, WriteId},
+    roster::Roster,
 };
 
 pub(crate) struct Context {
@@ -17,6 +18,7 @@ pub(crate) struct Context {
     pub now: Moment,
     /// Every server in the cluster.
     pub servers: Vec<ServerId>,
+    pub roster: Roster,
     /// Servers that are given no lead that can stay where it is.
     pub unready: Vec<ServerId>,
     /// Servers that are far slower than the rest, perhaps including this one.
@@ -42,6 +44,7 @@ impl Context {
         Self {
             now: Moment(0),
             servers: Vec::new(),
+            roster: Roster::default(),
             unready: Vec::new(),
             slow: Vec::new(),
             first_choices: Vec::new(),
@@ -60,6 +63,10 @@ impl Context {
 
     pub fn up_to(&mut self, limit: Duration) -> Duration {
         limit.mul_f64(self.rng.random())
+    }
+
+    pub fn pick(&mut self, servers: &[ServerId]) -> ServerId {
+        servers[self.rng.random_range(0..servers.len())]
     }
 
     pub fn first_choices_of(&self, region: RegionId) -> impl Iterator<Item = &ServerId> {

@@ -48,6 +48,8 @@ counters! {
     recoveries_forced,
     /// Copies set aside because an operator had forced recovery from another.
     copies_overruled,
+    /// Copies set aside because they were restarted alone, from a disk that proved to be an old one.
+    old_disks_found,
     /// Messages with entries that were dropped because the disk was too far behind.
     appends_shed,
 }

@@ -22,7 +22,9 @@ use crate::{
     upkeep::{Upkeep, Usage},
 };
 
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
+/// The oldest format whose records can still be read.
+const OLDEST_FORMAT: u64 = 2;
 /// The engine's group for facts about the whole disk. No region's number is this large.
 const DISK_GROUP: u64 = 1 << 32;
 const FORMAT_KEY: &[u8] = b"format";
@@ -129,8 +131,7 @@ impl Disk {
             let on_disk = || self.engine.last_index(group).unwrap_or(0);
             let index =
                 *last_numbers.entry(group).and_modify(|n| *n += 1).or_insert_with(|| on_disk() + 1);
-            let buffer = Vec::with_capacity(record.size_bytes());
-            let data = postcard::to_extend(record, buffer).map_err(io::Error::other)?;
+            let data = record.encode().map_err(io::Error::other)?;
             usage.add(record, data.len());
             batch.add_entries::<Numbered>(
                 group,
@@ -150,7 +151,9 @@ impl Disk {
         let tally = Arc::new(Tally::open(path).map_err(|error| failed(path, error))?);
         let engine = Arc::new(open_engine(path, on_damage).map_err(|e| unreadable(path, e))?);
         let format = engine.get(DISK_GROUP, FORMAT_KEY).and_then(|bytes| bytes.try_into().ok());
-        if let Some(found) = format.map(u64::from_le_bytes).filter(|found| *found != FORMAT) {
+        if let Some(found) =
+            format.map(u64::from_le_bytes).filter(|found| !(OLDEST_FORMAT..=FORMAT).contains(found))
+        {
             return Err(DiskError::Format { path: path.into(), found });
         }
         let last_numbers =
@@ -267,8 +270,7 @@ fn read_all(engine: &Engine) -> raft_engine::Result<(Stored, Usage)> {
         let numbers = engine.first_index(group).zip(engine.last_index(group));
         for number in numbers.into_iter().flat_map(|(first, last)| first..=last) {
             let entry = engine.get_entry::<Numbered>(group, number)?.unwrap_or_default();
-            let record: Record =
-                postcard::from_bytes(&entry.data).map_err(|e| corrupt(e.to_string()))?;
+            let record = Record::decode(&entry.data).map_err(|e| corrupt(e.to_string()))?;
             usage.add(&record, entry.data.len());
             outcome = stored.replay(record);
         }

@@ -11,6 +11,7 @@
 //!   (`replica/membership.rs`).
 //! - When a majority has died, the best of *all* the members' disks starts the group afresh
 //!   (`survey.rs` has the rules, `replica/recovery.rs` the steps).
+//! - A lone voter has nobody to check its disk, so its restart is provisional (`replica/lone.rs`).
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -19,6 +20,7 @@ mod context;
 mod counters;
 #[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "the shell")]
 mod disk;
+mod domains;
 mod entry;
 mod kept;
 mod log;
@@ -26,6 +28,7 @@ mod message;
 mod record;
 mod replica;
 mod replicas;
+mod roster;
 mod status;
 mod survey;
 #[cfg(test)]

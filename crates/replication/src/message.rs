@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     entry::{Entry, Position, Snapshot},
     replica::AfterSave,
+    roster::Sender,
     survey::{Fence, Report},
     voters::ReplicaId,
 };
@@ -19,6 +20,7 @@ pub struct Message {
     pub(crate) lineage: u64,
     pub(crate) from: ReplicaId,
     pub(crate) to: ReplicaId,
+    pub(crate) sender: Sender,
     pub(crate) body: Body,
 }
 

@@ -76,6 +76,13 @@ pub(crate) struct Header {
     /// deleted its copy, or been sent an old snapshot and not yet what follows. Without it, such a
     /// disk would look like one that never saw the group move on.
     pub horizon: Position,
+    /// Where the log ended when this server first restarted it alone, until it has asked every
+    /// server whether that was really the end. [`Record::encode`] saves it.
+    #[serde(skip)]
+    pub alone_since: Option<Position>,
+    /// The revision of the newest map that this server had heard of. [`Record::encode`] saves it.
+    #[serde(skip)]
+    pub newest_revision: u64,
 }
 
 /// One change to one region.
@@ -96,6 +103,22 @@ pub(crate) enum Base {
 }
 
 impl Record {
+    /// What format 3 added to the header comes last. So a log that was begun in format 2 can hold
+    /// records of both kinds.
+    pub fn encode(&self) -> postcard::Result<Vec<u8>> {
+        let additions = (self.header.alone_since, self.header.newest_revision);
+        postcard::to_extend(&(self, additions), Vec::with_capacity(self.size_bytes()))
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut record, additions): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if !additions.is_empty() {
+            let header = &mut record.header;
+            (header.alone_since, header.newest_revision) = postcard::from_bytes(additions)?;
+        }
+        Ok(record)
+    }
+
     pub fn size_bytes(&self) -> usize {
         let base_bytes = if let Base::Snapshot(base) = &self.base { base.state.len() } else { 0 };
         size_of::<Self>() + base_bytes + self.entries.iter().map(Entry::size_bytes).sum::<usize>()

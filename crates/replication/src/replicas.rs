@@ -1,6 +1,6 @@
 //! All of one server's replicas, behind one sans-IO face.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
@@ -8,6 +8,7 @@ use meridian_world::{Moment, RegionId, ServerId};
 use crate::{
     Config, Counters, ForceError, KeptCopy, Message, Saved, Status, Stored, Write,
     context::{Context, Quota},
+    domains::Domains,
     kept::KeptCopies,
     log::Log,
     message::Body,
@@ -131,6 +132,55 @@ impl Replicas {
         self.context.servers = servers.into_iter().collect();
     }
 
+    /// Names each server's failure domain. No commit rests on one domain, if the voters have two.
+    pub fn set_domains<'a>(&mut self, domains: impl IntoIterator<Item = (ServerId, &'a str)>) {
+        self.context.roster.domains = Domains::new(domains);
+    }
+
+    /// Gives the revision of the map that the servers and placements are from. While any server is
+    /// known to have had a newer one, no region gives up a copy on this map's word.
+    pub fn set_map_revision(&mut self, revision: u64) {
+        self.context.roster.set_revision(revision);
+    }
+
+    /// Names the servers that the map gives no work. Such a server loses its votes if it is silent.
+    pub fn set_off_duty(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.context.roster.off_duty = servers.into_iter().collect();
+    }
+
+    /// Names the servers that can be reached now, any of which could take a region's second copy.
+    pub fn handle_reachable(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        let Context { roster, now, .. } = &mut self.context;
+        servers.into_iter().for_each(|server| roster.note_reachable(*now, server));
+    }
+
+    /// Learns of a server that isn't in the map, and of the revision of that server's own map. If
+    /// that is newer, this disk may be an old one, and what it has restarted alone must stop.
+    pub fn handle_unlisted(&mut self, server: ServerId, revision: u64) {
+        self.context.roster.note_unlisted(server, revision);
+        if self.context.roster.unlisted_newcomer().is_some() {
+            self.suspend_provisional_leaders();
+        }
+    }
+
+    /// A server that has joined the cluster since this server's map was made, and has spoken to it.
+    pub fn unlisted_newcomer(&self) -> Option<ServerId> {
+        self.context.roster.unlisted_newcomer()
+    }
+
+    /// The servers that haven't yet said whether they hold more of some region that this server has
+    /// restarted alone. Its regions may be of a false history, which must not reach those servers.
+    pub fn unconsulted_servers(&self) -> BTreeSet<ServerId> {
+        let leaders = self.replicas.values().filter(|it| it.leader(&self.context).is_some());
+        leaders.flat_map(|replica| replica.unconsulted(&self.context)).collect()
+    }
+
+    /// Tells the leaders that this server is about to stop. Each drops any voter that is silent, so
+    /// that its region can go on as soon as this server is back.
+    pub fn prepare_to_stop(&mut self) {
+        self.context.roster.own.is_stopping = true;
+    }
+
     /// Names the servers that aren't ready for work. Their regions' leaders wait to hand over.
     pub fn set_unready(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.unready = servers.into_iter().collect();
@@ -191,8 +241,14 @@ impl Replicas {
         if message.from.server() != from || message.to.server() != self.context.config.me {
             return;
         }
+        self.context.roster.note_message(self.context.now, from, message.sender);
         if let Some(replica) = self.replicas.get_mut(&message.region) {
+            let old_disks_found = self.context.counters.old_disks_found;
             replica.handle_message(&mut self.context, message);
+            if self.context.counters.old_disks_found > old_disks_found {
+                // The other regions on this disk are just as old.
+                self.suspend_provisional_leaders();
+            }
         } else if matches!(message.body, Body::Ask(_) | Body::Fence(_)) {
             // That this disk holds nothing is an answer too.
             let (replica, context) = self.replica_or_blank(message.region);
@@ -271,11 +327,20 @@ impl Replicas {
         self.context.counters
     }
 
+    #[cfg(test)]
+    pub(crate) fn log(&self, region: RegionId) -> &Log {
+        self.replicas[&region].log()
+    }
+
     /// A stalled process heard nobody because it wasn't listening, so a stall counts for little.
     fn advance_clock(&mut self, now: Moment) {
         let elapsed = (now - self.last_call).min(self.context.config.heartbeat);
         self.context.now = self.context.now + elapsed;
         self.last_call = self.last_call.max(now);
+    }
+
+    fn suspend_provisional_leaders(&mut self) {
+        self.replicas.values_mut().for_each(|it| it.suspend_if_provisional(&mut self.context));
     }
 
     fn replica_or_blank(&mut self, region: RegionId) -> (&mut Replica, &mut Context) {

@@ -82,6 +82,12 @@ pub enum Obstacle {
         list(.0)
     )]
     Emptied(Vec<ServerId>),
+    /// The region's only voter has less than it once gave to this server.
+    #[error(
+        "server {0} had the only vote, and came back with an old disk; restore its newest disk, or \
+         force recovery and lose what only that held"
+    )]
+    RolledBack(ServerId),
 }
 
 /// Why recovery wasn't forced.

@@ -45,6 +45,11 @@ pub(crate) fn voter_on(voters: &[ReplicaId], server: ServerId) -> Option<Replica
     voters.iter().copied().find(|voter| voter.server() == server)
 }
 
+/// The server of the only voter, if there is just one.
+pub(crate) fn lone_server(voters: &[ReplicaId]) -> Option<ServerId> {
+    if let [voter] = voters { Some(voter.server()) } else { None }
+}
+
 pub(crate) fn is_majority(count: usize, of: usize) -> bool {
     count * 2 > of
 }

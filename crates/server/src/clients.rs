@@ -146,6 +146,11 @@ impl Clients {
         }
     }
 
+    /// Closes the connections that are waiting to be taken, so that their clients try another server.
+    pub fn turn_arrivals_away(&mut self) {
+        while self.listener.accept().is_some() {}
+    }
+
     /// Reads what everyone else has sent since the last step. [`Self::flush`] must follow.
     pub fn serve_batch(
         &mut self,

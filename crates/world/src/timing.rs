@@ -51,6 +51,8 @@ pub const PEER_SILENCE: Duration = times(7, HEARTBEAT);
 /// Left alone, TCP doubles its wait after each loss, and would sleep through the end of a long
 /// partition. A new connection finds the way open at once.
 pub const LINK_PATIENCE: Duration = PEER_SILENCE.saturating_add(HEARTBEAT);
+/// A process restarts no region for this long, so that every server that knows of it can reach it first.
+pub const FIRST_RESTART: Duration = times(10, HEARTBEAT);
 /// A client tries other servers after this long without a word, unless it has been told otherwise.
 pub const CLIENT_SILENCE: Duration = ms(1500);
 /// However slow its steps are, a server speaks to each client this often.

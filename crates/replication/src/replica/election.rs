@@ -62,7 +62,7 @@ impl Replica {
     }
 
     pub(super) fn stand_when_due(&mut self, cx: &mut Context) {
-        if !self.is_voter() || self.is_being_dropped(self.id()) {
+        if !self.may_stand(cx) {
             return;
         }
         match self.election_timer.waiting_since {
@@ -77,6 +77,24 @@ impl Replica {
             self.election_timer.jitter = cx.up_to(cx.config.heartbeat);
             self.command(MessageType::MsgHup, self.id());
         }
+    }
+
+    fn may_stand(&self, cx: &Context) -> bool {
+        // A domain with a majority of the votes could elect a leader that can commit nothing.
+        let is_hopeless = || {
+            cx.roster.domains.has_neighbour(self.id(), self.voters())
+                && !self.hears_enough_domains(cx)
+        };
+        self.is_voter()
+            && !self.is_being_dropped(self.id())
+            && !self.is_leaving_lone_voter()
+            && !is_hopeless()
+    }
+
+    /// Whether the log leaves another server as the only voter. From then on, that server alone
+    /// writes the log, so that its disk is never behind any other.
+    pub(super) fn is_leaving_lone_voter(&self) -> bool {
+        self.lone_voter().is_some_and(|server| server != self.id().server())
     }
 
     /// The next choice of leader stands first and the others later, so votes rarely split.

@@ -8,6 +8,7 @@ use raft::{
     StateRole,
     eraftpb::{self, MessageType},
 };
+use smallvec::SmallVec;
 
 use super::{Replica, recovery::Reopening, transfer::Transfer};
 use crate::{
@@ -19,8 +20,12 @@ use crate::{
 
 pub(super) struct LeaderState {
     term: u64,
-    /// Whether an entry of this term is committed, and the caller told.
+    /// Whether an entry of this term is committed.
     pub is_established: bool,
+    /// Since when it has waited for a second voter, if it restarted alone and must not serve so.
+    pub awaits_second_voter: Option<Moment>,
+    /// Whether it takes proposals, and the caller has been told.
+    pub is_serving: bool,
     /// Present if this leader came from a recovery that isn't complete.
     pub reopening: Option<Reopening>,
     pub peers: Vec<Peer>,
@@ -59,8 +64,8 @@ impl Peer {
         }
     }
 
-    fn is_gone(&self, cx: &Context) -> bool {
-        cx.now - self.heard_at >= cx.config.election_timeout * 2
+    pub fn is_gone(&self, cx: &Context) -> bool {
+        cx.now - self.heard_at >= cx.config.patience()
     }
 }
 
@@ -76,6 +81,11 @@ impl LeaderState {
         peer.is_none_or(|peer| !mem::replace(&mut peer.has_had_snapshot, true))
     }
 
+    /// The voters other than the leader.
+    pub fn voters(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.iter().filter(|peer| peer.goal.is_none())
+    }
+
     pub fn learners(&self) -> impl Iterator<Item = &Peer> {
         self.peers.iter().filter(|peer| peer.goal.is_some())
     }
@@ -84,7 +94,7 @@ impl LeaderState {
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
         let leader_state =
-            self.leader_state.as_mut().filter(|leader_state| leader_state.is_established);
+            self.leader_state.as_mut().filter(|leader_state| leader_state.is_serving);
         let leader_state = leader_state.ok_or(ProposeError::NotLeader)?;
         if self.raft.lead_transferee.is_some() {
             return Err(ProposeError::Transferring);
@@ -135,6 +145,8 @@ impl Replica {
         self.leader_state = Some(LeaderState {
             term: self.raft.term,
             is_established: false,
+            awaits_second_voter: None,
+            is_serving: false,
             reopening,
             peers: Vec::new(),
             uncommitted_bytes: 0,
@@ -159,6 +171,16 @@ impl Replica {
                 None => leader_state.peers.push(Peer::new(voter, cx.now, None)),
             }
         }
+        self.group_by_domain(cx);
+    }
+
+    /// Has the library commit an entry only once two domains hold it, unless all voters share one.
+    pub(super) fn group_by_domain(&mut self, cx: &Context) {
+        let peers = self.leader_state.iter().flat_map(|leader_state| &leader_state.peers);
+        let group = |id: ReplicaId| (id.0, u64::from(cx.roster.domains.of(id.server()).0) + 1);
+        let groups: SmallVec<[_; 8]> =
+            peers.map(|it| it.id).chain([self.id()]).map(group).collect();
+        self.raft.assign_commit_groups(&groups);
     }
 
     pub(super) fn establish_when_committed(&mut self, cx: &mut Context) {
@@ -171,6 +193,18 @@ impl Replica {
             leader_state.is_established = true;
             cx.counters.leaderships += 1;
             cx.counters.recoveries_completed += u64::from(leader_state.reopening.take().is_some());
+        }
+    }
+
+    pub(super) fn serve_when_ready(&mut self, cx: &mut Context) {
+        let is_due = |leader_state: &&mut LeaderState| {
+            leader_state.is_established && !leader_state.is_serving
+        };
+        let Some(leader_state) = self.leader_state.as_mut().filter(is_due) else { return };
+        let is_elsewhere =
+            |peer: &Peer| !cx.roster.domains.are_neighbours(peer.id.server(), cx.config.me);
+        if leader_state.awaits_second_voter.is_none() || leader_state.voters().any(is_elsewhere) {
+            (leader_state.is_serving, leader_state.awaits_second_voter) = (true, None);
             let was_handed_over = self.summoned_for == self.raft.term;
             let (region, lineage) = (self.region, self.header.lineage);
             cx.events.push_back(Event::Leading { region, was_handed_over, lineage });
@@ -193,7 +227,7 @@ impl Replica {
 
     pub(super) fn stop_leading(&mut self, cx: &mut Context) {
         self.drop_learners(|_, _| true);
-        if self.leader_state.take().is_some_and(|leader_state| leader_state.is_established) {
+        if self.leader_state.take().is_some_and(|leader_state| leader_state.is_serving) {
             cx.events.push_back(Event::Deposed { region: self.region });
         }
     }
@@ -242,9 +276,13 @@ impl Replica {
         leader_state.next_beat = Moment((cx.now.0 / beat_us + 1) * beat_us);
         if self.has_quorum(cx) {
             self.review_peers(cx);
+            self.group_by_domain(cx);
             self.invite_newcomers(cx);
             self.transfer_when_due(cx);
             self.raft.ping();
+            if let Some(since) = self.leader_state.as_ref().and_then(|it| it.awaits_second_voter) {
+                self.seek_second_voter(cx, since);
+            }
         } else {
             cx.counters.quorums_lost += 1;
             self.step_down(cx);
@@ -254,10 +292,17 @@ impl Replica {
 
     fn has_quorum(&self, cx: &Context) -> bool {
         let Some(leader_state) = &self.leader_state else { return false };
-        let voters = || leader_state.peers.iter().filter(|peer| peer.goal.is_none());
-        let is_present = |peer: &&Peer| !peer.is_gone(cx);
-        let (present, all) = (voters().filter(is_present).count() + 1, voters().count() + 1);
-        if leader_state.reopening.is_some() { present == all } else { is_majority(present, all) }
+        let servers = |is_counted: fn(&Peer, &Context) -> bool| {
+            let counted = leader_state.voters().filter(move |peer| is_counted(peer, cx));
+            counted.map(|peer| peer.id.server()).chain([cx.config.me])
+        };
+        let (present, all) = (servers(|peer, cx| !peer.is_gone(cx)), servers(|_, _| true));
+        if leader_state.reopening.is_some() {
+            return present.count() == all.count();
+        }
+        let domains = &cx.roster.domains;
+        is_majority(present.clone().count(), all.clone().count())
+            && domains.are_spread(present) == domains.are_spread(all)
     }
 
     fn review_peers(&mut self, cx: &Context) {

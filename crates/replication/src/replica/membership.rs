@@ -2,6 +2,7 @@
 //!
 //! Voters change one at a time, through the log. Learners count for nothing, so their leader
 //! enrols them without telling anyone. Rejoining after a restart is just a move within one server.
+//! `next_voters.rs` chooses each change.
 
 use meridian_world::ServerId;
 use raft::eraftpb::ConfChangeType;
@@ -12,19 +13,19 @@ use super::{
 };
 use crate::{
     context::Context,
-    entry::Payload,
+    entry::{Payload, Position},
     message::Body,
     survey::Report,
-    voters::{ReplicaId, Voters, is_majority, voter_on},
+    voters::{ReplicaId, Voters, voter_on},
 };
-
-/// A learner joins three voters before one of them leaves.
-const MAX_VOTERS: usize = 4;
 
 impl Replica {
     /// A server that has never held the region may not know where its leader is.
     pub(super) fn invite_newcomers(&self, cx: &mut Context) {
         let Some(leader_state) = &self.leader_state else { return };
+        if self.is_provisional() {
+            return self.ask_witnesses(cx);
+        }
         for &server in &self.placement {
             if server != cx.config.me
                 && !leader_state.peers.iter().any(|peer| peer.id.server() == server)
@@ -38,11 +39,8 @@ impl Replica {
     pub(super) fn receive_stranger(&mut self, cx: &mut Context, report: Report) {
         let (id, server) = (report.replica, report.replica.server());
         if !self.wants(server) {
-            if self.is_settled(cx) {
-                let position = self.log().position_at(self.applied()).expect("it is in the log");
-                self.send(cx, id, Body::Dismissal(position));
-            }
-            return;
+            let committed = self.log().position_at(self.applied()).expect("it is in the log");
+            return self.dismiss_if_unwanted(cx, id, committed);
         }
         let is_established =
             self.leader_state.as_ref().is_some_and(|leader_state| leader_state.is_established);
@@ -60,7 +58,15 @@ impl Replica {
             .iter_mut()
             .for_each(|leader_state| leader_state.peers.push(Peer::new(id, cx.now, Some(goal))));
         change_member(&mut self.raft, ConfChangeType::AddLearnerNode, id);
+        self.group_by_domain(cx);
         self.raft.send_append(id.0);
+    }
+
+    /// Has a former member delete its copy, and remember that the log reached `committed`.
+    pub(super) fn dismiss_if_unwanted(&self, cx: &mut Context, id: ReplicaId, committed: Position) {
+        if !self.wants(id.server()) && self.is_settled(cx) {
+            self.send(cx, id, Body::Dismissal(committed));
+        }
     }
 
     /// Whether this has committed all that it had when it enrolled `to`, and so was still the leader.
@@ -103,41 +109,6 @@ impl Replica {
         true
     }
 
-    fn next_voters(&self, cx: &Context) -> Option<Voters> {
-        let leader_state =
-            self.leader_state.as_ref().filter(|leader_state| leader_state.is_established)?;
-        if self.is_changing_voters() || self.raft.lead_transferee.is_some() {
-            return None;
-        }
-        let voters = self.voters();
-        let without = |leaver| voters.iter().copied().filter(|voter| *voter != leaver).collect();
-        let is_placed = |id: ReplicaId| self.placement.contains(&id.server());
-        let misplaced = || voters.iter().copied().filter(|id| !is_placed(*id) && *id != self.id());
-        let absentee = misplaced().find(|voter| !self.is_present(cx, *voter));
-
-        let is_ready = |peer: &&Peer| {
-            self.is_present(cx, peer.id)
-                && peer.goal.is_some_and(|goal| self.matched(peer.id) >= goal)
-        };
-        for learner in leader_state.learners().filter(is_ready).map(|peer| peer.id) {
-            // A voter that is gone leaves first: beside it, a fourth would only raise the majority.
-            let predecessor = voter_on(voters, learner.server());
-            match predecessor.or(absentee.filter(|_| is_placed(learner))) {
-                Some(leaver) if voters.len() > 2 && self.can_do_without(cx, leaver) => {
-                    return Some(without(leaver));
-                }
-                _ if predecessor.is_some() || voters.len() >= MAX_VOTERS => {}
-                _ if is_placed(learner) || voters.len() < self.placement.len() => {
-                    return Some(voters.iter().copied().chain([learner]).collect());
-                }
-                _ => {}
-            }
-        }
-        let has_spare = !self.placement.is_empty() && voters.len() > self.placement.len();
-        let leaver = absentee.or(misplaced().next())?;
-        (has_spare && self.can_do_without(cx, leaver)).then(|| without(leaver))
-    }
-
     /// Whether this leads just the voters that the placement wants, and all their disks say so.
     /// Until then a recovery may still need the disk of a server that has left.
     pub(super) fn is_settled(&self, cx: &Context) -> bool {
@@ -163,13 +134,7 @@ impl Replica {
         self.log().voters_after(self.applied()).next().is_some()
     }
 
-    fn can_do_without(&self, cx: &Context, leaver: ReplicaId) -> bool {
-        let rest = self.voters().iter().filter(|voter| **voter != leaver);
-        let present = rest.filter(|voter| self.is_present(cx, **voter)).count();
-        is_majority(present, self.voters().len() - 1)
-    }
-
-    fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
+    pub(super) fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
         let mut peers = self.leader_state.iter().flat_map(|leader_state| &leader_state.peers);
         id == self.id()
             || peers.any(|peer| peer.id == id && cx.now - peer.heard_at < cx.config.lease())

@@ -5,7 +5,9 @@
 
 mod election;
 mod leader;
+mod lone;
 mod membership;
+mod next_voters;
 mod progress;
 mod recovery;
 mod transfer;
@@ -27,6 +29,7 @@ pub(crate) use self::progress::AfterSave;
 use self::{
     election::ElectionTimer,
     leader::LeaderState,
+    lone::Witnesses,
     progress::{Compaction, Unsaved},
     recovery::Search,
 };
@@ -61,12 +64,14 @@ pub(crate) struct Replica {
     /// The last term for which a leader told it to stand.
     summoned_for: u64,
     search: Search,
+    witnesses: Witnesses,
     /// Present while the library takes this replica for the leader.
     leader_state: Option<LeaderState>,
 }
 
 impl Replica {
     pub fn new(cx: &mut Context, region: RegionId, header: Header, log: Log) -> Self {
+        cx.roster.note_revision(header.newest_revision);
         let old_id = voter_on(log.voters_at(header.commit), cx.config.me);
         let id = match old_id {
             Some(old_id) if cx.config.has_bug(Bug::VoteFromOldDisk) => old_id,
@@ -84,6 +89,7 @@ impl Replica {
             summoned_for: 0,
             early_votes: BTreeMap::new(),
             search: Search::default(),
+            witnesses: Witnesses::default(),
             leader_state: None,
         };
         replica.restore_state(cx);
@@ -128,7 +134,9 @@ impl Replica {
         let Message { from, to, body, .. } = message;
         match body {
             Body::Ask(report) => self.handle_ask(cx, report),
-            Body::Answer(report) => self.handle_report(cx, report),
+            Body::Answer(report) => self.handle_report(cx, report, to == self.id()),
+            // Its log may be of another history, so it can follow nobody.
+            _ if self.is_provisional() => {}
             Body::Fence(fence) => self.handle_fence(cx, from, to, fence),
             _ if to != self.id() => {}
             Body::Raft(raft) => {
@@ -155,7 +163,7 @@ impl Replica {
 
     pub fn status(&self, cx: &Context) -> Option<Status> {
         let role = match &self.leader_state {
-            Some(leader_state) if leader_state.is_established => Role::Leader,
+            Some(leader_state) if leader_state.is_serving => Role::Leader,
             _ if self.is_voter() => Role::Voter,
             _ => Role::Learner,
         };
@@ -191,6 +199,9 @@ impl Replica {
             message.commit = message.commit.min(self.log().last().index);
         }
         if kind == MessageType::MsgTimeoutNow {
+            if self.is_leaving_lone_voter() {
+                return;
+            }
             self.summoned_for = term.saturating_add(1);
         }
         if kind == MessageType::MsgSnapshot {
@@ -260,19 +271,20 @@ impl Replica {
 
     fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
         if !self.search.must_keep_silent() {
-            cx.messages.push_back(self.address(to, body));
+            cx.messages.push_back(self.address(cx, to, body));
         }
     }
 
-    fn address(&self, to: ReplicaId, body: Body) -> Message {
-        Message { region: self.region, lineage: self.header.lineage, from: self.id(), to, body }
+    fn address(&self, cx: &Context, to: ReplicaId, body: Body) -> Message {
+        let (region, lineage, sender) = (self.region, self.header.lineage, cx.roster.own);
+        Message { region, lineage, from: self.id(), to, sender, body }
     }
 
     fn id(&self) -> ReplicaId {
         ReplicaId(self.raft.id)
     }
 
-    fn log(&self) -> &Log {
+    pub fn log(&self) -> &Log {
         self.raft.store()
     }
 
@@ -322,6 +334,7 @@ fn new_raft(id: ReplicaId, log: Log, header: Header) -> Raft<Log> {
     let voters = Voters::from(log.voters_at(header.commit));
     let silence = slog::Logger::root(slog::Discard, slog::o!());
     let mut raft = Raft::new(&config, log, &silence).expect("the settings are constant and valid");
+    raft.enable_group_commit(true);
     raft.term = header.term;
     raft.raft_log.commit_to(header.commit);
     set_voters(&mut raft, &voters);

@@ -51,6 +51,7 @@ impl Replica {
         self.follow_role(cx);
         self.save_log(cx);
         self.apply_committed(cx);
+        self.serve_when_ready(cx);
         if self.adjust_voters(cx) {
             self.save_log(cx);
         }
@@ -96,6 +97,7 @@ impl Replica {
 
     pub(super) fn save(&mut self, cx: &mut Context, base: Base, entries: Vec<Entry>) {
         (self.header.term, self.header.commit) = (self.raft.term, self.committed());
+        self.header.newest_revision = cx.roster.own.newest_revision;
         let record = Record { region: self.region, header: self.header, base, entries };
         let (write, last, commit) = (cx.writes.push(record), self.log().last(), self.committed());
         match self.unsaved.back_mut() {
@@ -123,7 +125,7 @@ impl Replica {
         to: ReplicaId,
         body: impl FnOnce(AfterSave) -> Body,
     ) {
-        let message = self.address(to, body(AfterSave(())));
+        let message = self.address(cx, to, body(AfterSave(())));
         match self.unsaved.back_mut() {
             None => cx.messages.push_back(message),
             Some(unsaved) if unsaved.held.len() < MAX_HELD_MESSAGES => unsaved.held.push(message),
@@ -160,7 +162,7 @@ impl Replica {
         }
         let mut new_voters: Option<Voters> = None;
         let is_leading =
-            self.leader_state.as_ref().is_some_and(|leader_state| leader_state.is_established);
+            self.leader_state.as_ref().is_some_and(|leader_state| leader_state.is_serving);
         let published_early = is_leading && cx.config.has_bug(Bug::PublishBeforeCommit);
         for entry in self.raft.store().after(applied).take((committed - applied) as usize) {
             self.compaction.bytes_left =
@@ -221,11 +223,12 @@ impl Replica {
                 MessageType::MsgAppendResponse
                 | MessageType::MsgRequestVote
                 | MessageType::MsgRequestVoteResponse => self.send_when_saved(cx, to, |_| body),
+                MessageType::MsgAppend => self.send_log(cx, to, body),
                 MessageType::MsgSnapshot => {
                     if self.may_send_snapshot(to)
                         && self.leader_state.as_mut().is_none_or(|it| it.take_turn_for_snapshot(to))
                     {
-                        self.send(cx, to, body);
+                        self.send_log(cx, to, body);
                     }
                     // Assume that it arrives. If not, the next probe is rejected and it goes again.
                     self.command(MessageType::MsgSnapStatus, to);
@@ -236,6 +239,16 @@ impl Replica {
         }
         messages.append(&mut self.raft.msgs);
         self.raft.msgs = messages;
+    }
+
+    /// Sends entries or a snapshot. A lone voter first saves them, since it proves nothing else
+    /// about its disk than that nobody has more (see `lone.rs`).
+    fn send_log(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
+        if self.is_alone(cx) {
+            self.send_when_saved(cx, to, |_| body);
+        } else {
+            self.send(cx, to, body);
+        }
     }
 
     pub fn hasten_snapshot(&mut self) {

@@ -18,7 +18,7 @@ use super::{Replica, set_voters};
 use crate::{
     ForceError, Obstacle, Risk,
     context::Context,
-    entry::{Payload, Position, Snapshot},
+    entry::{Entry, Payload, Position, Snapshot},
     log::Log,
     message::Body,
     record::{Base, Header},
@@ -38,13 +38,20 @@ const STALEMATE_TIMEOUTS: u32 = 5;
 pub(super) struct Search {
     began: Option<Moment>,
     next_ask: Moment,
-    /// The latest from each other server, and when it came.
-    reports: Vec<(Report, Moment)>,
+    /// The latest from each other server.
+    reports: Vec<Heard>,
     /// Since when nothing but the hope of an election has stood in the way.
     unobstructed_since: Option<Moment>,
     bid: Option<Bid>,
     /// The replica whose fence this life began with.
     promised_to: Option<ReplicaId>,
+}
+
+struct Heard {
+    report: Report,
+    at: Moment,
+    /// Whether it answers a question from this very replica, or goes at least as far as one that did.
+    is_prompted: bool,
 }
 
 /// This replica's own attempt at recovery.
@@ -77,6 +84,18 @@ impl Search {
         self.bid.as_ref().is_some_and(|bid| bid.awaited.is_empty() && bid.promised.is_empty())
     }
 
+    fn note(&mut self, now: Moment, report: Report, is_answer: bool) {
+        let server = report.replica.server();
+        let earlier = self.reports.extract_if(.., |it| it.report.replica.server() == server).last();
+        let follows_answer =
+            earlier.is_some_and(|it| it.is_prompted && it.report.position <= report.position);
+        self.reports.push(Heard { report, at: now, is_prompted: is_answer || follows_answer });
+    }
+
+    pub fn is_bidding(&self) -> bool {
+        self.bid.is_some()
+    }
+
     pub fn begin_life(&mut self) {
         *self = Self { began: self.began, next_ask: self.next_ask, ..Self::default() };
     }
@@ -90,7 +109,9 @@ impl Replica {
             term: self.raft.term,
             position: last.max(self.header.horizon),
             has_copy: !self.log().is_blank() && last >= self.header.horizon,
-            is_preferred: self.placement.first() == Some(&cx.config.me),
+            alone_since: self.header.alone_since,
+            is_preferred: self.lone_voter().or(self.placement.first().copied())
+                == Some(cx.config.me),
             is_voter: self.is_voter(),
             has_leader: self.leader(cx).is_some(),
             newest_server: cx.servers.iter().copied().fold(cx.config.me, Ord::max),
@@ -104,7 +125,7 @@ impl Replica {
         self.search.began.get_or_insert(cx.now);
         self.search.next_ask = cx.now + cx.config.heartbeat + cx.up_to(cx.config.heartbeat);
         let me = cx.config.me;
-        for server in self.survey(cx).must_hear().into_iter().filter(|server| *server != me) {
+        for server in self.survey(cx).to_ask().into_iter().filter(|server| *server != me) {
             self.send(cx, ReplicaId::any_on(server), Body::Ask(self.report(cx)));
         }
         self.send_fences(cx);
@@ -112,17 +133,26 @@ impl Replica {
     }
 
     pub(super) fn handle_ask(&mut self, cx: &mut Context, report: Report) {
+        self.give_way_if_refuted(cx, &report);
         self.send(cx, report.replica, Body::Answer(self.report(cx)));
-        self.handle_report(cx, report);
+        self.handle_report(cx, report, false);
     }
 
-    pub(super) fn handle_report(&mut self, cx: &mut Context, report: Report) {
+    /// `is_answer` if it was addressed to this very replica, and so was made during its life.
+    pub(super) fn handle_report(&mut self, cx: &mut Context, report: Report, is_answer: bool) {
+        self.give_way_if_refuted(cx, &report);
+        if self.report(cx).refutes(&report) {
+            // Its sender gives way as soon as it hears from this replica.
+            return;
+        }
         if self.leader_state.is_some() {
-            self.receive_stranger(cx, report);
+            match self.header.alone_since {
+                Some(_) if is_answer => self.hear_witness(cx, report),
+                Some(since) => self.dismiss_if_unwanted(cx, report.replica, since),
+                None => self.receive_stranger(cx, report),
+            }
         } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
-            let server = report.replica.server();
-            self.search.reports.retain(|(old, _)| old.replica.server() != server);
-            self.search.reports.push((report, cx.now));
+            self.search.note(cx.now, report, is_answer);
             self.bid_when_best(cx);
         }
     }
@@ -171,6 +201,8 @@ impl Replica {
             return;
         }
         let voters: Voters = promised.iter().copied().chain([self.id()]).collect();
+        let voters = cx.roster.domains.in_order(&voters);
+        let must_wait = promised.is_empty() && self.partners(cx).next().is_some();
         set_voters(&mut self.raft, &voters);
         // The promises were the election. The library only knows how to move on a term by standing.
         self.raft.term -= 1;
@@ -179,6 +211,9 @@ impl Replica {
         let inherited_index = fence.position.index;
         let reopening = Reopening { inherited_index, awaited: promised, withheld_acks: Vec::new() };
         self.start_leading(cx, &voters, Some(reopening));
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.awaits_second_voter = must_wait.then_some(cx.now);
+        }
         self.append(Payload::Voters(voters));
     }
 
@@ -204,9 +239,20 @@ impl Replica {
 
     /// Why the region is stopped, once the others have had time to answer.
     pub(super) fn obstacle(&self, cx: &Context) -> Option<Obstacle> {
-        let has_waited = cx.now - self.search.began? > cx.config.election_timeout;
+        if self.search.must_keep_silent() {
+            return None;
+        }
         let survey = self.survey(cx);
-        (has_waited && !survey.has_leader() && !survey.can_elect()).then(|| survey.obstacle())?
+        (survey.has_waited && !survey.has_leader() && !survey.can_elect())
+            .then(|| survey.obstacle())?
+    }
+
+    /// Whether the voters that answer could commit, if they are a majority.
+    pub(super) fn hears_enough_domains(&self, cx: &Context) -> bool {
+        let (survey, domains) = (self.survey(cx), &cx.roster.domains);
+        let all = self.voters().iter().map(|voter| voter.server());
+        let living = self.voters().iter().filter(|id| survey.lives(**id)).map(|id| id.server());
+        domains.are_spread(living) == domains.are_spread(all)
     }
 
     /// What forcing recovery here would put at risk, if it can be forced here.
@@ -215,6 +261,7 @@ impl Replica {
             Obstacle::BetterCopy(_) => None,
             _ if self.log().is_blank() => Some(Risk::NoCopy),
             Obstacle::Outdated | Obstacle::NoCopy => Some(Risk::Outdated),
+            Obstacle::RolledBack(_) => Some(Risk::MajorityAbsent),
             Obstacle::Unheard(_) | Obstacle::Emptied(_) => Some(self.survey(cx).risk()),
         }
     }
@@ -235,7 +282,12 @@ impl Replica {
         // other don't pass for one lineage.
         let order = u64::from(order).max((self.header.lineage >> 32) + 1);
         self.header.lineage = order << 32 | cx.rng.random_range(0..1 << 31);
-        self.header.horizon = Position::NONE;
+        (self.header.horizon, self.header.alone_since) = (Position::NONE, None);
+        // Saved with the lineage. After a crash, the old voters' copies would be of no use to it.
+        let position = Position { term: self.raft.term, index: self.log().last().index + 1 };
+        let entry = Entry { position, payload: Payload::Voters([self.id()].into_iter().collect()) };
+        self.raft.mut_store().append(entry.clone());
+        self.save(cx, Base::Earlier, vec![entry]);
         self.bid(cx, self.raft.term, Voters::new());
         Ok(())
     }
@@ -253,17 +305,26 @@ impl Replica {
     fn bid_when_best(&mut self, cx: &mut Context) {
         let survey = self.survey(cx);
         let since = self.search.unobstructed_since.unwrap_or(cx.now);
-        if self.search.bid.is_some() || survey.has_leader() || survey.obstacle().is_some() {
+        let is_too_soon = cx.now - Moment(0) < cx.config.first_restart_after;
+        if self.search.bid.is_some()
+            || is_too_soon
+            || survey.has_leader()
+            || survey.obstacle().is_some()
+        {
             self.search.unobstructed_since = None;
         } else if survey.can_elect()
             && cx.now - since < cx.config.election_timeout * STALEMATE_TIMEOUTS
         {
             self.search.unobstructed_since = Some(since);
         } else {
-            let others = survey.members().into_iter().filter(|server| *server != cx.config.me);
+            let others = survey.must_promise().into_iter().filter(|server| *server != cx.config.me);
             let surveyed = others.filter_map(|server| survey.report_of(server));
-            let awaited = surveyed.map(|report| report.replica).collect();
-            self.bid(cx, survey.highest_term(), awaited);
+            let awaited: Voters = surveyed.map(|report| report.replica).collect();
+            let highest_term = survey.highest_term();
+            if awaited.is_empty() {
+                self.restart_alone(cx);
+            }
+            self.bid(cx, highest_term, awaited);
         }
     }
 
@@ -282,15 +343,25 @@ impl Replica {
     }
 
     fn survey<'a>(&'a self, cx: &'a Context) -> Survey<'a> {
-        let fresh = self.search.reports.iter().filter(|(_, at)| cx.now - *at < cx.config.lease());
+        let fresh = self.search.reports.iter().filter(|it| cx.now - it.at < cx.config.lease());
         // Voters that aren't known to be committed may be so all the same.
         let later = self.log().voters_after(self.applied()).cloned();
         Survey {
             own: self.report(cx),
-            others: fresh.map(|(report, _)| *report).collect(),
-            voter_sets: later.chain([self.voters().into()]).collect(),
+            others: fresh.clone().map(|it| it.report).collect(),
+            unprompted: fresh
+                .filter(|it| !it.is_prompted)
+                .map(|it| it.report.replica.server())
+                .collect(),
+            voter_sets: [self.voters().into()].into_iter().chain(later).collect(),
             placement: &self.placement,
             servers: &cx.servers,
+            unlisted: cx.roster.unlisted_newcomer(),
+            domains: &cx.roster.domains,
+            has_waited: self
+                .search
+                .began
+                .is_some_and(|at| cx.now - at > cx.config.election_timeout),
             is_unused: self.log().is_unused(),
         }
     }

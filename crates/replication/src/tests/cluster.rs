@@ -6,21 +6,28 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_world::{Moment, RegionId, ServerId};
+use meridian_world::{Moment, RegionId, ServerId, timing};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
-use super::ledger::{Chain, Ledger};
+use super::{
+    ledger::{ASTRAY, Chain, Ledger},
+    map::Map,
+};
 use crate::{
-    Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Status, Write, entry::Payload,
-    message::Body, voters::ReplicaId,
+    Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Saved, Status, Write,
+    entry::Payload, message::Body, voters::ReplicaId,
 };
 
 const TICK_MS: u64 = 20;
+const BEAT_MS: u64 = 100;
 
 /// Adjusts each process's config.
 pub type Tune = fn(Config) -> Config;
 
 pub const USUAL: Tune = |config| config;
+/// Waits before its first restart of a region, as a real server does.
+pub const AS_A_SERVER: Tune =
+    |config| Config { first_restart_after: timing::FIRST_RESTART, ..config };
 /// Makes a slow disk reach its bound within a second.
 pub const CRAMPED: Tune = |config| Config { max_unsaved_bytes: 4_000, ..config };
 
@@ -30,6 +37,14 @@ pub struct Cluster {
     pub servers: Vec<Server>,
     pub network: Network,
     pub placement: Vec<Vec<ServerId>>,
+    /// The directory's map, but for the placement.
+    pub map: Map,
+    /// A letter for the failure domain that each server is really in. If there are any, the servers
+    /// are linked as real ones are: they send heartbeats, and talk only with those in their maps.
+    pub true_domains: &'static str,
+    /// Whether to insist that the entries proposed from now on are in two of those domains when
+    /// they are first committed.
+    pub is_redundant: bool,
     pub ledgers: Vec<Ledger>,
     /// The chance that a leader is given an entry at each tick.
     pub load: f64,
@@ -43,21 +58,41 @@ pub struct Cluster {
     /// The term of the fence that each bidder has sent. A bidder takes a new id for each bid.
     fence_terms: BTreeMap<(RegionId, u64), u64>,
     tune: Tune,
-    proposals: u64,
+    /// By their numbers, which start at 1.
+    proposals: Vec<Proposal>,
+}
+
+struct Proposal {
+    needs_two_domains: bool,
+    /// The servers whose disks have ever had it, a bit for each.
+    savers: u32,
 }
 
 #[derive(Default)]
 pub struct Server {
     pub process: Option<Process>,
     pub disk: MemoryDisk,
+    /// The last map that it had, which its data folder keeps.
+    pub map: Option<Map>,
+    /// Whether it is forgiven for what it commits by itself, as long as no other server takes that.
+    pub is_astray: bool,
     pub fsync_ms: u64,
     pub paused_until_ms: u64,
+}
+
+impl Server {
+    pub fn new() -> Self {
+        Self { fsync_ms: 3, ..Self::default() }
+    }
 }
 
 pub struct Process {
     pub replicas: Replicas,
     pub states: BTreeMap<RegionId, Chain>,
-    leading: BTreeSet<RegionId>,
+    /// When the last heartbeat came from each server.
+    pub heard_at_ms: BTreeMap<usize, u64>,
+    /// The regions that it leads, and the lineage to mark their entries with.
+    leading: BTreeMap<RegionId, u64>,
     /// The write that the disk is busy with, and when it will be done.
     writing: Option<(Write, u64)>,
 }
@@ -82,23 +117,41 @@ pub fn ids(servers: &[usize]) -> Vec<ServerId> {
 impl Cluster {
     /// Starts `servers` founders. Nothing has been sent or saved yet.
     pub fn found(seed: u64, servers: usize, placement: &[&[usize]], tune: Tune) -> Self {
+        let map = Map {
+            servers: ids(&Vec::from_iter(0..servers)),
+            placement: placement.iter().map(|servers| ids(servers)).collect(),
+            ..Map::default()
+        };
+        let checks_disks = placement.iter().all(|servers| servers.len() > 1);
+        Self { checks_disks, ..Self::new(seed, servers, map, tune) }
+    }
+
+    /// Has a server for each letter of `true_domains`, and starts those that are in `map`.
+    pub fn found_with_map(seed: u64, true_domains: &'static str, map: Map, tune: Tune) -> Self {
+        Self { true_domains, ..Self::new(seed, true_domains.len(), map, tune) }
+    }
+
+    fn new(seed: u64, servers: usize, map: Map, tune: Tune) -> Self {
         let mut cluster = Self {
             now_ms: 0,
             rng: SmallRng::seed_from_u64(seed),
-            servers: (0..servers).map(|_| Server { fsync_ms: 3, ..Server::default() }).collect(),
+            servers: (0..servers).map(|_| Server::new()).collect(),
             network: Network::default(),
-            placement: placement.iter().map(|servers| ids(servers)).collect(),
-            ledgers: placement.iter().map(|_| Ledger::default()).collect(),
+            placement: map.placement.clone(),
+            true_domains: "",
+            is_redundant: false,
+            ledgers: map.placement.iter().map(|_| Ledger::default()).collect(),
             load: 1.0,
-            checks_disks: placement.iter().all(|servers| servers.len() > 1),
+            checks_disks: false,
             longest_pause_ms: 0,
             totals: BTreeMap::new(),
-            committed_at_ms: vec![0; placement.len()],
+            committed_at_ms: vec![0; map.placement.len()],
             fence_terms: BTreeMap::new(),
             tune,
-            proposals: 0,
+            proposals: Vec::new(),
+            map,
         };
-        for server in 0..servers {
+        for server in cluster.map.servers.clone().into_iter().map(|id| id.0 as usize) {
             cluster.start(server);
             for (region, servers) in (0..).map(RegionId).zip(cluster.placement.clone()) {
                 cluster.replicas(server).found(region, &servers, Chain::default().encode());
@@ -107,30 +160,40 @@ impl Cluster {
         cluster
     }
 
+    /// Starts `server` with the present map, unless it is running.
     pub fn start(&mut self, server: usize) {
-        if self.servers[server].process.is_some() {
-            return;
+        if self.servers[server].process.is_none() {
+            self.tell_placement(server);
+            self.start_on_saved_map(server);
         }
+    }
+
+    /// Starts `server` as if the directory were down. With no map, it can't start.
+    pub fn start_on_saved_map(&mut self, server: usize) {
+        let Server { process: None, map: Some(map), disk, .. } = &self.servers[server] else {
+            return;
+        };
         let defaults = Config::new(ServerId(server as u32), self.rng.random());
         let config = (self.tune)(Config { min_log_bytes: 2_000, ..defaults });
-        let replicas = Replicas::new(config, self.servers[server].disk.stored(), self.now());
+        let mut replicas = Replicas::new(config, disk.stored(), self.now());
+        map.give_to(&mut replicas);
         self.servers[server].process = Some(Process {
             replicas,
             states: BTreeMap::new(),
-            leading: BTreeSet::new(),
+            heard_at_ms: BTreeMap::new(),
+            leading: BTreeMap::new(),
             writing: None,
         });
-        self.tell_placement(server);
     }
 
     /// Cuts the power. The write in progress may or may not have reached the disk.
     pub fn kill(&mut self, server: usize) {
-        let Server { process, disk, paused_until_ms, .. } = &mut self.servers[server];
+        let Server { process, paused_until_ms, .. } = &mut self.servers[server];
         let Some(process) = process.take() else { return };
         *paused_until_ms = 0;
-        disk.write(
-            process.writing.map(|(write, _)| write).filter(|_| self.rng.random()).as_slice(),
-        );
+        if let Some((write, _)) = process.writing.filter(|_| self.rng.random()) {
+            self.save(server, write);
+        }
         for (name, count) in process.replicas.counters().named() {
             *self.totals.entry(name).or_default() += count;
         }
@@ -156,12 +219,27 @@ impl Cluster {
         counters.map(steps).sum()
     }
 
+    pub fn map(&self) -> Map {
+        Map { placement: self.placement.clone(), ..self.map.clone() }
+    }
+
     pub fn tell_placement(&mut self, server: usize) {
-        let everyone = (0..self.servers.len() as u32).map(ServerId);
-        let Some(process) = &mut self.servers[server].process else { return };
-        process.replicas.set_servers(everyone);
-        for (region, servers) in (0..).map(RegionId).zip(&self.placement) {
-            process.replicas.set_placement(region, servers);
+        let map = self.map();
+        let Server { process, map: saved, .. } = &mut self.servers[server];
+        process.iter_mut().for_each(|process| map.give_to(&mut process.replicas));
+        *saved = Some(map);
+    }
+
+    /// The servers of the same true domain, with `server` itself.
+    pub fn neighbours_of(&self, server: usize) -> Vec<usize> {
+        let domains = self.true_domains.as_bytes();
+        (0..domains.len()).filter(|other| domains[*other] == domains[server]).collect()
+    }
+
+    /// Cuts every link between `side` and the rest.
+    pub fn split_off(&mut self, side: &[usize]) {
+        for other in (0..self.servers.len()).filter(|other| !side.contains(other)) {
+            self.network.cuts.extend(side.iter().flat_map(|&it| [(it, other), (other, it)]));
         }
     }
 
@@ -212,9 +290,8 @@ impl Cluster {
     /// holds all that was ever committed, and no other server holds anything.
     #[track_caller]
     pub fn converge(&mut self, limit_ms: u64) {
-        let lengths = |cluster: &Self| -> Vec<_> {
-            cluster.ledgers.iter().map(|ledger| ledger.head().length).collect()
-        };
+        let lengths =
+            |cluster: &Self| -> Vec<_> { cluster.ledgers.iter().map(Ledger::head).collect() };
         let before = lengths(self);
         let load = std::mem::replace(&mut self.load, 1.0);
         let is_writable = self.run_until(limit_ms, |cluster| {
@@ -272,9 +349,14 @@ impl Cluster {
                 self.network
                     .in_flight
                     .insert((server.paused_until_ms, number), (from, to, message));
-            } else if let Some(process) = &mut server.process {
+            } else if let Some(process) = &mut server.process
+                && server.map.as_ref().is_some_and(|map| map.lists(from))
+            {
                 process.replicas.handle_message(now, ServerId(from as u32), message);
             }
+        }
+        if !self.true_domains.is_empty() && self.now_ms.is_multiple_of(BEAT_MS) {
+            (0..self.servers.len()).for_each(|server| self.beat(server));
         }
         for server in 0..self.servers.len() {
             if self.servers[server].paused_until_ms <= self.now_ms
@@ -286,22 +368,65 @@ impl Cluster {
         }
     }
 
+    /// Sends a heartbeat to each server in the map that `from` has.
+    fn beat(&mut self, from: usize) {
+        let is_awake = |it: &Server| it.process.is_some() && it.paused_until_ms <= self.now_ms;
+        let sender = &self.servers[from];
+        let Some(map) = sender.map.clone().filter(|_| is_awake(sender)) else { return };
+        for to in (0..self.servers.len()).filter(|to| *to != from && map.lists(*to)) {
+            let server = &mut self.servers[to];
+            if !is_awake(server) || self.network.cuts.contains(&(from, to)) {
+                continue;
+            }
+            let (process, id) = (server.process.as_mut().unwrap(), ServerId(from as u32));
+            if server.map.as_ref().is_some_and(|map| map.lists(from)) {
+                process.replicas.handle_reachable([id]);
+                process.heard_at_ms.insert(from, self.now_ms);
+            } else {
+                process.replicas.handle_unlisted(id, map.revision);
+            }
+        }
+    }
+
+    fn save(&mut self, server: usize, write: Write) -> Saved {
+        for entry in write.records.iter().flat_map(|record| &record.entries) {
+            if let Payload::Data(data) = &entry.payload
+                && let Some(proposal) = self.proposal(data)
+            {
+                proposal.savers |= 1 << server;
+            }
+        }
+        self.servers[server].disk.write(&[write])
+    }
+
+    fn propose(&mut self, replicas: &mut Replicas, region: RegionId, lineage: u64) {
+        self.proposals.push(Proposal { needs_two_domains: self.is_redundant, savers: 0 });
+        let mut entry = (self.proposals.len() as u64).to_le_bytes().to_vec();
+        if !self.true_domains.is_empty() {
+            entry.extend(lineage.to_le_bytes());
+        }
+        replicas.propose(region, entry.into()).ok();
+    }
+
+    fn proposal(&mut self, entry: &[u8]) -> Option<&mut Proposal> {
+        let number = u64::from_le_bytes(*entry.first_chunk()?) as usize;
+        self.proposals.get_mut(number.checked_sub(1)?)
+    }
+
     fn drive(&mut self, server: usize, process: &mut Process) {
         if let Some((write, _)) = process.writing.take_if(|(_, due_ms)| *due_ms <= self.now_ms) {
-            process.replicas.handle_saved(self.servers[server].disk.write(&[write]));
+            process.replicas.handle_saved(self.save(server, write));
         }
         if (self.now_ms + server as u64 * 7).is_multiple_of(TICK_MS) {
             process.replicas.handle_timeout(self.now());
-            for region in &process.leading {
+            for (&region, &lineage) in &process.leading {
                 if self.rng.random_bool(self.load) {
-                    self.proposals += 1;
-                    let entry = Bytes::copy_from_slice(&self.proposals.to_le_bytes());
-                    process.replicas.propose(*region, entry).ok();
+                    self.propose(&mut process.replicas, region, lineage);
                 }
             }
         }
         while let Some(event) = process.replicas.poll_event() {
-            self.handle_event(process, event);
+            self.handle_event(server, process, event);
         }
         if process.writing.is_none() {
             let fsync_ms = self.servers[server].fsync_ms;
@@ -314,33 +439,62 @@ impl Cluster {
         }
     }
 
-    fn handle_event(&mut self, process: &mut Process, event: Event) {
+    fn handle_event(&mut self, server: usize, process: &mut Process, event: Event) {
         match event {
             Event::Restored { region, state } => {
-                let is_new = self.ledgers[region.index()].witness(Chain::decode(&state));
-                assert!(!is_new, "a snapshot holds what was never committed");
-                process.states.insert(region, Chain::decode(&state));
+                let state = Chain::decode(&state);
+                let is_known =
+                    self.is_astray(server, state) || self.ledgers[region.index()].has(state);
+                assert!(
+                    is_known,
+                    "a snapshot holds what was never committed, or was lost or forked"
+                );
+                process.states.insert(region, state);
             }
             Event::Committed { region, entry } => {
                 let state = process.states.get_mut(&region).expect("it was restored");
-                *state = state.then(&entry);
-                if self.ledgers[region.index()].witness(*state) {
-                    let last_ms =
-                        std::mem::replace(&mut self.committed_at_ms[region.index()], self.now_ms);
-                    self.longest_pause_ms = self.longest_pause_ms.max(self.now_ms - last_ms);
-                    let is_safe = !self.checks_disks || self.disks_holding(region, &entry) >= 2;
-                    assert!(is_safe, "an entry was committed before it was on two disks");
+                let before = std::mem::replace(state, state.then(&entry));
+                if !self.is_astray(server, *state)
+                    && self.ledgers[region.index()].witness(before, *state)
+                {
+                    self.check_commit(region, &entry);
                 }
             }
             Event::WantSnapshot { region } => {
                 process.replicas.handle_snapshot(region, process.states[&region].encode());
             }
-            Event::Leading { region, .. } => assert!(process.leading.insert(region)),
-            Event::Deposed { region } => assert!(process.leading.remove(&region)),
+            Event::Leading { region, lineage, .. } => {
+                let mut statuses = process.replicas.status();
+                let is_alone = statuses.any(|it| it.region == region && it.voters.len() == 1);
+                let is_astray = is_alone && self.servers[server].is_astray;
+                let mark = if is_astray { ASTRAY } else { lineage };
+                assert!(process.leading.insert(region, mark).is_none());
+            }
+            Event::Deposed { region } => assert!(process.leading.remove(&region).is_some()),
             Event::Removed { region } => {
                 assert!(process.states.remove(&region).is_some());
-                assert!(!process.leading.contains(&region));
+                assert!(!process.leading.contains_key(&region));
             }
+        }
+    }
+
+    fn is_astray(&self, server: usize, state: Chain) -> bool {
+        let is_forgiven = state.lineage != ASTRAY || self.servers[server].is_astray;
+        assert!(is_forgiven, "a committed entry was lost or forked: an old disk's log has spread");
+        state.lineage == ASTRAY
+    }
+
+    /// Checks an entry that has just been committed for the first time.
+    fn check_commit(&mut self, region: RegionId, entry: &Bytes) {
+        let last_ms = std::mem::replace(&mut self.committed_at_ms[region.index()], self.now_ms);
+        self.longest_pause_ms = self.longest_pause_ms.max(self.now_ms - last_ms);
+        let is_safe = !self.checks_disks || self.disks_holding(region, entry) >= 2;
+        assert!(is_safe, "an entry was committed before it was on two disks");
+        if let Some(&mut Proposal { needs_two_domains: true, savers }) = self.proposal(entry) {
+            assert!(savers.count_ones() > 1, "an entry was committed on one disk");
+            let domains = self.true_domains.chars().enumerate();
+            let saving = domains.filter(|(server, _)| savers >> server & 1 == 1).map(|it| it.1);
+            assert!(BTreeSet::from_iter(saving).len() > 1, "an entry was committed in one domain");
         }
     }
 

@@ -53,27 +53,13 @@ impl Trial {
 
     fn run(mut self) -> BTreeMap<&'static str, u64> {
         for _ in 0..FAULTS_A_RUN {
-            self.wait();
+            wait_at_random(&mut self.cluster);
             self.review_disks();
             self.inject();
         }
         self.heal();
         self.cluster.converge(30_000);
         self.cluster.totals()
-    }
-
-    /// Often stops just after a rare step, so that the next fault lands inside the protocol.
-    fn wait(&mut self) {
-        let cluster = &mut self.cluster;
-        let limit_ms = *[5, 100, 1_000, 3_000].choose(&mut cluster.rng).unwrap();
-        let span_ms = cluster.rng.random_range(0..limit_ms);
-        if cluster.rng.random() {
-            return cluster.run(span_ms);
-        }
-        let before = cluster.rare_steps();
-        cluster.run_until(span_ms, |cluster| cluster.rare_steps() != before);
-        let span_ms = cluster.rng.random_range(0..12);
-        cluster.run(span_ms);
     }
 
     fn review_disks(&mut self) {
@@ -168,25 +154,45 @@ impl Trial {
     }
 }
 
+/// Often stops just after a rare step, so that the next fault lands inside the protocol.
+pub fn wait_at_random(cluster: &mut Cluster) {
+    let limit_ms = *[5, 100, 1_000, 3_000].choose(&mut cluster.rng).unwrap();
+    let span_ms = cluster.rng.random_range(0..limit_ms);
+    if cluster.rng.random() {
+        return cluster.run(span_ms);
+    }
+    let before = cluster.rare_steps();
+    cluster.run_until(span_ms, |cluster| cluster.rare_steps() != before);
+    let span_ms = cluster.rng.random_range(0..12);
+    cluster.run(span_ms);
+}
+
 fn some_of(servers: usize, count: usize, rng: &mut SmallRng) -> Vec<usize> {
     let mut all: Vec<_> = (0..servers).collect();
     all.shuffle(rng);
     all[..count].to_vec()
 }
 
-fn seeds() -> Vec<u64> {
+fn seeds(regressions: &[u64]) -> Vec<u64> {
     let Ok(seeds) = std::env::var("SEEDS") else {
-        return (0..1_000).chain(REGRESSIONS.iter().copied()).collect();
+        return (0..1_000).chain(regressions.iter().copied()).collect();
     };
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
     (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 fn check(tune: Tune) {
-    let seeds = seeds().into_par_iter();
-    let runs: Vec<_> = seeds
-        .map(|seed| panic::catch_unwind(|| Trial::new(seed, tune).run()).or(Err(seed)))
-        .collect();
+    check_seeds(REGRESSIONS, |seed| Trial::new(seed, tune).run());
+}
+
+/// Runs a trial for each seed. A trial returns how often it reached each rare path.
+pub fn check_seeds(
+    regressions: &[u64],
+    trial: impl Fn(u64) -> BTreeMap<&'static str, u64> + Sync + panic::RefUnwindSafe,
+) {
+    let seeds = seeds(regressions).into_par_iter();
+    let runs: Vec<_> =
+        seeds.map(|seed| panic::catch_unwind(|| trial(seed)).or(Err(seed))).collect();
     let failed: Vec<_> = runs.iter().filter_map(|run| run.as_ref().err()).collect();
     let mut reached = BTreeMap::<_, u64>::new();
     for (name, count) in runs.iter().flatten().flatten() {

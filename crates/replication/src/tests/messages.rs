@@ -72,7 +72,7 @@ impl Follower {
 }
 
 fn message(from: ReplicaId, to: ReplicaId, body: Body) -> Message {
-    Message { region: RegionId(0), lineage: 0, from, to, body }
+    Message { region: RegionId(0), lineage: 0, from, to, sender: Default::default(), body }
 }
 
 /// From server 4, which holds nothing.
@@ -82,6 +82,7 @@ fn question() -> Body {
         term: 0,
         position: Position::NONE,
         has_copy: false,
+        alone_since: None,
         is_preferred: false,
         is_voter: false,
         has_leader: false,

@@ -3,12 +3,17 @@
 mod cluster;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
 mod disk;
+mod domains;
 mod faults;
 mod fuzz;
+mod impossible;
 mod ledger;
 mod log;
+mod map;
 mod messages;
 mod model;
 mod moves;
+mod old_folders;
 mod orderings;
 mod stories;
+mod wider_faults;

@@ -7,6 +7,7 @@ use meridian_world::ServerId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::{
+    domains::Domains,
     entry::Position,
     survey::{Fence, Report, Survey},
     voters::{ReplicaId, is_majority},
@@ -114,6 +115,7 @@ impl Server {
             term: self.term.into(),
             position: self.position(),
             has_copy: !self.log.is_empty(),
+            alone_since: None,
             is_preferred: false,
             is_voter: false,
             has_leader: false,
@@ -164,6 +166,10 @@ impl Rejoining {
             ],
             placement: &[],
             servers: &[],
+            unprompted: Vec::new(),
+            unlisted: None,
+            domains: &Domains::default(),
+            has_waited: true,
             is_unused: false,
         };
         require(survey.obstacle().is_none())?;

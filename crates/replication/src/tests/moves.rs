@@ -7,6 +7,7 @@ use meridian_world::ServerId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::{
+    domains::Domains,
     entry::Position,
     survey::{Report, Survey},
     voters::ReplicaId,
@@ -145,6 +146,7 @@ impl Moving {
             term: 1,
             position,
             has_copy: matches!(state.disks[server], Disk::Copy { .. }),
+            alone_since: None,
             is_preferred: false,
             is_voter: false,
             has_leader: false,
@@ -166,6 +168,10 @@ impl Moving {
             voter_sets: vec![state.history[moves].map(replica_on)[..].into()],
             placement: &[],
             servers: &servers,
+            unprompted: Vec::new(),
+            unlisted: None,
+            domains: &Domains::default(),
+            has_waited: true,
             is_unused: false,
         };
         survey.obstacle().is_none()
