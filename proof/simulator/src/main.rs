@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     ops::Range,
     path::PathBuf,
     sync::{
@@ -15,7 +14,7 @@ use std::{
 use clap::Parser;
 use indicatif::ProgressBar;
 use meridian_checker::Scope;
-use meridian_simulator::{Bug, Harm, Recipe, Scenario, Verdict, known_failures};
+use meridian_simulator::{Bug, Harm, Recipe, Scenario, Verdict};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -39,10 +38,6 @@ struct Args {
     /// Under each seed that fails, show the first violation of each promise.
     #[arg(long, requires = "count")]
     examples: bool,
-    /// For each seed in this list that no longer fails as the list says, find a later one that does,
-    /// and put it there instead. `--count` says how many to try for each, and is 5,000 by default.
-    #[arg(long, value_name = "FILE")]
-    refresh_known_failures: Option<PathBuf>,
     /// Write the one seed's history to this folder.
     #[arg(long, conflicts_with = "count")]
     record: Option<PathBuf>,
@@ -55,10 +50,6 @@ fn main() -> anyhow::Result<()> {
         "--bug needs a build with --features planted-bugs"
     );
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs).build_global()?;
-    if let Some(path) = &args.refresh_known_failures {
-        let (list, count) = (fs::read_to_string(path)?, args.count.unwrap_or(5000) as usize);
-        return Ok(fs::write(path, known_failures::refresh(&list, count, |it| println!("{it}"))?)?);
-    }
     match args.count {
         Some(count) => sweep(args.recipe.seed..args.recipe.seed + count, &args),
         None => show(&args),

@@ -4,11 +4,17 @@ use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
     FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Recipe, Scenario, Weather, giveaway,
-    known_failures::Failure,
+    known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
 
-const KNOWN_FAILURES: &str = include_str!("known-failures.txt");
+fn late_seeds() -> Vec<Recipe> {
+    entries(include_str!("late-seeds.txt")).unwrap()
+}
+
+fn known_failures() -> Vec<KnownFailure> {
+    entries(include_str!("known-failures.txt")).unwrap()
+}
 
 fn check(seeds: Vec<u64>) {
     check_recipes(seeds.into_iter().map(Recipe::plain).collect());
@@ -22,20 +28,34 @@ fn check_recipes(recipes: Vec<Recipe>) {
 
 /// Those that are known to fail are left to the test of that list.
 fn check_first(count: usize, first: &str) {
-    let known = Failure::all_in(KNOWN_FAILURES).unwrap();
+    let known = known_failures();
     let recipes = first.parse::<Recipe>().unwrap().onward().take(count);
-    check_recipes(recipes.filter(|recipe| known.iter().all(|it| it.recipe != *recipe)).collect());
+    check_recipes(recipes.filter(|recipe| known.iter().all(|it| it.failure.recipe != *recipe)).collect());
 }
 
 #[test]
-fn every_known_failure_fails_as_its_list_says() {
-    let change = |known: Failure| match Failure::of(known.recipe) {
-        None => Some(format!("`{known}` now passes")),
-        Some(now) => (now != known).then(|| format!("`{known}` is now `{now}`")),
+fn every_seed_that_was_late_passes_or_fails_as_it_is_known_to() {
+    let known = known_failures();
+    let surprise = |recipe: Recipe| {
+        let expected = known.iter().map(|it| &it.failure).find(|it| it.recipe == recipe);
+        match Failure::of(recipe) {
+            None => expected.map(|_| format!("{recipe} now passes")),
+            Some(failure) => (Some(&failure) != expected).then(|| failure.to_string()),
+        }
     };
-    let known = Failure::all_in(KNOWN_FAILURES).unwrap();
-    let changes: Vec<_> = known.into_par_iter().filter_map(change).collect();
-    assert!(changes.is_empty(), "the top of known-failures.txt says what to do: {changes:#?}");
+    let surprises: Vec<_> = late_seeds().into_par_iter().filter_map(surprise).collect();
+    assert!(surprises.is_empty(), "the top of known-failures.txt says what to do: {surprises:#?}");
+}
+
+#[test]
+fn every_known_failure_is_run_and_is_tied_to_a_known_issue() {
+    let readme = include_str!("../../../README.md");
+    let (_, from_issues) = readme.split_once("\n## Known issues").unwrap();
+    let (issues, late) = (from_issues.split("\n#").next().unwrap(), late_seeds());
+    for KnownFailure { failure, bug } in known_failures() {
+        assert!(late.contains(&failure.recipe), "add {} to late-seeds.txt", failure.recipe);
+        assert!(issues.contains(&format!("[{bug}](")), "the README has no known issue {bug}");
+    }
 }
 
 #[test]
@@ -127,11 +147,11 @@ fn check_caught_from(first_seed: u64, bug: Bug, promises: &[Promise]) {
         let report = scenario.run().report;
         report.is_some_and(|report| report.broken().any(|broken| promises.contains(&broken)))
     };
-    let known = Failure::all_in(KNOWN_FAILURES).unwrap();
+    let known = known_failures();
     let seed = Vec::from_iter(first_seed..first_seed + 5000)
         .into_par_iter()
         .by_exponential_blocks()
-        .filter(|&seed| known.iter().all(|it| it.recipe != Recipe::plain(seed)))
+        .filter(|&seed| known.iter().all(|it| it.failure.recipe != Recipe::plain(seed)))
         .find_first(catches)
         .expect("no seed catches the bug");
     check(vec![seed]);
