@@ -525,6 +525,9 @@ impl Host {
                 }
                 self.replicas.handle_message(self.now, from, message);
             }
+            Message::Host(ForHost::Hurry(region, command)) => {
+                self.enqueue_in_a_hurry(region, &command);
+            }
             Message::Host(ForHost::Rush(region, command, quarry)) => {
                 self.rush(region, command, quarry)
             }
