@@ -4,6 +4,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod connection_id;
+mod detour;
 mod gateway;
 #[cfg(test)]
 mod tests;

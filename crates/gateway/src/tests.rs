@@ -80,12 +80,34 @@ impl Stage {
         Vec::from_iter(batches).try_into().unwrap()
     }
 
+    fn answer(&mut self, batch: &Batch, answers: Vec<Answer>) {
+        let region = LAND.home_of(PARENT);
+        self.gateway.handle_answers(self.now, region, batch.number, answers, &mut self.front);
+    }
+
     /// Waits until the parent's home counts as stopped, and then has it come back.
     fn outlast_the_stop(&mut self) {
-        let [] = self.flush();
+        self.search_in_vain();
         self.now = self.now + timing::REGION_STOPPED_AFTER;
-        let [] = self.flush();
+        self.search_in_vain();
         self.front.stopped = None;
+    }
+
+    /// Nothing is sent, except that a creation which is in doubt looks for what it may have made.
+    fn search_in_vain(&mut self) {
+        let elsewhere = Answer::Elsewhere(LAND.home_of(PARENT));
+        while let mut orders = self.gateway.flush((self.now, Stamp(0)), &mut self.front)
+            && let Some((.., command)) = orders.pop()
+        {
+            assert!(orders.is_empty());
+            let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else { panic!() };
+            assert!(self.gateway.counters().retried_batches > 0, "nothing is in doubt");
+            let is_parents =
+                |it: &Operation| matches!(it, Operation::Change(it) if it.change.id == PARENT);
+            assert!(batch.requests.iter().all(|it| is_parents(&it.operation)));
+            let answers = vec![elsewhere.clone(); batch.requests.len()];
+            self.answer(&batch, answers);
+        }
     }
 }
 
@@ -96,17 +118,17 @@ fn a_child_does_not_even_look_for_its_parent_until_the_creation_is_answered() {
     stage.attach(2);
     let [] = stage.flush();
     let made = Answer::Changed(Ok(Version(1)), RegionId(0));
-    stage.gateway.handle_answers(stage.now, creation.number, vec![made], &mut stage.front);
+    stage.answer(&creation, vec![made]);
     let [change] = stage.flush();
     assert!(matches!(change.requests[0].operation, Operation::Change(_)));
 
     // A search that leaves after that is believed.
     let seek = vec![Answer::Seek(PARENT)];
-    stage.gateway.handle_answers(stage.now, change.number, seek, &mut stage.front);
+    stage.answer(&change, seek);
     let [search] = stage.flush();
     assert_eq!(search.requests[0].operation, Operation::Read(PARENT));
     let nothing = vec![Answer::Read(None)];
-    stage.gateway.handle_answers(stage.now, search.number, nothing, &mut stage.front);
+    stage.answer(&search, nothing);
     let [change] = stage.flush();
     assert!(matches!(change.requests[0].operation, Operation::Change(_)));
 }
@@ -144,7 +166,7 @@ fn a_refused_creation_is_forgotten_once_a_later_one_is_made() {
     stage.attach(3);
     let [creation] = stage.flush();
     let made = Answer::Changed(Ok(Version(1)), RegionId(0));
-    stage.gateway.handle_answers(stage.now, creation.number, vec![made], &mut stage.front);
+    stage.answer(&creation, vec![made]);
     let sent = stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front);
     assert_eq!(stage.front.replies, [(1, false), (2, true)]);
     assert_eq!(sent.len(), 1);
@@ -165,7 +187,7 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
     stage.gateway.submit(stage.now, (stage.connection, Subject::Object(id)), pending, |_| None);
     let [] = stage.flush();
     let made = Answer::Changed(Ok(Version(1)), RegionId(0));
-    stage.gateway.handle_answers(stage.now, creation.number, vec![made], &mut stage.front);
+    stage.answer(&creation, vec![made]);
     let [batch] = stage.flush();
     let Operation::Change(sent) = &batch.requests[0].operation else { unreachable!() };
     assert_eq!(sent.player.as_ref().unwrap().pace, Some(Pace { waited_us: 20_000_000, ..pace }));
@@ -186,7 +208,7 @@ fn a_refused_creation_is_not_forgotten_when_an_earlier_one_is_answered() {
 
     let [retry] = stage.flush();
     let made = [1, 2].map(|it| Answer::Changed(Ok(Version(it)), LAND.home_of(PARENT)));
-    stage.gateway.handle_answers(stage.now, retry.number, made.into(), &mut stage.front);
+    stage.answer(&retry, made.into());
     stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front);
     assert_eq!(stage.front.replies, [(3, false), (1, true), (2, true), (4, false)]);
 }

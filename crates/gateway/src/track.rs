@@ -9,9 +9,13 @@ use meridian_world::{Edit, Land, Moment, ObjectId, Place, RegionId, Stamp, Versi
 use smallvec::SmallVec;
 
 use crate::{
+    detour::{Clues, Detour, Stop},
     gateway::{Clients, Sighting},
     writers::Writer,
 };
+
+/// Each look takes a commit, and a visit takes about this many.
+const LOOKS_PER_VISIT: u8 = 2;
 
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,13 +43,24 @@ pub struct Pending {
     pub(crate) was_sent: bool,
     /// How often its object's group has been sent off to the parent that it names.
     pub(crate) visits: u8,
+    /// How often it has found that parent since, and not yet gone there.
+    looks: u8,
 }
 
 impl Pending {
     /// `is_in_doubt` says whether it has been sent on another connection.
     pub fn new(operation: Operation, number: u64, is_in_doubt: bool) -> Self {
         let born = Stamp(0);
-        Self { operation, number, born, is_in_doubt, replaced: None, was_sent: false, visits: 0 }
+        Self {
+            operation,
+            number,
+            born,
+            is_in_doubt,
+            replaced: None,
+            was_sent: false,
+            visits: 0,
+            looks: 0,
+        }
     }
 
     /// Notes in a capped player's change how long it has been here.
@@ -74,6 +89,12 @@ impl Pending {
         patch.place
     }
 
+    /// The place in the world that it gives its object.
+    fn place(&self) -> Option<Place> {
+        let Operation::Change(it) = &self.operation else { return None };
+        it.change.edit.place()
+    }
+
     /// The parent that it names, and what is known of where that is.
     #[inline]
     pub(crate) fn parent(&mut self) -> Option<(ObjectId, &mut Lead)> {
@@ -89,8 +110,8 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
-    /// How many of the regions near its object's destination it has tried, for want of a home to ask.
-    nearby_tried: u8,
+    /// Its search, if it has been led to a region that has no owner and has had no answer since.
+    pub detour: Option<Box<Detour>>,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -107,7 +128,7 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
-            nearby_tried: 0,
+            detour: None,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -140,27 +161,41 @@ impl Track {
         Some(target)
     }
 
-    /// A track that has never found its object is sent to the id's home. If that has no owner, it tries
-    /// each region from which a short move could have come, once. One of those may lose its owner too,
-    /// and is then not waited for if the home has one again.
-    pub fn look_nearby(&mut self, land: &Land, clients: &impl Clients) -> Option<RegionId> {
-        let Subject::Object(id) = self.subject else { return None };
-        let home = land.home_of(id);
-        if self.chased > Version(0) || self.sought().is_some() {
-            return None;
-        } else if self.region != home {
-            clients.owner(home).filter(|_| self.nearby_tried > 0 && !self.is_told)?;
-            self.region = home;
-            return Some(home);
+    /// Where else to look for its object, or for the parent that it seeks, since its region has no owner.
+    /// Unless it `may_roam`, it goes only where a clue points.
+    pub fn look_elsewhere(
+        &mut self,
+        now: Moment,
+        land: &Land,
+        may_roam: bool,
+        clients: &impl Clients,
+    ) -> Stop {
+        let clues = match (self.sought(), self.subject) {
+            (_, Subject::Region(_)) => return Stop::Nowhere,
+            (Some(id), _) => Clues { id, places: SmallVec::new(), may_be_anywhere: may_roam },
+            // A new creation expects to find nothing, and only the id's home can confirm that.
+            (None, Subject::Object(id))
+                if self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt) =>
+            {
+                Clues { id, places: SmallVec::new(), may_be_anywhere: false }
+            }
+            (None, Subject::Object(id)) => {
+                let ends = self.queue.first().into_iter().chain(self.queue.last());
+                let places = ends.filter_map(Pending::place).filter(|&it| land.contains(it));
+                Clues { id, places: places.collect(), may_be_anywhere: may_roam }
+            }
+        };
+        let detour = self.detour.get_or_insert_with(|| Box::new(Detour::new(self.region)));
+        let stop = detour.next(now, land, &clues, clients);
+        if let Stop::Likely(region) | Stop::Unlikely(region) = stop {
+            (self.region, self.is_told) = (region, false);
         }
-        let nearby = regions_near(land, self.queue.first()?.destination()?);
-        let mut untried = nearby.into_iter().skip(self.nearby_tried.into());
-        let target = untried.find(|&region| {
-            self.nearby_tried += 1;
-            clients.owner(region).is_some()
-        })?;
-        (self.region, self.is_told) = (target, false);
-        Some(target)
+        stop
+    }
+
+    /// Whether no region has told it of any version of its object.
+    pub fn is_guessing(&self) -> bool {
+        self.chased == Version(0)
     }
 
     /// Queues an operation under the timestamp that its client last named, be it new or resent.
@@ -217,20 +252,24 @@ impl Track {
         matches!(lead, Lead::SoughtFor(_)).then_some(parent)
     }
 
-    /// Whether its first change should look for the parent once more before it goes there.
+    /// Whether its first change should look for its parent once more, before it goes to the parent's `region`.
     ///
-    /// Two groups that are each sent to the other can pass on the way, and do so again for as long
-    /// as they keep in step. So after two visits in vain, a toss of the `coin` decides.
-    pub fn should_wait(&self, coin: u64) -> bool {
-        let is_heads = (coin ^ coin >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 1;
-        is_heads && self.queue.first().is_some_and(|first| first.visits >= 2)
+    /// Groups that are each sent to the next one's region can pass on the way, and do so again for as
+    /// long as they keep in step. But in every such ring some group is sent to a region with a higher
+    /// number, and some to one with a lower. So after a visit in vain the first kind waits, and longer each time.
+    pub fn gives_way(&mut self, region: RegionId) -> bool {
+        let Some(first) = self.queue.first_mut() else { return false };
+        let goes_up = matches!(first.parent(), Some((_, Lead::SoughtFor(own))) if *own < region);
+        let waits = goes_up && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
+        first.looks = if waits { first.looks + 1 } else { 0 };
+        waits
     }
 
     /// Takes what has been found out about that parent back to the child's region.
     pub fn end_search(&mut self, found: Lead) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
-            (self.region, self.is_told) = (region, true);
+            (self.region, self.is_told, self.detour) = (region, true, None);
         }
     }
 
@@ -276,22 +315,6 @@ impl Track {
     }
 }
 
-/// The other regions within half a region's side of `place`, over the nearest border first.
-fn regions_near(land: &Land, place: Place) -> SmallVec<[RegionId; 3]> {
-    let side = land.region_side_mm;
-    // Along one axis: how far the nearer border is, and the first millimetre beyond it.
-    let cross = |at: u32| match at % side {
-        within if within < side / 2 => (within, at.wrapping_sub(within + 1)),
-        within => (side - within, at + (side - within)),
-    };
-    let ((x_gap, x), (y_gap, y)) = (cross(place.x), cross(place.y));
-    let mut beyond = [Place { x, ..place }, Place { y, ..place }, Place { x, y, ..place }];
-    if y_gap < x_gap {
-        beyond.swap(0, 1);
-    }
-    beyond.into_iter().filter(|&it| land.contains(it)).map(|it| land.region_at(it)).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use meridian_region::{Submission, WriterId};
@@ -328,17 +351,6 @@ mod tests {
         let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
         let operation = Operation::Change(Submission::new(change, sequence));
         Pending::new(operation, sequence, false)
-    }
-
-    #[test]
-    fn nearby_regions_are_on_the_land_and_the_nearest_comes_first() {
-        let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
-        let near =
-            |x, y| Vec::from_iter(regions_near(&land, Place::new(x, y, 0)).iter().map(|it| it.0));
-        assert_eq!(near(1000, 1900), [3, 7, 6]);
-        assert_eq!(near(1900, 1010), [1, 5, 2]);
-        assert_eq!(near(0, 999), [3]);
-        assert_eq!(near(2999, 2999), []);
     }
 
     #[test]

@@ -73,6 +73,8 @@ pub struct Host {
     successions: Successions,
     /// For each region, the owner as last heard.
     owners: Vec<Option<ServerId>>,
+    /// The regions whose last known owner has gone, and has no successor yet.
+    ownerless: BTreeSet<RegionId>,
     publisher: Publisher,
     tree: Tree,
     presence: Presence,
@@ -147,6 +149,7 @@ impl Host {
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             successions: Successions::default(),
+            ownerless: BTreeSet::new(),
             owners: vec![None; map.world.land.region_count()],
             publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
             tree: Tree::new(settings.feed.fan_out),
@@ -242,8 +245,10 @@ impl Host {
                 self.mesh.announce_teams(&presence);
                 (self.presence, self.announced_at) = (presence, self.now)
             }
+            Instruction::Ownerless(regions) => self.ownerless = regions,
             Instruction::Owners { owners, are_new } => {
                 for (region, owner) in owners {
+                    self.ownerless.remove(&region);
                     if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
                         self.owned.values_mut().for_each(|owned| owned.courier.start_over(region));
                         self.next_tick = now;

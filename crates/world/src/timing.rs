@@ -63,6 +63,10 @@ pub const ABSENCE: Duration = CLIENT_SILENCE;
 pub const RECOVERY: Duration = ms(5000);
 /// A mirror stops waiting for a region that has had no owner for this long. No failover takes so long.
 pub const FEED_STOPPED_AFTER: Duration = RECOVERY.saturating_sub(ms(500));
+/// Few failovers take longer. A request that has waited for one looks for its object in other regions.
+pub const SEARCH_AFTER: Duration = ms(1500);
+/// A search that found nothing is repeated this soon.
+pub const SEARCH_AGAIN_AFTER: Duration = ms(1000);
 /// A region with no owner for longer than any failover takes has lost its majority.
 pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
 
@@ -165,6 +169,8 @@ const _: () = {
         LAST_BATCH_PATIENCE,
         REGION_STOPPED_AFTER,
     ]);
+    // Running regions are searched before a request is refused.
+    rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, part(2, REGION_STOPPED_AFTER)]);
     rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
     // A server that is back has heard from all the others before it stands in for any, and is back
     // at work within the time for recovery.

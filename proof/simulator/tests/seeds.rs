@@ -30,7 +30,9 @@ fn check_recipes(recipes: Vec<Recipe>) {
 fn check_first(count: usize, first: &str) {
     let known = known_failures();
     let recipes = first.parse::<Recipe>().unwrap().onward().take(count);
-    check_recipes(recipes.filter(|recipe| known.iter().all(|it| it.failure.recipe != *recipe)).collect());
+    check_recipes(
+        recipes.filter(|recipe| known.iter().all(|it| it.failure.recipe != *recipe)).collect(),
+    );
 }
 
 #[test]

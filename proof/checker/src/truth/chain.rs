@@ -11,6 +11,7 @@ use super::{
     reports::{Reports, Versions},
     skips::{Skips, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders},
     stored::{Record, Stored},
+    survival,
 };
 use crate::{
     Promise, Terms,
@@ -42,6 +43,7 @@ pub(super) fn trace(
     findings: &mut Findings,
 ) -> Track {
     let &Evidence { stored, reports, terms, .. } = evidence;
+    let loss = survival::loss(id, changes, evidence);
     let own = without_placeholders(reports.of(id), changes, terms.run);
     let skips = match reports.is_complete {
         true => Skips::find_among_commits(changes, &own, terms.run),
@@ -95,6 +97,9 @@ pub(super) fn trace(
     match record.filter(|record| record.is_owned || record.version >= chain.version()) {
         Some(record) => chain.end_stored(record, most),
         None => chain.end_absent(most),
+    }
+    if let Some(what) = loss.filter(|_| !chain.is_traced()) {
+        chain.broke(Promise::Lost, NEVER, what);
     }
     let Chain { mut track, allowances, reports, .. } = chain;
     track.seal(&allowances);

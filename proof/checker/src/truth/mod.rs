@@ -18,6 +18,7 @@ mod reports;
 mod rights;
 mod skips;
 mod stored;
+mod survival;
 mod track;
 
 use std::{collections::BTreeSet, sync::Arc};

@@ -502,3 +502,39 @@ fn a_change_that_expects_no_version_is_never_at_the_wrong_one_whatever_went_unan
     story.commits.push((5010, ObjectId(GUEST), Version(2), None));
     story.serve().check(&[Refused]);
 }
+
+/// So many writers leave a move unanswered that the checker gives up on the order of them.
+fn crate_that_cannot_be_traced() -> Story {
+    let mut story = town();
+    for session in 100..500 {
+        let edit = move_to(240_000 + session as u32);
+        let is_made = session < 104;
+        let entry = match is_made {
+            true => story.write(5000, FAR_CRATE, edit),
+            false => story.submit(5000, FAR_CRATE, edit, None),
+        };
+        (entry.session, entry.answer) = (session, None);
+        story.quits.push((session, 5010));
+    }
+    story.write(6000, FAR_CRATE, move_to(270_000));
+    story.serve()
+}
+
+#[test]
+fn an_acknowledged_object_that_is_not_stored_is_lost_even_if_it_cannot_be_traced() {
+    let mut story = crate_that_cannot_be_traced();
+    assert_eq!(story.check(&[]).untraced_objects, 1);
+    story.stored.retain(|(_, object)| object.id != ObjectId(FAR_CRATE));
+    story.check(&[Lost]);
+}
+
+#[test]
+fn an_untraced_object_must_be_stored_as_it_was_last_committed() {
+    let mut story = crate_that_cannot_be_traced();
+    story.report_commits();
+    assert_eq!(story.check(&[]).untraced_objects, 1);
+    story.stored[2].1.pose.size_mm += 1;
+    story.check(&[Lost]);
+    story.stored.pop();
+    story.check(&[Lost]);
+}

@@ -1,5 +1,6 @@
 //! Scripted scenarios, for what random ones can't tell: whom a fault spares, and where it fell.
 
+mod attachments;
 mod avatars;
 mod bystanders;
 mod crowds;
@@ -9,6 +10,7 @@ mod failover;
 mod forwarders;
 mod handoff;
 mod journey;
+mod stopped_regions;
 mod transfers;
 mod views;
 

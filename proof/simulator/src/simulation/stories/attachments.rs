@@ -1,0 +1,80 @@
+//! Attachments need several requests each, and must keep the deadlines on an idle cluster all the same.
+
+use meridian_world::{Data, Edit, Offset, Rotation};
+
+use super::*;
+
+const STAGE: RegionId = RegionId(2);
+const BEGINS_MS: u64 = 2000;
+
+/// A viewer stands on the stage, and a `service` does the rest. Disks and links are quick.
+fn calm(service: Role, luck: u64) -> Scenario {
+    let viewer = Role::viewer(after_opening(0), ObjectId(1000), spot(STAGE, 0));
+    Scenario {
+        weather: Weather::Calm,
+        roles: vec![service, viewer],
+        quiet: after_opening(BEGINS_MS + 1000),
+        most_latency_us: 300,
+        most_fsync_us: 1000,
+        ..Scenario::strip(5, 5, luck)
+    }
+}
+
+fn hang_from(parent: ObjectId) -> Edit {
+    Edit::Update(Patch::attach_at(parent, Offset::new(1000, 0, 0), Rotation::default()))
+}
+
+fn check(service: impl Fn() -> Role + Sync) {
+    journey::with_luck(vec![(); 40], |luck, ()| {
+        let scenario = calm(service(), luck);
+        let verdict = scenario.run();
+        assert!(verdict.is_clean(), "with luck {luck}: {scenario}{verdict}");
+        assert!(verdict.report.unwrap().ack_ms.max < 250.0, "with luck {luck}: a late answer");
+    });
+}
+
+#[test]
+fn an_object_that_is_hung_on_parents_in_four_regions_in_turn_is_seen_in_time() {
+    check(|| {
+        let (mut service, hat) = (Role::default(), ObjectId(1));
+        service.create(after_opening(0), hat, spot(STAGE, 0), 100_000);
+        let pegs = (2..).map(ObjectId).zip([0, 4, 1, 3].map(RegionId));
+        pegs.clone().for_each(|(peg, at)| service.create(after_opening(0), peg, spot(at, 0), 1));
+        pegs.for_each(|(peg, _)| service.submit(after_opening(BEGINS_MS), hat, hang_from(peg)));
+        service
+    });
+}
+
+#[test]
+fn a_group_that_is_created_six_levels_deep_at_once_is_seen_in_time() {
+    check(|| {
+        let (mut service, at) = (Role::default(), after_opening(BEGINS_MS));
+        service.create(at, ObjectId(1), spot(STAGE, 0), 1000);
+        for id in 2..=6 {
+            let data = Data::default().with_parent(Some(ObjectId(id - 1)));
+            service.submit(
+                at,
+                ObjectId(id),
+                Edit::Create(pose(Place::new(1000, 0, 0), 1000), data),
+            );
+        }
+        service
+    });
+}
+
+/// One attachment of each ring is refused, since it would close a cycle.
+#[test]
+fn roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time() {
+    for size in [2, 3, 4] {
+        check(|| {
+            let (mut service, ring) = (Role::default(), (1..=size).map(ObjectId));
+            for (id, region) in ring.clone().zip([0, 4, 1, 3].map(RegionId)) {
+                service.create(after_opening(0), id, spot(region, 0), 1000);
+            }
+            for id in ring {
+                service.submit(after_opening(BEGINS_MS), id, hang_from(ObjectId(id.0 % size + 1)));
+            }
+            service
+        });
+    }
+}

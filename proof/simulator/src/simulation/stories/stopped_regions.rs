@@ -1,0 +1,104 @@
+//! A request waits for a stopped region only if it needs that region, and is then refused if it can be.
+
+use super::*;
+
+const STOPS_MS: u64 = 4000;
+/// By then the regions have been stopped for longer than any fault excuses.
+const LATER_MS: u64 = STOPS_MS + 7000;
+const REFUSALS: &str = "changes refused by a stopped region";
+
+/// Two servers of seven fail, which stops some regions for twenty seconds.
+struct Outage {
+    scenario: Scenario,
+    victims: Vec<usize>,
+    survivors: Vec<usize>,
+    stopped: RegionId,
+    running: Vec<RegionId>,
+}
+
+impl Outage {
+    fn new() -> Self {
+        let (mut scenario, stopped) = (Scenario::strip(7, 7, 0), RegionId(3));
+        let placement = scenario.placement();
+        let victims = placement[stopped.index()][..2].to_vec();
+        scenario.strike(Blow::Kill, &victims, after_opening(STOPS_MS), Duration::from_secs(20));
+        scenario.quiet = scenario.healed;
+        let runs = |it: &RegionId| !victims.iter().all(|id| placement[it.index()].contains(id));
+        let running = scenario.world.land.regions().filter(runs).collect();
+        let survivors = (0..7).filter(|it| !victims.contains(it)).collect();
+        Self { scenario, victims, survivors, stopped, running }
+    }
+
+    /// Returns how many changes were refused during the outage, and how many were left waiting in it.
+    fn play(mut self, roles: Vec<Role>) -> (u64, usize) {
+        self.scenario.roles = roles;
+        let mut simulation = Simulation::new(&self.scenario);
+        simulation.open();
+        simulation.play_until(after_opening(STOPS_MS + 19_000));
+        let waiting =
+            self.survivors.iter().map(|&it| simulation.counters(it).gateway.waiting).sum();
+        let verdict = simulation.finish();
+        let report = judge(&verdict.history.unwrap());
+        assert!(verdict.complaints.is_empty() && report.false_refusals == 0, "{report}");
+        (verdict.coverage.get(REFUSALS).copied().unwrap_or(0), waiting)
+    }
+}
+
+fn through(server: usize) -> Role {
+    Role { entrance: Some(server), ..Role::default() }
+}
+
+/// A change that names no place, and so gives no clue to where its object is.
+fn resize() -> Edit {
+    Edit::Update(Patch { size_mm: Some(200), ..Patch::default() })
+}
+
+#[test]
+fn an_object_is_changed_although_its_writer_last_met_it_in_a_region_that_has_stopped() {
+    let outage = Outage::new();
+    let (mut roles, mut mover) = (Vec::new(), Role::default());
+    for (id, &server) in outage.scenario.ids_of(outage.running[0]).zip(&outage.survivors) {
+        let mut writer = through(server);
+        writer.create(after_opening(0), id, spot(outage.stopped, 0), 100);
+        mover.move_to(after_opening(1000), id, spot(outage.running[1], 0));
+        writer.submit(after_opening(LATER_MS), id, resize());
+        roles.push(writer);
+    }
+    roles.push(mover);
+    assert_eq!(outage.play(roles), (0, 0));
+}
+
+#[test]
+fn an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it() {
+    let outage = Outage::new();
+    let (mut ids, mut maker) = (outage.scenario.ids_of(outage.stopped), Role::default());
+    let mut roles = Vec::new();
+    for &server in outage.survivors.iter().chain(&outage.victims) {
+        let mut writer = through(server);
+        for (id, &region) in outage.running.iter().map(|it| (ids.next().unwrap(), it)) {
+            maker.create(after_opening(0), id, spot(region, 0), 100);
+            // A writer on a server that fails sends its change again, so that it is in doubt.
+            let ms = if outage.victims.contains(&server) { STOPS_MS - 1 } else { LATER_MS };
+            writer.submit(after_opening(ms), id, resize());
+        }
+        roles.push(writer);
+    }
+    roles.push(maker);
+    assert_eq!(outage.play(roles), (0, 0));
+}
+
+/// The gateway tries the move's destination first, and then the home, which knows of the stopped region.
+#[test]
+fn a_new_move_of_an_object_in_a_stopped_region_is_refused() {
+    let outage = Outage::new();
+    let (mut roles, mut maker) = (Vec::new(), Role::default());
+    for (id, &server) in outage.scenario.ids_of(outage.running[0]).zip(&outage.survivors) {
+        maker.create(after_opening(0), id, spot(outage.stopped, 0), 100);
+        let mut writer = through(server);
+        writer.move_to(after_opening(LATER_MS), id, spot(outage.running[1], 0));
+        roles.push(writer);
+    }
+    let count = roles.len() as u64;
+    roles.push(maker);
+    assert_eq!(outage.play(roles), (count, 0));
+}
