@@ -1,6 +1,10 @@
 //! Opening a world that an earlier release wrote.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use meridian_backup::Backup;
 use meridian_launcher::{ClusterPlan, LocalCluster};
@@ -12,60 +16,141 @@ use crate::stage::{MERIDIAN, Stage, Traffic, output_of};
 
 #[test]
 fn a_world_in_format_1_opens_with_nothing_lost_and_goes_on() {
-    check(1);
+    Fixture::new(1, "").open(3).check();
 }
 
 #[test]
 fn a_world_in_format_2_opens_with_nothing_lost_and_goes_on() {
-    check(2);
+    Fixture::new(2, "").open(3).check();
 }
 
-fn check(format: u32) {
-    let fixture =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/operating/format{format}"));
-    let read = |name| fs::read_to_string(fixture.join(name)).unwrap();
-    let (folder, world) = (TempDir::new().unwrap(), World::from_toml(&read("world.toml")).unwrap());
-    let mut unpack = Command::new("tar");
-    output_of(unpack.arg("-xzmf").arg(fixture.join("data.tar.gz")).current_dir(&folder)).unwrap();
-    let mut expected = Backup::read(read("objects.jsonl").as_bytes(), &world.land).unwrap();
-    // The old release gave a child of a public root its own layer, where it is now given the root's.
-    let objects = Vec::from_iter(expected.items.values().map(|it| it.object.clone()));
-    let mut regrouped = Backup::default();
-    regrouped.add_groups(&objects, &world.land);
-    for (id, item) in expected.items.iter_mut().filter(|it| it.1.object.data.parent().is_some()) {
-        item.layer = regrouped.items[id].layer;
+#[test]
+fn a_world_in_format_3_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(3, "plain").open(4);
+    old.check_control();
+    old.check();
+}
+
+#[test]
+fn a_world_in_format_3_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(3, "recovered").open(4);
+    old.check_control();
+    let OldWorld { mut stage, fixture } = old.check();
+    for server in [2, 3] {
+        stage.cluster.kill(server);
+        let data = stage.cluster.data_dir(server);
+        stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
+        let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
+        let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
+        assert_eq!(fixture.parse(&salvaged), fixture.parse(&expected));
     }
-    let cluster = LocalCluster::start(ClusterPlan::new(MERIDIAN, folder.path(), world, 3)).unwrap();
-    let mut stage = Stage { cluster, folder, runtime: Runtime::new().unwrap() };
-    let export = |stage: &Stage| {
+}
+
+/// The files that an old release left. Their folder's README says what they are.
+struct Fixture {
+    format: u32,
+    folder: PathBuf,
+    world: World,
+}
+
+struct OldWorld {
+    stage: Stage,
+    fixture: Fixture,
+}
+
+impl Fixture {
+    fn new(format: u32, name: &str) -> Self {
+        let top =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/operating/format{format}"));
+        let world = World::from_toml(&fs::read_to_string(top.join("world.toml")).unwrap()).unwrap();
+        Self { format, folder: top.join(name), world }
+    }
+
+    fn open(self, servers: usize) -> OldWorld {
+        let (folder, mut unpack) = (TempDir::new().unwrap(), Command::new("tar"));
+        unpack.arg("-xzmf").arg(self.folder.join("data.tar.gz")).current_dir(&folder);
+        output_of(&mut unpack).unwrap();
+        let plan = ClusterPlan::new(MERIDIAN, folder.path(), self.world.clone(), servers);
+        let cluster = LocalCluster::start(plan).unwrap();
+        OldWorld {
+            stage: Stage { cluster, folder, runtime: Runtime::new().unwrap() },
+            fixture: self,
+        }
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.join(name)).unwrap()
+    }
+
+    fn parse(&self, export: &str) -> Backup {
+        Backup::read(export.as_bytes(), &self.world.land).unwrap()
+    }
+
+    /// The numbers on each line of a file.
+    fn table<const N: usize>(&self, name: &str) -> Vec<[u64; N]> {
+        let numbers = |line: &str| Vec::from_iter(line.split(' ').map(|it| it.parse().unwrap()));
+        self.read(name).lines().map(|line| numbers(line).try_into().unwrap()).collect()
+    }
+
+    fn expected(&self) -> Backup {
+        let mut expected = self.parse(&self.read("objects.jsonl"));
+        if self.format < 3 {
+            // Those releases gave a child of a public root its own layer, where it is now given the root's.
+            let objects = Vec::from_iter(expected.items.values().map(|it| it.object.clone()));
+            let mut regrouped = Backup::default();
+            regrouped.add_groups(&objects, &self.world.land);
+            let children =
+                expected.items.iter_mut().filter(|it| it.1.object.data.parent().is_some());
+            children.for_each(|(id, item)| item.layer = regrouped.items[id].layer);
+        }
+        expected
+    }
+}
+
+impl OldWorld {
+    /// An export leaves holders out.
+    fn check_control(&self) {
+        let client = self.stage.connect();
+        for [id, holder, term] in self.fixture.table("control.txt") {
+            let object = self.stage.runtime.block_on(client.read(ObjectId(id))).unwrap();
+            let control = object.data.extras().control;
+            assert_eq!((control.holder, control.term), (Some(ObjectId(holder)), Version(term)));
+        }
+    }
+
+    fn check(mut self) -> Self {
+        let Self { stage, fixture } = &mut self;
+        let export = |stage: &Stage| {
+            let client = stage.connect();
+            stage.runtime.block_on(meridian_backup::export(&client, |_| ())).unwrap()
+        };
+        let expected = fixture.expected();
+        assert_eq!(export(stage), expected);
+
+        // Each object is found, and can be handed off. A deleted id goes on from its last version.
         let client = stage.connect();
-        stage.runtime.block_on(meridian_backup::export(&client, |_| ())).unwrap().items
-    };
-    assert_eq!(export(&stage), expected.items);
+        let pose = Traffic::pose(ObjectId(9), Version(0));
+        for (&id, item) in expected.items.iter().filter(|(_, it)| it.object.data.parent().is_none())
+        {
+            let moved = stage.runtime.block_on(client.move_to(id, pose.place));
+            assert_eq!(moved, Ok(item.object.version.next()));
+        }
+        for [id, version] in fixture.table("deleted.txt") {
+            let created = stage.runtime.block_on(client.create(ObjectId(id), pose, b""));
+            assert_eq!(created, Ok(Version(version).next()));
+        }
 
-    // Each object is found, and can be handed off. A deleted id goes on from its last version.
-    let client = stage.connect();
-    let pose = Traffic::pose(ObjectId(9), Version(0));
-    for (&id, item) in expected.items.iter().filter(|(_, it)| it.object.data.parent().is_none()) {
-        let moved = stage.runtime.block_on(client.move_to(id, pose.place));
-        assert_eq!(moved, Ok(item.object.version.next()));
+        // The logs now have entries of both formats.
+        let (before, servers) = (export(stage), 0..stage.cluster.len());
+        servers.clone().for_each(|server| stage.cluster.kill(server));
+        servers.for_each(|server| stage.cluster.restart(server).unwrap());
+        stage.cluster.wait_until_ready().unwrap();
+        assert_eq!(export(stage), before);
+        let label = fs::read_to_string(stage.cluster.data_dir(0).join("identity.toml")).unwrap();
+        assert!(
+            fixture.format == 3 || !label.contains(&format!("format = {}\n", fixture.format)),
+            "the old release would open this folder"
+        );
+        self
     }
-    for line in read("deleted.txt").lines() {
-        let (id, version) = line.split_once(' ').unwrap();
-        let created =
-            stage.runtime.block_on(client.create(ObjectId(id.parse().unwrap()), pose, b""));
-        assert_eq!(created, Ok(Version(version.parse().unwrap()).next()));
-    }
-
-    // The logs now have entries of both formats.
-    let before = export(&stage);
-    (0..3).for_each(|server| stage.cluster.kill(server));
-    (0..3).for_each(|server| stage.cluster.restart(server).unwrap());
-    stage.cluster.wait_until_ready().unwrap();
-    assert_eq!(export(&stage), before);
-    let label = fs::read_to_string(stage.cluster.data_dir(0).join("identity.toml")).unwrap();
-    assert!(
-        !label.contains(&format!("format = {format}\n")),
-        "the old release would open this folder"
-    );
 }
