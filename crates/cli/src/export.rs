@@ -1,10 +1,6 @@
 //! `meridian export`: writes every object of a live world to a file.
 
-use std::{
-    fs::{self, File},
-    io::BufWriter,
-    path::PathBuf,
-};
+use std::path::PathBuf;
 
 use anyhow::Context;
 
@@ -25,14 +21,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bar.finish_and_clear();
         Ok((client.world(), backup.context("can't read the whole world")?))
     })?;
-    let draft = args.file.with_added_extension("partial");
-    let write = || {
-        let file = File::create(&draft)?;
-        backup.write(&world, BufWriter::new(&file))?;
-        file.sync_all()?;
-        fs::rename(&draft, &args.file)
-    };
-    write().with_context(|| format!("can't write {}", args.file.display()))?;
+    meridian_files::replace(&args.file, |file| backup.write(&world, file))
+        .with_context(|| format!("can't write {}", args.file.display()))?;
     println!("Exported {} objects to {}.", backup.items.len(), args.file.display());
     Ok(())
 }

@@ -1,12 +1,12 @@
 //! `meridian salvage`: reads the copies that a forced recovery didn't choose.
 
-use std::{fs::File, io::BufWriter, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meridian_backup::Backup;
 use meridian_directory::lock_folder;
 use meridian_region::{Contents, Region, Unheard};
-use meridian_replication::{Disk, OnDamage};
+use meridian_replication::Disk;
 use meridian_world::Land;
 
 use crate::console;
@@ -25,7 +25,15 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
     let folder = data.display();
     ensure!(data.join("log").is_dir(), "{folder} is not a server's data folder");
     let _lock = lock_folder(&data)?;
-    let (_, stored) = Disk::open(&data, OnDamage::Refuse)?;
+    let (stored, has_its_end) = Disk::read(&data).with_context(|| {
+        format!("can't read {folder}; if it was copied while its server ran, copy it again")
+    })?;
+    if !has_its_end {
+        eprintln!(
+            "warning: the log in {folder} lacks its last writes. That is usual in a copy of a \
+             running server's folder. In any other, copies that were set aside may be missing."
+        );
+    }
     let world = console.open()?.status()?.world;
     let (mut backup, mut copies) = (Backup::default(), 0);
     for (snapshot, entries) in stored.kept_copies() {
@@ -37,8 +45,8 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
     ensure!(copies > 0, "{folder} holds no copy that was set aside; `meridian recover` lists them");
     backup.detach_secrets();
 
-    let write = || backup.write(&world, BufWriter::new(File::create(&file)?));
-    write().with_context(|| format!("can't write {}", file.display()))?;
+    meridian_files::replace(&file, |file| backup.write(&world, file))
+        .with_context(|| format!("can't write {}", file.display()))?;
     let objects = backup.items.len();
     println!("Salvaged {objects} objects from {copies} copies to {}.", file.display());
     Ok(())

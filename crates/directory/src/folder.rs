@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Write},
+    io,
     path::Path,
 };
 
@@ -12,7 +12,7 @@ use crate::{Error, document};
 
 /// Makes `folder` if need be, and keeps other processes out of it while the result lives.
 pub fn lock_folder(folder: &Path) -> Result<File, Error> {
-    fs::create_dir_all(folder).map_err(Error::file(folder))?;
+    meridian_files::create_folder(folder).map_err(Error::file(folder))?;
     let lock = File::open(folder).map_err(Error::file(folder))?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),
@@ -34,13 +34,6 @@ pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error>
 
 /// Replaces the file at `path` durably, and all at once.
 pub(crate) fn save(path: &Path, body: &impl Serialize) -> Result<(), Error> {
-    let draft = path.with_extension("new");
-    let replace = || {
-        let mut file = File::create(&draft)?;
-        file.write_all(document::encode(body).as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        File::open(path.parent().unwrap_or(path))?.sync_all()
-    };
-    replace().map_err(Error::file(path))
+    meridian_files::replace(path, |file| file.write_all(document::encode(body).as_bytes()))
+        .map_err(Error::file(path))
 }

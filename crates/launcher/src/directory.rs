@@ -1,7 +1,6 @@
 //! A directory on this machine.
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -92,7 +91,7 @@ impl LocalDirectory {
     pub fn restart(&mut self, member: usize) -> anyhow::Result<()> {
         self.kill(member);
         if self.is_etcd {
-            fs::create_dir_all(&self.folder)?;
+            meridian_files::create_folder(&self.folder)?;
             let etcd = Process::spawn(&mut self.etcd_command(member), &self.log_file(member))?;
             self.members[member].etcd = Some(etcd);
         } else {

@@ -1,9 +1,7 @@
 //! A cluster's keys, as files in one folder.
 
 use std::{
-    fs::{self, File},
-    io::Write,
-    os::unix::fs::OpenOptionsExt,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -30,10 +28,11 @@ impl Keys {
         let [secret, token_key, authority] =
             ["secret", "token.key", "authority.pem"].map(|name| folder.join(name));
         let write = || {
-            fs::create_dir_all(folder)?;
+            meridian_files::create_folder(folder)?;
             make_secret(&secret)?;
             make_secret(&token_key)?;
-            anyhow::Ok(fs::write(&authority, client_authority(&read_secret(&secret)?)?.to_pem())?)
+            let pem = client_authority(&read_secret(&secret)?)?.to_pem();
+            anyhow::Ok(meridian_files::replace(&authority, |file| file.write_all(pem.as_bytes()))?)
         };
         write().with_context(|| format!("can't make keys in {}", folder.display()))?;
         Ok(Self { secret, token_key, authority })
@@ -60,9 +59,6 @@ fn make_secret(path: &Path) -> std::io::Result<()> {
     if fs::metadata(path).is_ok_and(|file| file.len() > 0) {
         return Ok(());
     }
-    let mut file =
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     let [high, low]: [u128; 2] = rand::random();
-    file.write_all(format!("{high:032x}{low:032x}\n").as_bytes())?;
-    file.sync_all()
+    meridian_files::write_secret(path, format!("{high:032x}{low:032x}\n").as_bytes())
 }

@@ -2,30 +2,42 @@
 //!
 //! The engine is used as plainly as it can be. Each region is one of its groups, whose entries are
 //! our records, numbered in the order written and never overwritten.
+//!
+//! A log is checked (`check.rs`) and read (`reading.rs`) before any file of it is changed. So a
+//! damaged log is left just as it was found, whether it is refused or set aside.
+
+mod batch;
+mod check;
+mod only_copy;
+mod read_only;
+mod reading;
+mod tally;
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io,
-    os::unix::fs::FileExt,
     panic::PanicHookInfo,
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
 };
 
 use raft::eraftpb;
-use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
+use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
-use crate::{
-    Saved, Stored, Write,
-    record::{Base, Record},
-    upkeep::{Upkeep, Usage},
+use self::{
+    check::Tail,
+    only_copy::{LoneRegions, Mark},
+    reading::Contents,
+    tally::Tally,
 };
+use crate::{Saved, Stored, Write, record::Base, upkeep::Upkeep};
 
 const FORMAT: u64 = 2;
 /// The engine's group for facts about the whole disk. No region's number is this large.
 const DISK_GROUP: u64 = 1 << 32;
 const FORMAT_KEY: &[u8] = b"format";
+/// Each write says how many records there have been, so a log can vouch for all but its own end.
+const COUNT_KEY: &[u8] = b"records";
 const FILE_SIZE: ReadableSize = ReadableSize::mb(16);
 /// Beyond this, old files are deleted, once what still lives in them has been copied out.
 const PURGE_THRESHOLD: ReadableSize = ReadableSize::mb(128);
@@ -39,11 +51,23 @@ pub enum OnDamage {
     Refuse,
 }
 
+impl OnDamage {
+    /// For the log in `folder`, in a world whose map wants so many `copies` of each region.
+    pub fn choose(folder: &Path, copies: usize) -> Self {
+        let is_only_copy = copies <= 1 || Mark::of(&folder.join("log")).is_set();
+        if is_only_copy { Self::Refuse } else { Self::SetAside }
+    }
+}
+
 /// The disk can't be relied on. The process must stop: a failed fsync can't be retried.
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
     /// Something that was fsynced can't be read back.
-    #[error("the log in {path} is damaged ({cause}); restore the folder from a backup")]
+    #[error(
+        "the log in {path} is damaged ({cause}), and was left as it is because it may hold the \
+         only copy of a region; restore the folder from a backup, or move the log away to start \
+         without it"
+    )]
     Damaged {
         /// The log's folder.
         path: PathBuf,
@@ -83,7 +107,10 @@ pub struct Disk {
     /// How many records it has ever been given.
     records: u64,
     tally: Arc<Tally>,
+    lone_regions: LoneRegions,
+    only_copy: Mark,
     upkeep: Option<Upkeep>,
+    _lock: File,
 }
 
 impl Disk {
@@ -91,16 +118,30 @@ impl Disk {
     /// unfinished is dropped: nothing was promised on its strength.
     pub fn open(folder: &Path, on_damage: OnDamage) -> Result<(Self, Stored), DiskError> {
         let path = folder.join("log");
-        match Self::open_log(&path, on_damage) {
+        match Self::open_log(&path) {
             Err(DiskError::Damaged { cause, .. }) if on_damage == OnDamage::SetAside => {
-                let aside = folder.join("log.damaged");
-                tracing::error!(?path, ?aside, cause, "setting a damaged log aside");
-                let make_room = if aside.exists() { fs::remove_dir_all(&aside) } else { Ok(()) };
-                make_room.and_then(|()| fs::rename(&path, &aside)).map_err(|e| failed(&path, e))?;
-                Self::open_log(&path, on_damage)
+                let aside = meridian_files::set_aside(&path, "damaged");
+                let aside = aside.map_err(|error| failed(&path, error))?;
+                tracing::error!(
+                    ?path,
+                    ?aside,
+                    cause,
+                    "setting a damaged log aside; delete it once every region has all its copies"
+                );
+                Self::open_log(&path)
             }
             opened => opened,
         }
+    }
+
+    /// Reads the log in `folder` as it was after its last whole write, and changes nothing. The
+    /// folder may be a copy that was made while its server ran. It also says whether the log's
+    /// end is there, which such a copy may lack.
+    pub fn read(folder: &Path) -> Result<(Stored, bool), DiskError> {
+        let path = folder.join("log");
+        let contents = Contents::read(&path)?;
+        let has_its_end = contents.check_end(&path).is_ok();
+        Ok((contents.stored, has_its_end))
     }
 
     /// Saves `writes`, all or none, with one fsync.
@@ -132,6 +173,7 @@ impl Disk {
             let buffer = Vec::with_capacity(record.size_bytes());
             let data = postcard::to_extend(record, buffer).map_err(io::Error::other)?;
             usage.add(record, data.len());
+            self.lone_regions.follow(record);
             batch.add_entries::<Numbered>(
                 group,
                 &[eraftpb::Entry { index, data: data.into(), ..Default::default() }],
@@ -141,35 +183,35 @@ impl Disk {
             }
         }
         batch.put(DISK_GROUP, FORMAT_KEY.into(), FORMAT.to_le_bytes().into())?;
+        batch.put(DISK_GROUP, COUNT_KEY.into(), self.records.to_le_bytes().into())?;
+        // The mark is set before the write that calls for it, and cleared after the one that ends it.
+        let is_only_copy = !self.lone_regions.is_empty();
+        self.only_copy.set(is_only_copy || self.only_copy.is_set())?;
         // This is the engine's only durable call: its `sync` does nothing.
         self.engine.write(&mut batch, true)?;
+        self.only_copy.set(is_only_copy)?;
         Ok(self.tally.set(self.records)?)
     }
 
-    fn open_log(path: &Path, on_damage: OnDamage) -> Result<(Self, Stored), DiskError> {
-        let tally = Arc::new(Tally::open(path).map_err(|error| failed(path, error))?);
-        let engine = Arc::new(open_engine(path, on_damage).map_err(|e| unreadable(path, e))?);
-        let format = engine.get(DISK_GROUP, FORMAT_KEY).and_then(|bytes| bytes.try_into().ok());
-        if let Some(found) = format.map(u64::from_le_bytes).filter(|found| *found != FORMAT) {
-            return Err(DiskError::Format { path: path.into(), found });
-        }
-        let last_numbers =
-            engine.raft_groups().into_iter().filter_map(|group| engine.last_index(group));
-        let (records, tallied) = (last_numbers.sum(), tally.get());
-        if records < tallied {
-            let cause = format!("{} records that were fsynced are missing", tallied - records);
-            return Err(DiskError::Damaged { path: path.into(), cause });
-        }
-        // The engine caches reads by thread, and would mix up two engines read from the same one.
-        let read = thread::scope(|scope| scope.spawn(|| read_all(&engine)).join());
-        let (stored, usage) =
-            read.expect("reading doesn't panic").map_err(|e| unreadable(path, e))?;
+    fn open_log(path: &Path) -> Result<(Self, Stored), DiskError> {
+        let io_failed = |error: io::Error| failed(path, error);
+        let _lock = lock(path).map_err(io_failed)?;
+        let contents = Contents::read(path)?;
+        contents.check_end(path)?;
+        let Contents { stored, usage, lone_regions, records, tails } = contents;
+
+        tails.iter().try_for_each(Tail::cut).map_err(io_failed)?;
+        let tally = Arc::new(Tally::start(path, records).map_err(io_failed)?);
+        let engine = Arc::new(Engine::open(engine_config(path)).map_err(|e| failed(path, e))?);
+        // The engine syncs the names of its later files, but not of its first.
+        meridian_files::sync_folder(path).map_err(io_failed)?;
         let synced = tally.clone();
-        let upkeep =
-            Upkeep::start((engine.clone(), path.into()), usage, move || synced.0.sync_data());
-        let upkeep = upkeep.map_err(|e| failed(path, e))?;
-        let mut disk = Self { path: path.into(), engine, records, tally, upkeep: Some(upkeep) };
-        // A process that was killed may have left a write in the page cache, and we rely on it now.
+        let upkeep = Upkeep::start((engine.clone(), path.into()), usage, move || synced.sync());
+        let (upkeep, only_copy) = (Some(upkeep.map_err(io_failed)?), Mark::of(path));
+        let path = path.into();
+        let mut disk =
+            Self { path, engine, records, tally, lone_regions, only_copy, upkeep, _lock };
+        // This sets the format and the mark, in a log that is new or an older release's.
         disk.write(&[])?;
         Ok((disk, stored))
     }
@@ -187,35 +229,6 @@ impl Drop for Disk {
     }
 }
 
-/// Counts the records that were fsynced, in a file beside the log.
-///
-/// The engine silently drops all that follows damage in its last file, and all that precedes a
-/// missing file. The tally never runs ahead of the log, so one that falls short is damaged.
-struct Tally(File);
-
-impl Tally {
-    fn open(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true).open(path.join("tally"))?;
-        // The engine syncs its own folder, but not the entry that names that folder.
-        path.parent().map(|folder| File::open(folder)?.sync_all()).transpose()?;
-        Ok(Self(file))
-    }
-
-    /// Zero if the file is itself new or damaged.
-    fn get(&self) -> u64 {
-        let mut words = [[0; 8]; 2];
-        let is_read = self.0.read_exact_at(words.as_flattened_mut(), 0).is_ok();
-        let [count, check] = words.map(u64::from_le_bytes);
-        if is_read && check == !count { count } else { 0 }
-    }
-
-    fn set(&self, count: u64) -> io::Result<()> {
-        self.0.write_all_at([count, !count].map(u64::to_le_bytes).as_flattened(), 0)
-    }
-}
-
 struct Numbered;
 
 impl MessageExt for Numbered {
@@ -226,65 +239,25 @@ impl MessageExt for Numbered {
     }
 }
 
-fn open_engine(path: &Path, on_damage: OnDamage) -> raft_engine::Result<Engine> {
-    let open = |recovery_mode| {
-        Engine::open(raft_engine::Config {
-            dir: path.to_string_lossy().into_owned(),
-            recovery_mode,
-            target_file_size: FILE_SIZE,
-            purge_threshold: PURGE_THRESHOLD,
-            batch_compression_threshold: ReadableSize(0),
-            enable_log_recycle: false,
-            ..raft_engine::Config::default()
-        })
-    };
-    if on_damage == OnDamage::Refuse {
-        match open(RecoveryMode::AbsoluteConsistency) {
-            Err(raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_)) => {
-                keep_last_file(path)?
-            }
-            opened => return opened,
-        }
-    }
-    open(RecoveryMode::TolerateTailCorruption)
+/// Makes the log's folder if need be. The engine's own lock comes too late for our reading.
+fn lock(path: &Path) -> io::Result<File> {
+    meridian_files::create_folder(path)?;
+    let folder = File::open(path)?;
+    folder.try_lock()?;
+    Ok(folder)
 }
 
-/// The engine is about to cut its last file short, and what it cuts may be the only copy.
-fn keep_last_file(path: &Path) -> io::Result<()> {
-    let files = fs::read_dir(path)?.filter_map(|file| Some(file.ok()?.path()));
-    match files.filter(|file| file.extension().is_some_and(|end| end == "raftlog")).max() {
-        Some(last) => fs::copy(last, path.join("last-file-before-repair")).map(drop),
-        None => Ok(()),
+pub(crate) fn engine_config(path: &Path) -> raft_engine::Config {
+    raft_engine::Config {
+        dir: path.to_string_lossy().into_owned(),
+        target_file_size: FILE_SIZE,
+        purge_threshold: PURGE_THRESHOLD,
+        batch_compression_threshold: ReadableSize(0),
+        enable_log_recycle: false,
+        ..raft_engine::Config::default()
     }
-}
-
-fn read_all(engine: &Engine) -> raft_engine::Result<(Stored, Usage)> {
-    let corrupt = |cause: String| raft_engine::Error::Corruption(cause);
-    let (mut stored, mut usage) = (Stored::default(), Usage::default());
-    for group in engine.raft_groups() {
-        // A crash in mid-purge can leave garbage with gaps, before the last record that has a base.
-        let mut outcome = Ok(());
-        let numbers = engine.first_index(group).zip(engine.last_index(group));
-        for number in numbers.into_iter().flat_map(|(first, last)| first..=last) {
-            let entry = engine.get_entry::<Numbered>(group, number)?.unwrap_or_default();
-            let record: Record =
-                postcard::from_bytes(&entry.data).map_err(|e| corrupt(e.to_string()))?;
-            usage.add(&record, entry.data.len());
-            outcome = stored.replay(record);
-        }
-        outcome.map_err(|gap| corrupt(gap.to_string()))?;
-    }
-    Ok((stored, usage))
 }
 
 fn failed(path: &Path, cause: impl ToString) -> DiskError {
     DiskError::Failed { path: path.into(), cause: cause.to_string() }
-}
-
-/// Tells a log that is wrong from one that the system won't let us have.
-fn unreadable(path: &Path, error: raft_engine::Error) -> DiskError {
-    match error {
-        raft_engine::Error::Io(_) | raft_engine::Error::Other(_) => failed(path, error),
-        _ => DiskError::Damaged { path: path.into(), cause: error.to_string() },
-    }
 }

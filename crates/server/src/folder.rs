@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{ErrorKind, Write},
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
@@ -36,7 +36,7 @@ struct Label {
 impl Folder {
     /// Takes the folder for `server` of `cluster`, and makes it if it is new.
     pub fn open(path: &Path, cluster: u64, server: ServerId, on_damage: OnDamage) -> Result<Self> {
-        fs::create_dir_all(path)?;
+        meridian_files::create_folder(path)?;
         let lock = File::create(path.join("lock"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another server is using it; stop that one"),
@@ -64,7 +64,7 @@ impl Folder {
     /// A log with no label may be anyone's. Refusing to start would be worse than starting empty,
     /// since after a blackout every region waits to hear from all its servers.
     fn set_log_aside(&self, on_damage: OnDamage) -> Result<()> {
-        let (log, aside) = (self.path.join("log"), self.path.join("log.unlabelled"));
+        let log = self.path.join("log");
         if !log.exists() {
             return Ok(());
         }
@@ -72,26 +72,14 @@ impl Folder {
             on_damage == OnDamage::SetAside,
             "its {LABEL} is missing or damaged, so its log may be anyone's; restore it from a backup"
         );
+        let aside = meridian_files::set_aside(&log, "unlabelled")?;
         tracing::error!(?aside, "{LABEL} is missing or damaged; setting the log aside");
-        if aside.exists() {
-            fs::remove_dir_all(&aside)?;
-        }
-        fs::rename(log, aside)?;
-        Ok(File::open(&self.path)?.sync_all()?)
+        Ok(())
     }
 
     fn label(&self, cluster: &str, server: ServerId) -> Result<()> {
-        // Renamed into place, so that a power cut leaves a whole label or none.
-        let draft = self.path.join("identity.draft");
-        let mut file = File::create(&draft)?;
-        write!(file, "format = {FORMAT}\ncluster = \"{cluster}\"\nserver = {server}\n")?;
-        file.sync_all()?;
-        fs::rename(draft, self.path.join(LABEL))?;
-        // The folder's own name must be safe too, or a power cut could take the log with it.
-        for folder in self.path.canonicalize()?.ancestors().take(2) {
-            File::open(folder)?.sync_all()?;
-        }
-        Ok(())
+        let text = format!("format = {FORMAT}\ncluster = \"{cluster}\"\nserver = {server}\n");
+        Ok(meridian_files::replace(&self.path.join(LABEL), |file| file.write_all(text.as_bytes()))?)
     }
 }
 

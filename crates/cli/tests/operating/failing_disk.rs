@@ -108,3 +108,27 @@ fn a_cluster_goes_on_without_a_server_that_cannot_write_and_takes_it_back() {
 fn a_cluster_goes_on_without_a_server_whose_fsync_fails_and_takes_it_back() {
     check_cluster(Failure::Fsync);
 }
+
+#[test]
+fn the_only_copy_after_a_forced_recovery_is_not_set_aside_when_it_is_damaged() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    (1..3).for_each(|server| stage.destroy(server));
+    eventually("a recovery", || stage.run("recover --accept-loss").is_ok());
+    stage.cluster.kill(0);
+    let log = stage.cluster.data_dir(0).join("log");
+    let file = log.join("0000000000000001.raftlog");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[0] ^= 1;
+    fs::write(&file, &bytes).unwrap();
+
+    stage.cluster.restart(0).unwrap();
+    let mut ending = Ok(());
+    eventually("its verdict", || {
+        assert!(!log.with_extension("damaged").exists(), "it was set aside");
+        ending = stage.cluster.check();
+        ending.is_err()
+    });
+    assert_says(&ending.unwrap_err().to_string(), "may hold the only copy");
+    assert!(fs::read(&file).unwrap() == bytes);
+}

@@ -6,7 +6,10 @@ use futures_util::future::{join_all, try_join_all};
 use meridian_client::{Client, Error};
 use meridian_world::{Land, ObjectId, Offset, Place, Pose, Refusal, RegionId, Version};
 
-use crate::stage::{Stage, Traffic, assert_says, eventually};
+use crate::{
+    durability::Fsyncs,
+    stage::{Stage, Traffic, assert_says, eventually},
+};
 
 /// Only a request that is never answered takes this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -148,7 +151,9 @@ fn after_a_power_cut_that_one_server_never_returns_from_the_rest_are_ready_and_n
     let server = keeper(&stage).unwrap();
     stage.cluster.kill(server);
     let salvage = format!("salvage {} old.jsonl", stage.cluster.data_dir(server).display());
-    assert_says(&stage.run(&salvage).unwrap(), "Salvaged");
+    let fsyncs = Fsyncs::new();
+    assert_says(&stage.run_with(fsyncs.env(), &salvage).unwrap(), "Salvaged");
+    fsyncs.assert_saved(stage.folder.path(), "old.jsonl");
     let salvaged = std::fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
     assert_says(&salvaged, "\"size_mm\":50000");
     stage.cluster.restart(server).unwrap();

@@ -42,8 +42,12 @@ impl Stage {
 
     /// Runs a subcommand, and returns all that it printed.
     pub fn run(&mut self, words: &str) -> Result<String, String> {
+        self.run_with(Vec::new(), words)
+    }
+
+    pub fn run_with(&mut self, env: Vec<(String, String)>, words: &str) -> Result<String, String> {
         let mut command = Command::new(MERIDIAN);
-        command.env("MERIDIAN_DIRECTORY", self.cluster.directory().address());
+        command.envs(env).env("MERIDIAN_DIRECTORY", self.cluster.directory().address());
         output_of(command.args(words.split(' ')).current_dir(self.folder.path()))
     }
 

@@ -16,24 +16,25 @@ use super::ledger::Chain;
 use crate::{Config, Disk, DiskError, Event, OnDamage, Replicas};
 
 const ME: ServerId = ServerId(0);
-const REGIONS: [RegionId; 2] = [RegionId(0), RegionId(1)];
+pub const REGIONS: [RegionId; 2] = [RegionId(0), RegionId(1)];
 
 /// The one server of a one-copy world.
-struct Server {
+pub struct Server {
     replicas: Replicas,
     disk: Disk,
-    states: [Chain; 2],
+    pub states: [Chain; 2],
+    pub takes_snapshots: bool,
 }
 
 impl Server {
-    fn start(folder: &Path, on_damage: OnDamage) -> Result<Self, DiskError> {
+    pub fn start(folder: &Path, on_damage: OnDamage) -> Result<Self, DiskError> {
         let (disk, stored) = Disk::open(folder, on_damage)?;
         let mut replicas = Replicas::new(Config::new(ME, rand::random()), stored, Moment(0));
         for region in REGIONS {
             replicas.found(region, &[ME], Chain::default().encode());
             replicas.set_placement(region, &[ME]);
         }
-        let mut server = Self { replicas, disk, states: Default::default() };
+        let mut server = Self { replicas, disk, states: Default::default(), takes_snapshots: true };
         for _ in 0..2 {
             server.replicas.handle_timeout(Moment(0));
             server.settle();
@@ -41,7 +42,7 @@ impl Server {
         Ok(server)
     }
 
-    fn commit(&mut self, region: RegionId, count: usize, size_bytes: usize) {
+    pub fn commit(&mut self, region: RegionId, count: usize, size_bytes: usize) {
         for number in 0..count {
             self.replicas.propose(region, Bytes::from(vec![number as u8; size_bytes])).unwrap();
             self.settle();
@@ -58,7 +59,7 @@ impl Server {
                     Event::Committed { region, entry } => {
                         self.states[region.index()] = self.states[region.index()].then(&entry);
                     }
-                    Event::WantSnapshot { region } => {
+                    Event::WantSnapshot { region } if self.takes_snapshots => {
                         self.replicas.handle_snapshot(region, self.states[region.index()].encode());
                     }
                     _ => {}
@@ -71,7 +72,7 @@ impl Server {
 }
 
 /// A stopped server's folder, with 50 entries in each region, and the states that they give.
-fn used_folder() -> (TempDir, [Chain; 2]) {
+pub fn used_folder() -> (TempDir, [Chain; 2]) {
     let folder = TempDir::new().unwrap();
     let mut server = Server::start(folder.path(), OnDamage::Refuse).unwrap();
     REGIONS.into_iter().for_each(|region| server.commit(region, 50, 100));
@@ -90,7 +91,7 @@ fn edit_log(folder: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     fs::write(file, bytes).unwrap();
 }
 
-fn copy_of(folder: &Path) -> TempDir {
+pub fn copy_of(folder: &Path) -> TempDir {
     let copy = TempDir::new().unwrap();
     fs::create_dir(copy.path().join("log")).unwrap();
     for file in fs::read_dir(folder.join("log")).unwrap().map(Result::unwrap) {
