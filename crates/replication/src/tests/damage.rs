@@ -139,15 +139,13 @@ fn damage_at_the_end_of_an_older_file_is_taken_for_damage() {
     Server::start(original.path(), OnDamage::Refuse).unwrap().commit(REGIONS[0], 1, 100);
     let older = batches(&files(original.path(), "raftlog")[0]);
     let last = older.last().unwrap();
-    let harms: [&dyn Fn(&mut Vec<u8>); 4] = [
-        &|bytes| bytes[last.start + 20] ^= 1,
-        &|bytes| bytes.truncate(last.start),
-        &|bytes| bytes.truncate(older[older.len() / 4].start),
-        &|bytes| bytes.clear(),
-    ];
-    for harm in harms {
+    // Without a length to cut the file to, a bit of its last batch is flipped.
+    for length in [None, Some(last.start), Some(older[older.len() / 4].start), Some(0)] {
         let folder = copy_of(original.path());
-        edit(&files(folder.path(), "raftlog")[0], harm);
+        edit(&files(folder.path(), "raftlog")[0], |bytes| match length {
+            Some(length) => bytes.truncate(length),
+            None => bytes[last.start + 20] ^= 1,
+        });
         assert_is_damaged_and_kept(folder.path());
     }
 }
