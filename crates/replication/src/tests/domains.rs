@@ -119,12 +119,11 @@ fn the_half_that_is_left_behind_is_not_told_that_it_can_lose_nothing() {
 
 #[test]
 fn with_two_domains_a_move_commits_nothing_in_one() {
-    for after_ms in 90..130 {
+    for (placement, slow) in [([0, 3], 0), ([2, 1], 1)] {
         let mut cluster = Cluster::on_domains("abab", 4, &[0, 1], USUAL);
-        cluster.move_to(&[0, 3]);
-        cluster.run(after_ms);
-        // Only the other two disks keep up, and the cluster insists on two domains.
-        cluster.servers[0].fsync_ms = 500;
+        // Only the two disks that share a domain keep up, and the cluster insists on two domains.
+        cluster.servers[slow].fsync_ms = 60;
+        cluster.move_to(&placement);
         cluster.converge(10_000);
     }
 }
