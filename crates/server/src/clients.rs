@@ -83,6 +83,7 @@ pub struct Clients {
     prompt_events: Events,
     batched_events: Events,
     listener: Listener,
+    turns_away: bool,
     tls: Option<ServerTls>,
     slots: Slab<Slot>,
     /// Clients never get the last of the process's files: a log that can't open one is fatal.
@@ -102,6 +103,7 @@ impl Clients {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         Ok(Self {
             listener: Listener::new(listener, prompt.registry(), LISTENER)?,
+            turns_away: false,
             prompt,
             batched: Poll::new()?,
             prompt_events: Events::with_capacity(PROMPT_BATCH),
@@ -140,15 +142,17 @@ impl Clients {
         self.read(now, front, keys, pool);
         for _ in 0..(PROMPT_BATCH - served).min(self.room()) {
             let Some(tcp) = self.listener.accept() else { break };
-            if let Err(error) = self.accept(now, tcp) {
+            if !self.turns_away
+                && let Err(error) = self.accept(now, tcp)
+            {
                 tracing::debug!(%error, "a client's connection could not be taken");
             }
         }
     }
 
-    /// Closes the connections that are waiting to be taken, so that their clients try another server.
-    pub fn turn_arrivals_away(&mut self) {
-        while self.listener.accept().is_some() {}
+    /// While this is set, new connections are closed at once, so that their clients try another server.
+    pub fn set_turns_away(&mut self, turns_away: bool) {
+        self.turns_away = turns_away;
     }
 
     /// Reads what everyone else has sent since the last step. [`Self::flush`] must follow.
