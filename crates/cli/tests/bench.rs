@@ -18,8 +18,18 @@ use serde_json::Value;
 use tempfile::tempdir;
 
 const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
-const NEVER_BROKEN: [&str; 8] =
-    ["lost", "two_owners", "replayed", "order", "stream", "wrong_state", "flicker", "diverged"];
+const NEVER_BROKEN: [&str; 10] = [
+    "lost",
+    "two_owners",
+    "replayed",
+    "order",
+    "stream",
+    "wrong_state",
+    "flicker",
+    "diverged",
+    "exceeded",
+    "revealed",
+];
 const WORLD: &str = "name = 'yard'\nregions = [3, 1]\nregion_side_m = 100\nthreshold = 0.02\n\
                      warmup_ms = 500\nduration_ms = 4000\n";
 /// An avatar walks over a border and teleports. A tower shrinks, a cup goes, and a guest drops in.
@@ -48,10 +58,17 @@ fn all_said(output: &Output) -> String {
 /// Runs a bench in `folder` with every avatar a witness, and returns its figures if they are safe.
 fn check_in(folder: &Path, words: &str) -> Value {
     let words = format!("bench {words} --witnesses all --json figures.json");
-    let said = all_said(&meridian(folder, &words).output().unwrap());
+    let output = meridian(folder, &words).output().unwrap();
+    let said = all_said(&output);
     let json = fs::read(folder.join("figures.json")).expect(&said);
     let figures: Value = serde_json::from_slice(&json).unwrap();
     assert!(NEVER_BROKEN.iter().all(|key| figures["violations"][key] == 0), "{said}");
+    assert_eq!(figures["false_refusals"], 0, "{said}");
+    // Only a run that was late may fail, and it must.
+    let violations = figures["violations"].as_object().unwrap();
+    let was_late = violations.values().any(|it| it != 0) || figures["valid"] == false;
+    let has_paused = figures["nearest_pause_ms"].as_f64() > Some(5000.0);
+    assert_eq!(output.status.code(), Some(i32::from(was_late || has_paused)), "{said}");
     assert_eq!(figures["broken_sessions"], serde_json::json!({}), "{said}");
     for key in ["changes_per_s", "updates_per_s", "sightings_checked", "server_rss_mb"] {
         assert!(figures[key].as_f64().unwrap() > 0.0, "no {key}: {said}");

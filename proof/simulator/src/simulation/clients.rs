@@ -18,6 +18,7 @@ use meridian_world::{
 use super::{
     Simulation,
     agenda::Event,
+    outages::Outages,
     pipes::{Segment, Way},
     url,
 };
@@ -41,6 +42,7 @@ pub(super) struct Clients<'a> {
     /// The newest version of each object that any client was acknowledged.
     newest: HashMap<ObjectId, Version>,
     terms: Terms,
+    pub outages: Outages,
     /// All that players have been told, by client, if anybody wants to know.
     pub told: Option<BTreeSet<(usize, Told)>>,
     /// The regions whose scans are awaited, by request.
@@ -83,6 +85,7 @@ impl<'a> Clients<'a> {
             log: recorder.changes(),
             newest: HashMap::default(),
             terms: Terms::default(),
+            outages: Outages::default(),
             told: None,
             scans: BTreeMap::new(),
             scanned: BTreeMap::new(),
@@ -136,6 +139,9 @@ impl<'a> Clients<'a> {
             let claimed =
                 matches!(change.edit.control(), Some(ControlChange::Claim(_))).then_some(change.id);
             let is_player = client.role.is_some_and(|role| role.grant.is_some());
+            if !is_player {
+                self.outages.note_change((index, sequence), now, change);
+            }
             client.needs.extend(
                 claimed.or(change.edit.parent()).filter(|_| is_player).map(|id| (sequence, id)),
             );
@@ -425,7 +431,10 @@ impl Simulation<'_> {
                 client.has_logged_out = true;
                 client.session.iter_mut().for_each(Session::stop)
             }
-            Err(Refusal::Unavailable) => self.count("changes refused by a stopped region", 1),
+            Err(Refusal::Unavailable) => {
+                self.count("changes refused by a stopped region", 1);
+                self.judge_unavailable(index, sequence, id);
+            }
             Err(Refusal::Forgotten) => self.count("retries too old to recognise", 1),
             Err(Refusal::Superseded) => self.count("changes refused after a takeover", 1),
             Err(Refusal::NotInControl) => self.count("changes refused for want of control", 1),

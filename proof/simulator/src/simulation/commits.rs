@@ -24,16 +24,18 @@ pub(super) struct Stock {
     versions: HashMap<(ObjectId, Version), Option<Object>>,
     /// Each id's highest version, and the region that has it or is about to.
     newest: HashMap<ObjectId, (Version, RegionId)>,
+    /// Since when each loose object has been in that region, unless it is still on its way there.
+    arrived: HashMap<ObjectId, Moment>,
     /// When the last of them was.
     pub changed_at: Moment,
 }
 
 impl Commits {
     pub fn new(log: StateLog) -> Self {
-        let (versions, newest, changed_at) = Default::default();
+        let (versions, newest, arrived, changed_at) = Default::default();
         Self {
             shadows: BTreeMap::new(),
-            stock: Stock { log, versions, newest, changed_at },
+            stock: Stock { log, versions, newest, arrived, changed_at },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -71,6 +73,11 @@ impl Stock {
         self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
     }
 
+    /// The region that has a loose object, and since when it has had it.
+    pub fn at_rest(&self, id: ObjectId) -> Option<(RegionId, Moment)> {
+        self.region_of(id).zip(self.arrived.get(&id).copied())
+    }
+
     pub fn region_of(&self, id: ObjectId) -> Option<RegionId> {
         self.newest.get(&id).map(|&(_, region)| region)
     }
@@ -96,7 +103,14 @@ impl Effects for Listener<'_> {
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));
         if version >= newest.0 {
-            *newest = (version, region);
+            let is_loose = after.is_some_and(|(_, data)| data.parent().is_none());
+            let has_moved = std::mem::replace(newest, (version, region)).1 != region;
+            if has_moved || departure.is_some() || !is_loose {
+                stock.arrived.remove(&id);
+            }
+            if departure.is_none() && is_loose {
+                stock.arrived.entry(id).or_insert(self.now);
+            }
         }
     }
 

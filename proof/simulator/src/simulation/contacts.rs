@@ -10,11 +10,12 @@ use meridian_world::ObjectId;
 use super::{Simulation, agenda::Event};
 use crate::scenario::faults::Fault;
 
-const GLANCE: Duration = Duration::from_millis(50);
+pub(super) const GLANCE: Duration = Duration::from_millis(50);
 
 impl Simulation<'_> {
     pub(super) fn note_contacts(&mut self) {
         self.agenda.after(GLANCE, Event::Contacts);
+        self.note_outages();
         let mut owners = vec![Vec::new(); self.scenario.world.land.region_count()];
         for server in (0..self.servers.len()).filter(|&it| self.host_wakes_at(it).is_none()) {
             let regions =

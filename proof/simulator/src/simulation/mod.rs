@@ -11,6 +11,7 @@ mod ending;
 mod mischief;
 mod network;
 mod operator;
+mod outages;
 mod pipes;
 pub(crate) mod secrecy;
 mod servers;
