@@ -4,6 +4,9 @@
 //! a region's forwarding pointer. So before a request waits for a stopped region, or is refused for
 //! it, it tries the running regions that might have the object. A region that lacks the object does
 //! nothing with the request, so a detour is always safe.
+//!
+//! A search goes in rounds. Each follows the clues, and then goes on with a tour of all running regions,
+//! nearest first. A request is refused only as a round ends, so never on the strength of an old search.
 
 use std::collections::BTreeSet;
 
@@ -17,18 +20,20 @@ pub(crate) struct Clues {
     pub id: ObjectId,
     /// The places that its writer's waiting changes name.
     pub places: SmallVec<[Place; 2]>,
-    /// Whether to try every region if the id's home can't be asked.
+    /// Whether the object may be somewhere that no clue points to.
     pub may_be_anywhere: bool,
 }
 
 /// What a request should do next.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stop {
     /// Try a region that a clue points to.
     Likely(RegionId),
-    /// Try a region only because it is running.
+    /// Try the next region of the tour.
     Unlikely(RegionId),
-    /// Wait, since no region is left to try.
+    /// Wait for the search to go on.
+    Later,
+    /// A round has just ended in vain.
     Nowhere,
 }
 
@@ -36,51 +41,85 @@ pub(crate) enum Stop {
 pub(crate) struct Detour {
     /// The region that had no owner when the search began.
     origin: RegionId,
-    tried: BTreeSet<RegionId>,
-    /// When it last ran out of regions. It begins again after a pause, since objects move.
-    ended_at: Option<Moment>,
+    round: Round,
+    /// The regions that were tried in this round.
+    asked: BTreeSet<RegionId>,
+    /// The regions that the tour has passed, and those that had no owner when it began.
+    toured: BTreeSet<RegionId>,
+    stopped: Vec<RegionId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Round {
+    NotBefore(Moment),
+    Since(Moment),
 }
 
 impl Detour {
-    pub fn new(origin: RegionId) -> Self {
-        Self { origin, tried: BTreeSet::new(), ended_at: None }
+    pub fn new(now: Moment, origin: RegionId) -> Self {
+        let (asked, toured, stopped) = Default::default();
+        Self { origin, round: Round::Since(now), asked, toured, stopped }
     }
 
-    /// Names each running region at most once in a round, the likeliest first.
+    /// Unless it `may_tour` just now, it goes only where a clue points.
     pub fn next(
         &mut self,
         now: Moment,
         land: &Land,
         clues: &Clues,
+        may_tour: bool,
         clients: &impl Clients,
     ) -> Stop {
-        match self.ended_at {
-            Some(then) if now - then < timing::SEARCH_AGAIN_AFTER => return Stop::Nowhere,
-            Some(_) => *self = Self::new(self.origin),
-            None => {}
+        let began = match self.round {
+            Round::NotBefore(then) if now < then => return Stop::Later,
+            Round::NotBefore(_) => now,
+            Round::Since(then) => then,
+        };
+        self.round = Round::Since(began);
+        if let Some(region) = self.likely(land, clues, clients) {
+            self.asked.insert(region);
+            return Stop::Likely(region);
         }
-        let is_open = |it: &RegionId| !self.tried.contains(it) && clients.owner(*it).is_some();
+        if clues.may_be_anywhere && now - began < timing::SEARCH_ROUND {
+            if !may_tour {
+                return Stop::Later;
+            } else if let Some(region) = self.tour(land, clues, clients) {
+                return Stop::Unlikely(region);
+            }
+        }
+        self.asked.clear();
+        self.round = Round::NotBefore(now + timing::SEARCH_AGAIN_AFTER);
+        Stop::Nowhere
+    }
+
+    fn likely(&self, land: &Land, clues: &Clues, clients: &impl Clients) -> Option<RegionId> {
+        let is_open = |it: &RegionId| !self.asked.contains(it) && clients.owner(*it).is_some();
         let home = land.home_of(clues.id);
-        let is_homeless = clients.owner(home).is_none();
         let seen = clients.locate(clues.id).map(|(region, _)| region);
         let named = clues.places.iter().map(|&it| land.region_at(it));
-        let nearby = clues.places.first().filter(|_| is_homeless).map(|&it| regions_near(land, it));
-        let mut likely = [self.origin].into_iter().chain(seen).chain([home]).chain(named);
-        let stop = match likely.find(is_open).or_else(|| nearby?.into_iter().find(is_open)) {
-            Some(region) => Stop::Likely(region),
-            None if is_homeless && clues.may_be_anywhere => {
-                let start = clues.places.first().map_or(self.origin, |&it| land.region_at(it));
-                let open = land.regions().filter(is_open);
-                open.min_by_key(|&it| steps_between(land, start, it))
-                    .map_or(Stop::Nowhere, Stop::Unlikely)
-            }
-            None => Stop::Nowhere,
-        };
-        match stop {
-            Stop::Likely(region) | Stop::Unlikely(region) => _ = self.tried.insert(region),
-            Stop::Nowhere => self.ended_at = Some(now),
+        let destination = clues.places.first().filter(|_| clients.owner(home).is_none());
+        let nearby = destination.into_iter().flat_map(|&it| regions_near(land, it));
+        [self.origin].into_iter().chain(seen).chain([home]).chain(named).chain(nearby).find(is_open)
+    }
+
+    fn tour(&mut self, land: &Land, clues: &Clues, clients: &impl Clients) -> Option<RegionId> {
+        // An object can leave a stopped region only if that runs again, so until then one tour is enough.
+        let (stopped, running): (Vec<_>, Vec<_>) =
+            land.regions().partition(|&it| clients.owner(it).is_none());
+        if stopped != self.stopped {
+            (self.stopped, self.toured) = (stopped, BTreeSet::new());
         }
-        stop
+        let start = clues.places.first().map_or(self.origin, |&it| land.region_at(it));
+        let left =
+            running.into_iter().filter(|it| !self.toured.contains(it) && !self.asked.contains(it));
+        let next = left.min_by_key(|&it| steps_between(land, start, it));
+        match next {
+            Some(region) => _ = self.toured.insert(region),
+            // But with no home to vouch for that, the tour may have missed an object on the move.
+            None if clients.owner(land.home_of(clues.id)).is_none() => self.toured.clear(),
+            None => {}
+        }
+        next
     }
 }
 

@@ -162,17 +162,17 @@ impl Track {
     }
 
     /// Where else to look for its object, or for the parent that it seeks, since its region has no owner.
-    /// Unless it `may_roam`, it goes only where a clue points.
+    /// Unless it `may_tour`, it goes only where a clue points.
     pub fn look_elsewhere(
         &mut self,
         now: Moment,
         land: &Land,
-        may_roam: bool,
+        may_tour: bool,
         clients: &impl Clients,
     ) -> Stop {
         let clues = match (self.sought(), self.subject) {
             (_, Subject::Region(_)) => return Stop::Nowhere,
-            (Some(id), _) => Clues { id, places: SmallVec::new(), may_be_anywhere: may_roam },
+            (Some(id), _) => Clues { id, places: SmallVec::new(), may_be_anywhere: true },
             // A new creation expects to find nothing, and only the id's home can confirm that.
             (None, Subject::Object(id))
                 if self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt) =>
@@ -182,11 +182,11 @@ impl Track {
             (None, Subject::Object(id)) => {
                 let ends = self.queue.first().into_iter().chain(self.queue.last());
                 let places = ends.filter_map(Pending::place).filter(|&it| land.contains(it));
-                Clues { id, places: places.collect(), may_be_anywhere: may_roam }
+                Clues { id, places: places.collect(), may_be_anywhere: true }
             }
         };
-        let detour = self.detour.get_or_insert_with(|| Box::new(Detour::new(self.region)));
-        let stop = detour.next(now, land, &clues, clients);
+        let detour = self.detour.get_or_insert_with(|| Box::new(Detour::new(now, self.region)));
+        let stop = detour.next(now, land, &clues, may_tour, clients);
         if let Stop::Likely(region) | Stop::Unlikely(region) = stop {
             (self.region, self.is_told) = (region, false);
         }

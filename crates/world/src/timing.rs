@@ -65,8 +65,10 @@ pub const RECOVERY: Duration = ms(5000);
 pub const FEED_STOPPED_AFTER: Duration = RECOVERY.saturating_sub(ms(500));
 /// Few failovers take longer. A request that has waited for one looks for its object in other regions.
 pub const SEARCH_AFTER: Duration = ms(1500);
-/// A search that found nothing is repeated this soon.
-pub const SEARCH_AGAIN_AFTER: Duration = ms(1000);
+/// A round of that search lasts at most this long, which is enough for 150 regions.
+pub const SEARCH_ROUND: Duration = ms(3000);
+/// The pause between two rounds. A new request waits it out before it can be refused.
+pub const SEARCH_AGAIN_AFTER: Duration = ms(500);
 /// A region with no owner for longer than any failover takes has lost its majority.
 pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
 
@@ -170,7 +172,7 @@ const _: () = {
         REGION_STOPPED_AFTER,
     ]);
     // Running regions are searched before a request is refused.
-    rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, part(2, REGION_STOPPED_AFTER)]);
+    rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, SEARCH_ROUND, REGION_STOPPED_AFTER]);
     rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
     // A server that is back has heard from all the others before it stands in for any, and is back
     // at work within the time for recovery.
