@@ -24,6 +24,10 @@ pub struct Config {
     pub max_uncommitted_bytes: usize,
     /// How far the disk may fall behind before this server takes no more entries.
     pub max_unsaved_bytes: usize,
+    /// A larger snapshot is sent in parts of this size.
+    pub part_bytes: usize,
+    /// About the most that is saved with one fsync. A larger snapshot is saved in parts.
+    pub max_write_bytes: usize,
     /// A mistake to make on purpose. Has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,
 }
@@ -51,6 +55,8 @@ impl Config {
             min_log_bytes: 32 << 10,
             max_uncommitted_bytes: 32 << 20,
             max_unsaved_bytes: 256 << 20,
+            part_bytes: 128 << 10,
+            max_write_bytes: 64 << 20,
             bug: None,
         }
     }

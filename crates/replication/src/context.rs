@@ -1,15 +1,13 @@
 //! What all of a server's replicas share: the time, the dice, and the queues they fill.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Message, Write,
-    kept::KeptCopies,
-    record::{Record, WriteId},
-    roster::Roster,
+    Config, Counters, Event, Message, kept::KeptCopies, parts::Uploads, roster::Roster,
+    writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -34,6 +32,7 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub counters: Counters,
     pub messages: VecDeque<Message>,
+    pub uploads: Uploads,
     pub events: VecDeque<Event>,
     pub writes: Writes,
     pub kept: KeptCopies,
@@ -54,8 +53,9 @@ impl Context {
             rng: SmallRng::seed_from_u64(config.seed),
             counters: Counters::default(),
             messages: VecDeque::new(),
+            uploads: Uploads::new(config.part_bytes),
             events: VecDeque::new(),
-            writes: Writes::default(),
+            writes: Writes::new(config.max_write_bytes),
             kept: KeptCopies::default(),
             config,
         }
@@ -79,7 +79,7 @@ impl Context {
     }
 
     pub fn is_disk_behind(&self) -> bool {
-        self.writes.unsaved_bytes > self.config.max_unsaved_bytes
+        self.writes.unsaved_bytes() > self.config.max_unsaved_bytes
     }
 }
 
@@ -96,43 +96,5 @@ impl Quota {
 
     pub fn take(&mut self) -> bool {
         self.0.checked_sub(1).map(|left| self.0 = left).is_some()
-    }
-}
-
-/// Records on their way to the disk.
-#[derive(Default)]
-pub(crate) struct Writes {
-    gathered: Vec<Record>,
-    last_polled: WriteId,
-    /// The write, region and size of each record that isn't saved yet.
-    unsaved: VecDeque<(WriteId, RegionId, usize)>,
-    unsaved_bytes: usize,
-}
-
-impl Writes {
-    /// Returns the write that will carry `record`.
-    pub fn push(&mut self, record: Record) -> WriteId {
-        let (id, size_bytes) = (WriteId(self.last_polled.0 + 1), record.size_bytes());
-        self.unsaved.push_back((id, record.region, size_bytes));
-        self.unsaved_bytes += size_bytes;
-        self.gathered.push(record);
-        id
-    }
-
-    pub fn poll(&mut self) -> Option<Write> {
-        if self.gathered.is_empty() {
-            return None;
-        }
-        self.last_polled.0 += 1;
-        let records = mem::take(&mut self.gathered);
-        let size_bytes = records.iter().map(Record::size_bytes).sum();
-        Some(Write { id: self.last_polled, records, size_bytes })
-    }
-
-    /// Forgets the oldest record, if it was in a write up to `saved`, and returns its region.
-    pub fn pop_saved(&mut self, saved: WriteId) -> Option<RegionId> {
-        let (_, region, size_bytes) = self.unsaved.pop_front_if(|(id, ..)| *id <= saved)?;
-        self.unsaved_bytes -= size_bytes;
-        Some(region)
     }
 }

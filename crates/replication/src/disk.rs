@@ -30,7 +30,7 @@ use self::{
     reading::Contents,
     tally::Tally,
 };
-use crate::{Saved, Stored, Write, record::Base, upkeep::Upkeep};
+use crate::{Saved, Stored, Write, upkeep::Upkeep};
 
 const FORMAT: u64 = 3;
 /// The oldest format whose records can still be read.
@@ -179,8 +179,8 @@ impl Disk {
                 group,
                 &[eraftpb::Entry { index, data: data.into(), ..Default::default() }],
             )?;
-            if !matches!(record.base, Base::Earlier) {
-                batch.add_command(group, Command::Compact { index });
+            if let Some(needed) = record.base.records_needed() {
+                batch.add_command(group, Command::Compact { index: index - u64::from(needed) });
             }
         }
         batch.put(DISK_GROUP, FORMAT_KEY.into(), FORMAT.to_le_bytes().into())?;

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Stored,
-    context::Writes,
     entry::Payload,
     log::Log,
     record::{Base, Header, Record},
+    writes::Writes,
 };
 
 /// A copy that was set aside.
@@ -40,14 +40,23 @@ impl KeptCopies {
         Self(held.map(|(key, (header, log))| (key, describe(key, header, &log))).collect())
     }
 
-    /// Saves `log` with the next write, so in the same one that deletes the original.
+    /// Saves `log`, ahead of any record that deletes the original.
     pub fn keep(&mut self, writes: &mut Writes, region: RegionId, header: Header, log: &Log) {
         let Some(snapshot) = log.latest_snapshot().cloned() else { return };
         let mut keys = (1..).map(|n| RegionId(region.0 + n * Land::MAX_REGIONS));
         let key = keys.find(|key| !self.0.contains_key(key)).expect("the keys don't end");
         self.0.insert(key, describe(key, header, log));
-        let entries = log.after(snapshot.position.index).cloned().collect();
-        writes.push(Record { region: key, header, base: Base::Snapshot(snapshot), entries });
+        let entries = log.after(snapshot.position.index);
+        writes.push(Record {
+            region: key,
+            header,
+            base: Base::Snapshot(snapshot),
+            entries: Vec::new(),
+        });
+        // One to a record, since all of them together may be too much for one write.
+        for entry in entries.cloned() {
+            writes.push(Record { region: key, header, base: Base::Earlier, entries: vec![entry] });
+        }
     }
 
     pub fn discard(&mut self, writes: &mut Writes, copy: KeptCopy) {

@@ -25,6 +25,7 @@ mod entry;
 mod kept;
 mod log;
 mod message;
+mod parts;
 mod record;
 mod replica;
 mod replicas;
@@ -36,6 +37,7 @@ mod tests;
 #[expect(clippy::disallowed_types, reason = "the shell")]
 mod upkeep;
 mod voters;
+mod writes;
 
 pub use config::{Bug, Config};
 pub use counters::Counters;

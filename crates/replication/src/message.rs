@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     entry::{Entry, Position, Snapshot},
+    parts::{Part, Receipt},
     replica::AfterSave,
     roster::Sender,
     survey::{Fence, Report},
@@ -37,6 +38,8 @@ pub(crate) enum Body {
     Refusal,
     /// "As of this committed position your server isn't needed: delete your copy."
     Dismissal(Position),
+    SnapshotPart(Part),
+    PartReceipt(Receipt),
 }
 
 impl Message {
@@ -59,9 +62,13 @@ impl Message {
 
     /// About how many bytes of entries or snapshot it carries.
     pub fn payload_bytes(&self) -> usize {
-        let Body::Raft(raft) = &self.body else { return 0 };
-        let snapshot_bytes = raft.snapshot.as_ref().map_or(0, |snapshot| snapshot.state.len());
-        snapshot_bytes + raft.entries.iter().map(Entry::size_bytes).sum::<usize>()
+        match &self.body {
+            Body::Raft(raft) => {
+                raft.snapshot_bytes() + raft.entries.iter().map(Entry::size_bytes).sum::<usize>()
+            }
+            Body::SnapshotPart(part) => part.bytes.len(),
+            _ => 0,
+        }
     }
 }
 
@@ -109,6 +116,16 @@ impl From<eraftpb::Message> for RaftMessage {
 }
 
 impl RaftMessage {
+    pub fn snapshot_bytes(&self) -> usize {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.state.len())
+    }
+
+    /// Puts `state` in its snapshot, if it has one, and returns what was there.
+    pub fn swap_state(&mut self, state: Bytes) -> Bytes {
+        let swap = |snapshot: &mut Box<Snapshot>| std::mem::replace(&mut snapshot.state, state);
+        self.snapshot.as_mut().map(swap).unwrap_or_default()
+    }
+
     /// None if no replica could have sent this.
     pub fn unpack(self, from: ReplicaId, to: ReplicaId) -> Option<eraftpb::Message> {
         let msg_type = KINDS.into_iter().find(|kind| *kind as u8 == self.kind)?;

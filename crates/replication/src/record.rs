@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use meridian_world::RegionId;
 use serde::{Deserialize, Serialize};
 
@@ -94,12 +95,27 @@ pub(crate) struct Record {
     pub entries: Vec<Entry>,
 }
 
-/// What a record's entries follow. All but `Earlier` make the region's earlier records garbage.
+/// What a record's entries follow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Base {
     Earlier,
     Snapshot(Snapshot),
     Nothing,
+    /// Some of a large snapshot's state, numbered from 0. It changes nothing until the last part.
+    Part(u32, Bytes),
+    /// The rest of the snapshot, straight after so many parts.
+    LastPart(u32, Snapshot),
+}
+
+impl Base {
+    /// If it makes the region's earlier records garbage: all but how many of the latest.
+    pub fn records_needed(&self) -> Option<u32> {
+        match self {
+            Self::Earlier | Self::Part(..) => None,
+            Self::Snapshot(_) | Self::Nothing => Some(0),
+            Self::LastPart(parts, _) => Some(*parts),
+        }
+    }
 }
 
 impl Record {
@@ -120,7 +136,11 @@ impl Record {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let base_bytes = if let Base::Snapshot(base) = &self.base { base.state.len() } else { 0 };
+        let base_bytes = match &self.base {
+            Base::Earlier | Base::Nothing => 0,
+            Base::Snapshot(snapshot) | Base::LastPart(_, snapshot) => snapshot.state.len(),
+            Base::Part(_, state) => state.len(),
+        };
         size_of::<Self>() + base_bytes + self.entries.iter().map(Entry::size_bytes).sum::<usize>()
     }
 }
@@ -129,6 +149,8 @@ impl Record {
 #[derive(Clone, Debug, Default)]
 pub struct Stored {
     pub(crate) regions: BTreeMap<RegionId, (Header, Log)>,
+    /// The parts of each snapshot whose last part has yet to come, and after a crash never will.
+    pub(crate) parts: BTreeMap<RegionId, Vec<Bytes>>,
 }
 
 /// A record doesn't follow from those before it.
@@ -145,15 +167,29 @@ impl Stored {
     /// After a gap the region is forgotten, until a record that needs no earlier one.
     pub(crate) fn replay(&mut self, record: Record) -> Result<(), Gap> {
         let Record { region, header, base, entries } = record;
-        let earlier = self.regions.remove(&region);
+        let mut parts = self.parts.remove(&region).unwrap_or_default();
+        let mut take_earlier = || self.regions.remove(&region).ok_or(Gap(region));
         let mut log = match base {
-            Base::Earlier => earlier.ok_or(Gap(region))?.1,
+            Base::Earlier => take_earlier()?.1,
             Base::Snapshot(snapshot) => Log::starting_at(Some(snapshot)),
             Base::Nothing => Log::default(),
+            Base::Part(number, state) => {
+                parts.truncate(number as usize);
+                parts.extend((parts.len() == number as usize).then_some(state));
+                self.parts.insert(region, parts);
+                return Ok(());
+            }
+            Base::LastPart(count, _) if count as usize != parts.len() => {
+                return take_earlier().and(Err(Gap(region)));
+            }
+            Base::LastPart(_, snapshot) => {
+                parts.push(snapshot.state);
+                Log::starting_at(Some(Snapshot { state: parts.concat().into(), ..snapshot }))
+            }
         };
         for entry in entries {
             if !log.can_append_at(entry.position.index) {
-                return Err(Gap(region));
+                return take_earlier().and(Err(Gap(region)));
             }
             log.append(entry);
         }

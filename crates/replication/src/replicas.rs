@@ -1,6 +1,9 @@
 //! All of one server's replicas, behind one sans-IO face.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
@@ -12,6 +15,7 @@ use crate::{
     kept::KeptCopies,
     log::Log,
     message::Body,
+    parts::Downloads,
     record::Header,
     replica::Replica,
     voters::ReplicaId,
@@ -81,6 +85,7 @@ pub struct Replicas {
     /// For regions that have no replica here, in case they get one.
     placements: BTreeMap<RegionId, Vec<ServerId>>,
     context: Context,
+    downloads: Downloads,
     last_call: Moment,
     next_quotas: Moment,
 }
@@ -99,6 +104,7 @@ impl Replicas {
             replicas,
             placements: BTreeMap::new(),
             context,
+            downloads: Downloads::default(),
             last_call: now,
             next_quotas: Moment(0),
         }
@@ -242,6 +248,7 @@ impl Replicas {
             return;
         }
         self.context.roster.note_message(self.context.now, from, message.sender);
+        let Some(message) = self.reassemble(message) else { return };
         if let Some(replica) = self.replicas.get_mut(&message.region) {
             let old_disks_found = self.context.counters.old_disks_found;
             replica.handle_message(&mut self.context, message);
@@ -274,6 +281,8 @@ impl Replicas {
             self.context.transfers = Quota::for_replicas(self.replicas.len());
             self.context.enrolments = Quota::for_replicas(self.replicas.len());
         }
+        self.context.uploads.handle_timeout(self.context.now);
+        self.downloads.handle_timeout(self.context.now);
         for replica in self.replicas.values_mut() {
             replica.handle_timeout(&mut self.context);
         }
@@ -299,7 +308,9 @@ impl Replicas {
 
     /// The next message, and the server to send it to.
     pub fn poll_message(&mut self) -> Option<(ServerId, Message)> {
-        self.context.messages.pop_front().map(|message| (message.to.server(), message))
+        let Context { messages, uploads, now, .. } = &mut self.context;
+        let whole = iter::from_fn(|| messages.pop_front()).find_map(|it| uploads.divert(*now, it));
+        whole.or_else(|| uploads.poll()).map(|message| (message.to.server(), message))
     }
 
     /// All that has become worth saving since the last call.
@@ -337,6 +348,25 @@ impl Replicas {
         let elapsed = (now - self.last_call).min(self.context.config.heartbeat);
         self.context.now = self.context.now + elapsed;
         self.last_call = self.last_call.max(now);
+    }
+
+    /// Deals with the parts of snapshots, and returns any whole message that a replica should have.
+    fn reassemble(&mut self, message: Message) -> Option<Message> {
+        let Context { now, uploads, messages, roster, .. } = &mut self.context;
+        let Message { region, from, to, .. } = message;
+        match message.body {
+            Body::PartReceipt(receipt) => {
+                uploads.handle_receipt(*now, from.server(), receipt);
+                None
+            }
+            Body::SnapshotPart(part) => {
+                let (receipt, whole) = self.downloads.handle_part(*now, region, from, part);
+                let (sender, body) = (roster.own, Body::PartReceipt(receipt));
+                messages.push_back(Message { from: to, to: from, sender, body, ..message });
+                whole.map(|raft| Message { body: Body::Raft(raft), ..message })
+            }
+            _ => Some(message),
+        }
     }
 
     fn suspend_provisional_leaders(&mut self) {

@@ -11,7 +11,7 @@ use std::{
 use meridian_world::{HashMap, RegionId};
 use raft_engine::Engine;
 
-use crate::record::{Base, Record};
+use crate::record::Record;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A log is quiet if it was given less than this in so many intervals.
@@ -40,7 +40,8 @@ impl Usage {
     /// Counts a record that takes `size_bytes` in the log.
     pub fn add(&mut self, record: &Record, size_bytes: usize) {
         let live_bytes = self.live_bytes.entry(record.region).or_default();
-        let kept_bytes = if matches!(record.base, Base::Earlier) { *live_bytes } else { 0 };
+        // After a snapshot in parts this counts too much, until the region has shrunk.
+        let kept_bytes = if record.base.records_needed() == Some(0) { 0 } else { *live_bytes };
         *live_bytes = kept_bytes + size_bytes as u64;
         self.recent_bytes += size_bytes as u64;
     }

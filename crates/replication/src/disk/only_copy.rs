@@ -31,8 +31,11 @@ impl LoneRegions {
         }
         match base {
             Base::Earlier => {}
-            Base::Snapshot(base) if base.voters.len() == 1 => _ = self.0.insert(*region, None),
-            Base::Snapshot(_) | Base::Nothing => _ = self.0.remove(region),
+            Base::Part(..) => return,
+            Base::Snapshot(base) | Base::LastPart(_, base) if base.voters.len() == 1 => {
+                _ = self.0.insert(*region, None)
+            }
+            Base::Snapshot(_) | Base::LastPart(..) | Base::Nothing => _ = self.0.remove(region),
         }
         for entry in entries {
             let index = entry.position.index;

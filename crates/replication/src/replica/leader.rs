@@ -5,7 +5,7 @@ use std::mem;
 use bytes::Bytes;
 use meridian_world::Moment;
 use raft::{
-    StateRole,
+    ProgressState, StateRole,
     eraftpb::{self, MessageType},
 };
 use smallvec::SmallVec;
@@ -227,6 +227,7 @@ impl Replica {
 
     pub(super) fn stop_leading(&mut self, cx: &mut Context) {
         self.drop_learners(|_, _| true);
+        cx.uploads.cancel_unless(self.region, |_| false);
         if self.leader_state.take().is_some_and(|leader_state| leader_state.is_serving) {
             cx.events.push_back(Event::Deposed { region: self.region });
         }
@@ -276,6 +277,7 @@ impl Replica {
         leader_state.next_beat = Moment((cx.now.0 / beat_us + 1) * beat_us);
         if self.has_quorum(cx) {
             self.review_peers(cx);
+            self.review_uploads(cx);
             self.group_by_domain(cx);
             self.invite_newcomers(cx);
             self.transfer_when_due(cx);
@@ -303,6 +305,22 @@ impl Replica {
         let domains = &cx.roster.domains;
         is_majority(present.clone().count(), all.clone().count())
             && domains.are_spread(present) == domains.are_spread(all)
+    }
+
+    /// The library sends a peer no entries while it waits for a snapshot to arrive there.
+    fn review_uploads(&mut self, cx: &mut Context) {
+        let peers = self.leader_state.iter().flat_map(|leader_state| &leader_state.peers);
+        let is_waiting = |peer: &&Peer| {
+            self.raft.prs().get(peer.id.0).is_some_and(|it| it.state == ProgressState::Snapshot)
+        };
+        let waiting: SmallVec<[_; 4]> =
+            peers.filter(is_waiting).map(|it| (it.id, it.is_gone(cx))).collect();
+        cx.uploads.cancel_unless(self.region, |to| waiting.contains(&(to, false)));
+        for (id, _) in waiting {
+            if !cx.uploads.has(self.region, id) {
+                self.command(MessageType::MsgSnapStatus, id);
+            }
+        }
     }
 
     fn review_peers(&mut self, cx: &Context) {

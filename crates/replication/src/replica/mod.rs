@@ -145,6 +145,7 @@ impl Replica {
                 }
             }
             Body::Promise(_) => self.handle_promise(cx, from),
+            Body::SnapshotPart(_) | Body::PartReceipt(_) => {}
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
         }

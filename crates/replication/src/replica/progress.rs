@@ -214,6 +214,7 @@ impl Replica {
                 message.commit = self.voters_saved_to();
             }
             let is_urgent = is_successors_request(&message);
+            let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
             let body = Body::Raft(message.into());
             match kind {
                 _ if is_urgent => self.send(cx, to, body),
@@ -231,7 +232,9 @@ impl Replica {
                         self.send_log(cx, to, body);
                     }
                     // Assume that it arrives. If not, the next probe is rejected and it goes again.
-                    self.command(MessageType::MsgSnapStatus, to);
+                    if !is_in_parts {
+                        self.command(MessageType::MsgSnapStatus, to);
+                    }
                 }
                 // Heartbeats and their answers never wait, so a slow disk causes no election.
                 _ => self.send(cx, to, body),

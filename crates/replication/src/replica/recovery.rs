@@ -273,9 +273,7 @@ impl Replica {
         genesis: Bytes,
     ) -> Result<(), ForceError> {
         let obstacle = self.obstacle(cx).ok_or(ForceError::NotStopped)?;
-        if self.risk(cx).ok_or(ForceError::WrongServer(obstacle))? == Risk::NoCopy {
-            self.start_empty(cx, genesis);
-        }
+        let risk = self.risk(cx).ok_or(ForceError::WrongServer(obstacle))?;
         cx.counters.recoveries_forced += 1;
         // This disk may have missed an earlier forced recovery, so only the order's number can put
         // this lineage above that one. The rest is random, so that survivors forced apart from each
@@ -283,6 +281,9 @@ impl Replica {
         let order = u64::from(order).max((self.header.lineage >> 32) + 1);
         self.header.lineage = order << 32 | cx.rng.random_range(0..1 << 31);
         (self.header.horizon, self.header.alone_since) = (Position::NONE, None);
+        if risk == Risk::NoCopy {
+            self.start_empty(cx, genesis);
+        }
         // Saved with the lineage. After a crash, the old voters' copies would be of no use to it.
         let position = Position { term: self.raft.term, index: self.log().last().index + 1 };
         let entry = Entry { position, payload: Payload::Voters([self.id()].into_iter().collect()) };

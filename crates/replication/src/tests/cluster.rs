@@ -28,6 +28,8 @@ pub const USUAL: Tune = |config| config;
 /// Waits before its first restart of a region, as a real server does.
 pub const AS_A_SERVER: Tune =
     |config| Config { first_restart_after: timing::FIRST_RESTART, ..config };
+/// Makes even these tiny snapshots cross in parts, and lets few records share a write.
+pub const IN_PARTS: Tune = |config| Config { part_bytes: 2, max_write_bytes: 4_000, ..config };
 /// Makes a slow disk reach its bound within a second.
 pub const CRAMPED: Tune = |config| Config { max_unsaved_bytes: 4_000, ..config };
 
@@ -48,6 +50,8 @@ pub struct Cluster {
     pub ledgers: Vec<Ledger>,
     /// The chance that a leader is given an entry at each tick.
     pub load: f64,
+    /// How many bytes each snapshot has after its state.
+    pub padding_bytes: usize,
     /// Whether to insist that each entry is on two disks when it is first committed.
     pub checks_disks: bool,
     /// The longest that any region has gone without a commit, since the test last zeroed this.
@@ -103,6 +107,10 @@ pub struct Network {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The chance of each mishap to a message: loss, a duplicate, a short delay, a long one.
     pub mishaps: f64,
+    /// How many bytes of entries and snapshots each link carries in a millisecond, if that is limited.
+    pub bytes_per_ms: Option<usize>,
+    /// When each link will have carried all that it was given, in microseconds.
+    busy_until_us: BTreeMap<(usize, usize), u64>,
     pub sent: u64,
     pub sent_payload_bytes: usize,
     pub sent_snapshots: usize,
@@ -110,8 +118,24 @@ pub struct Network {
     in_flight: BTreeMap<(u64, u64), (usize, usize, Message)>,
 }
 
+impl Network {
+    /// Returns how many milliseconds it takes for `link` to be done with these bytes.
+    fn queue(&mut self, now_ms: u64, link: (usize, usize), size_bytes: usize) -> u64 {
+        let Some(bytes_per_ms) = self.bytes_per_ms else { return 0 };
+        let busy_until_us = self.busy_until_us.entry(link).or_default();
+        *busy_until_us =
+            (*busy_until_us).max(now_ms * 1000) + (size_bytes * 1000 / bytes_per_ms) as u64;
+        *busy_until_us / 1000 - now_ms
+    }
+}
+
 pub fn ids(servers: &[usize]) -> Vec<ServerId> {
     servers.iter().map(|server| ServerId(*server as u32)).collect()
+}
+
+/// Bytes in which any part that is out of place shows.
+fn padding(size_bytes: usize) -> Vec<u8> {
+    (0..size_bytes).map(|at| (at % 251) as u8).collect()
 }
 
 impl Cluster {
@@ -142,6 +166,7 @@ impl Cluster {
             is_redundant: false,
             ledgers: map.placement.iter().map(|_| Ledger::default()).collect(),
             load: 1.0,
+            padding_bytes: 0,
             checks_disks: false,
             longest_pause_ms: 0,
             totals: BTreeMap::new(),
@@ -442,7 +467,9 @@ impl Cluster {
     fn handle_event(&mut self, server: usize, process: &mut Process, event: Event) {
         match event {
             Event::Restored { region, state } => {
-                let state = Chain::decode(&state);
+                let (bytes, state) = (state.clone(), Chain::decode(&state));
+                let rest = &bytes[state.encode().len()..];
+                assert!(rest == padding(rest.len()), "a snapshot was garbled");
                 let is_known =
                     self.is_astray(server, state) || self.ledgers[region.index()].has(state);
                 assert!(
@@ -461,7 +488,11 @@ impl Cluster {
                 }
             }
             Event::WantSnapshot { region } => {
-                process.replicas.handle_snapshot(region, process.states[&region].encode());
+                let state = process.states[&region].encode();
+                process.replicas.handle_snapshot(
+                    region,
+                    [&state[..], &padding(self.padding_bytes)].concat().into(),
+                );
             }
             Event::Leading { region, lineage, .. } => {
                 let mut statuses = process.replicas.status();
@@ -530,7 +561,7 @@ impl Cluster {
         }
         let wire = postcard::to_stdvec(&message).unwrap();
         for _ in 0..=usize::from(rng.random_bool(network.mishaps)) {
-            let mut delay_ms = 1;
+            let mut delay_ms = 1 + network.queue(self.now_ms, (from, to), message.payload_bytes());
             for (chance, limit_ms) in [(network.mishaps, 50), (network.mishaps / 4.0, 5_000)] {
                 delay_ms += if rng.random_bool(chance) { rng.random_range(0..limit_ms) } else { 0 };
             }

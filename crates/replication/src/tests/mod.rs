@@ -9,6 +9,8 @@ mod domains;
 mod faults;
 mod fuzz;
 mod impossible;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
+mod large_snapshots;
 mod ledger;
 mod log;
 mod map;

@@ -16,7 +16,7 @@ use rand::{
 };
 
 use super::{
-    cluster::{AS_A_SERVER, Cluster, Server, USUAL, ids},
+    cluster::{AS_A_SERVER, Cluster, IN_PARTS, Server, USUAL, ids},
     faults::{check_seeds, wait_at_random},
     ledger::Chain,
     map::Map,
@@ -61,6 +61,7 @@ impl Trial {
         };
         map.placement = (0..rng.random_range(1..=2)).map(|_| draw(&map, &[], &mut rng)).collect();
         let tune = if rng.random() { USUAL } else { AS_A_SERVER };
+        let tune = if seed.is_multiple_of(8) { IN_PARTS } else { tune };
         let mut cluster = Cluster::found_with_map(rng.random(), layout, map, tune);
         cluster.load = *[0.02, 0.3, 1.0].choose(&mut rng).unwrap();
         cluster.run(200);
