@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::{Simulation, after_opening, assert_kept, judge};
 use crate::{
-    Scenario, Weather,
+    Harm, Scenario, Weather,
     dice::Dice,
     scenario::{
         OPENING,
@@ -143,6 +143,16 @@ fn a_crowd_is_spread_over_servers_by_how_fast_each_one_is() {
 #[test]
 fn and_so_is_a_whole_concert() {
     (0..3).into_par_iter().for_each(|luck| check(CONCERT, luck));
+}
+
+#[test]
+#[should_panic(expected = "known issue D6")]
+fn the_reference_concert_keeps_its_deadlines_on_eight_servers() {
+    let mut scenario = script(Crowd { servers: 8, real_fans: 20_000, has_stage: true }, 0);
+    scenario.roles.iter_mut().for_each(|role| role.gives_up = true);
+    let verdict = scenario.run();
+    assert!(verdict.harms().iter().all(|it| *it == Harm::MissedDeadline), "{verdict}");
+    assert!(verdict.is_clean(), "known issue D6: {:?}", verdict.failures());
 }
 
 fn check_full_house(luck: u64) {

@@ -27,3 +27,28 @@ fn a_link_delays_a_player_both_ways_and_charges_for_opening_but_spares_services(
     assert!(far.ack_ms.p50 < 150.0 && far.ack_ms.max >= 300.0, "{far}");
     assert!(far.state_age_ms.max >= 300.0, "{far}");
 }
+
+/// Both move 2 m ten times a second, and the cargo is always just in sight. But the player's moves
+/// reach the datacentre one whole change after the cargo's.
+#[test]
+#[should_panic(expected = "known issue D5")]
+fn a_distant_player_keeps_sight_of_loose_cargo_that_a_service_moves_beside_it() {
+    let links = Links::Fixed(220);
+    let mut scenario = Scenario { links, weather: Weather::Calm, ..Scenario::strip(1, 1, 7) };
+    let (avatar, cargo) = (ObjectId(1), ObjectId(2));
+    let (mut service, mut viewer) =
+        (Role::default(), Role::viewer(OPENING, avatar, spot(RegionId(0), 0)));
+    service.create(OPENING, cargo, spot(RegionId(0), 5500), 130);
+    for step in 1..40 {
+        let at = after_opening(2000 + 100 * u64::from(step));
+        viewer.move_to(at, avatar, spot(RegionId(0), 2000 * step));
+        service.move_to(at, cargo, spot(RegionId(0), 2000 * step + 5500));
+    }
+    (scenario.roles, scenario.quiet) = (vec![service, viewer], after_opening(6000));
+    let verdict = scenario.run();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    assert!(
+        verdict.report.unwrap().skewed_misses == 0,
+        "known issue D5: the cargo went out of sight"
+    );
+}

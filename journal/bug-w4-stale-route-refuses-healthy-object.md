@@ -1,0 +1,16 @@
+# W4. An object in a running region was refused as `UNAVAILABLE`
+
+State: fixed.
+
+**How it showed.** A session created an object, and another moved it to a second region. The first region then stopped. The first session's changes and reads were refused, though a new session's were not.
+
+**Cause.** The gateway believed its last answer about where the object was, however old.
+
+**Fix.** Nothing that a gateway knows of an object's place is now a reason to refuse. Once a region has had no owner for 1.5 s, a request that was led there tries the running regions instead (`gateway/src/detour.rs`).
+It follows the mirror, the id's home and the places that the waiting changes name, and then tours the rest, nearest first. It is refused only as such a search ends.
+
+**Failed attempt.** The first version believed a running home's pointer, and refused on the strength of a search up to a second old. The simulator's new [check of this refusal](bug-t3-excuses-too-wide.md) caught both, in 29 of 1,200 hostile seeds.
+
+**Tests.** `an_object_is_changed_although_its_writer_last_met_it_in_a_region_that_has_stopped`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and that check in every seed.
+
+**Cost.** While a region is stopped, each gateway makes up to 256 more requests a step for tours. A refusal can take up to 3.5 s longer. One round of a tour covers about 150 regions, so in a larger world an object that no clue points to may be refused a few times before it is found.

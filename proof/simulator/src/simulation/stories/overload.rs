@@ -1,0 +1,53 @@
+//! Machines that are short of CPU may slow distant objects, but near ones must not pause for over 5 s.
+
+use meridian_checker::{Excuse, Scope};
+use rayon::prelude::*;
+
+use super::*;
+
+const SERVERS: usize = 4;
+const LENGTH: Duration = Duration::from_secs(20);
+
+/// Cities in which these servers have only so much of the CPU that they were using.
+fn throttled_cities(servers: &[usize], percent: u32) -> Vec<Scenario> {
+    let fits = |it: &Scenario| {
+        let lasts = |span: &std::ops::Range<Moment>| span.end - span.start >= LENGTH;
+        it.machines.len() == SERVERS && it.faults.first().is_some_and(|(span, _)| lasts(span))
+    };
+    let throttle = |mut city: Scenario| {
+        let from = city.faults[0].0.start;
+        city.healed = from + LENGTH;
+        city.faults =
+            vec![(from..city.healed, Fault::Throttle { servers: servers.to_vec(), percent })];
+        let excuse = Excuse { from, until: city.healed, scope: Scope::Overload };
+        city.overload.as_mut().unwrap().excuses = vec![excuse];
+        city
+    };
+    (0..).map(Scenario::with_overload).filter(fits).map(throttle).take(3).collect()
+}
+
+fn longest_pause_ms(cities: Vec<Scenario>) -> f64 {
+    let pause_ms = |city: Scenario| {
+        let verdict = city.run();
+        assert!(
+            verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline),
+            "{city}{verdict}"
+        );
+        verdict.report.unwrap().overload.nearest_pause_ms
+    };
+    cities.into_par_iter().map(pause_ms).reduce(|| 0.0, f64::max)
+}
+
+#[test]
+#[should_panic(expected = "known issue D3")]
+fn near_objects_keep_moving_while_two_servers_of_a_region_are_very_slow() {
+    let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 3));
+    assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue D3")]
+fn near_objects_keep_moving_while_all_servers_have_an_eighth_of_their_cpu() {
+    let pause_ms = longest_pause_ms(throttled_cities(&[0, 1, 2, 3], 12));
+    assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+}
