@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc, thread};
 use raft_engine::{Engine, Error};
 
 use super::{
-    COUNT_KEY, DISK_GROUP, DiskError, FORMAT, FORMAT_KEY, Numbered,
+    COUNT_KEY, DISK_GROUP, DiskError, FORMAT, FORMAT_KEY, Numbered, OLDEST_FORMAT,
     check::{Tail, find_tails},
     engine_config, failed,
     only_copy::LoneRegions,
@@ -34,7 +34,9 @@ impl Contents {
         let engine =
             Engine::open_with_file_system(engine_config(path), files).map_err(unreadable)?;
         let number = |key| Some(u64::from_le_bytes(engine.get(DISK_GROUP, key)?.try_into().ok()?));
-        if let Some(found) = number(FORMAT_KEY).filter(|found| *found != FORMAT) {
+        if let Some(found) =
+            number(FORMAT_KEY).filter(|found| !(OLDEST_FORMAT..=FORMAT).contains(found))
+        {
             return Err(DiskError::Format { path: path.into(), found });
         }
         let last_numbers = engine.raft_groups().into_iter().filter_map(|it| engine.last_index(it));
@@ -75,7 +77,7 @@ impl Contents {
             for number in numbers.into_iter().flat_map(|(first, last)| first..=last) {
                 let entry = engine.get_entry::<Numbered>(group, number)?.unwrap_or_default();
                 let record: Record =
-                    postcard::from_bytes(&entry.data).map_err(|e| corrupt(e.to_string()))?;
+                    Record::decode(&entry.data).map_err(|e| corrupt(e.to_string()))?;
                 self.usage.add(&record, entry.data.len());
                 self.lone_regions.follow(&record);
                 outcome = self.stored.replay(record);
