@@ -16,5 +16,6 @@ That has a price. If C was only paused, and A dies before C has caught up, then 
 If B *crashes* in the 30 s before C is declared lost, that is two failures at once, and the region still waits for C.
 
 **The tests** are `with_one_server_dead_another_may_be_restarted_on_any_disk` and the two after it, in `replication/src/tests/domains.rs`. The last of those shows the price, and that it isn't paid in other cases.
+`a_server_may_be_restarted_just_after_another_has_died`, in `cli/tests/operating/lifetime.rs`, has real processes.
 
-**The cost** is that price, and a stop that can take a second or two longer while another server is down.
+**The cost** is that price, and slower stops. One takes at least 0.9 s, so that a server which has only just died is noticed, and a second or two more while another server is down.

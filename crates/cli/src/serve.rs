@@ -215,7 +215,7 @@ impl Running {
             let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
                 tracing::info!("all is handed over");
                 return Ok(());
-            } else if !self.map.members.keys().any(|id| *id != self.id && is_serving(id)) {
+            } else if !self.do_others_serve() {
                 "no other server takes work"
             } else if !self.membership.is_directory_reachable() {
                 "the directory is down"
@@ -230,17 +230,23 @@ impl Running {
         }
     }
 
+    fn do_others_serve(&self) -> bool {
+        self.map.members.iter().any(|(id, it)| *id != self.id && it.standing == Standing::Serving)
+    }
+
     /// A region that still counts on a dead server would wait for it, once this one has restarted.
     fn wait_for_silent_voters_to_be_dropped(&self) {
         let deadline = Instant::now() + VOTERS_PATIENCE;
-        while self.server.probe().with_host(|host| host.is_ready_to_stop()) == Some(false) {
+        while self.do_others_serve()
+            && self.server.probe().with_host(|host| host.is_ready_to_stop()) == Some(false)
+        {
             if Instant::now() > deadline {
                 tracing::warn!(
                     "some regions will wait for a silent server, after this one is back"
                 );
                 return;
             }
-            std::thread::sleep(PULSE);
+            std::thread::sleep(PULSE / 5);
         }
     }
 }

@@ -84,6 +84,7 @@ pub struct Host {
     /// Servers that may yet show this disk to be an old one. Until they have said, only replicas
     /// talk with them, so that a false history reaches no other server's regions, mirror or clients.
     unconsulted: BTreeSet<ServerId>,
+    stopping_since: Option<Moment>,
     reach: Reach,
     ceding: Ceding,
     paces: Paces,
@@ -161,6 +162,7 @@ impl Host {
             announced_at: now,
             reachable: Vec::new(),
             unconsulted: BTreeSet::new(),
+            stopping_since: None,
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
             paces: Paces::default(),

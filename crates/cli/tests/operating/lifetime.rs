@@ -1,5 +1,7 @@
 //! Growing, restarting, shrinking and losing servers.
 
+use std::{fs, process::Command};
+
 use meridian_client::{Client, News};
 use meridian_directory::Phase;
 use meridian_launcher::{DirectoryPlan, ServerPlan};
@@ -84,6 +86,45 @@ fn with_the_directory_down_a_server_fails_over_restarts_and_votes_again() {
     let (viewer, _) = watch(&stage);
     traffic.stop(&stage);
     eventually("a full set", || viewer.with_set(|set| set.len() == 101));
+}
+
+#[test]
+fn a_server_may_be_restarted_just_after_another_has_died() {
+    let mut stage = Stage::new(3);
+    let version = Traffic::start(&stage).stop(&stage);
+    stage.cluster.kill(0);
+    stage.stop(1);
+    stage.cluster.restart(1).unwrap();
+    let client = stage.connect();
+    for id in Traffic::IDS.map(ObjectId) {
+        let read = || stage.runtime.block_on(client.read(id));
+        eventually("its region to run", || read().is_ok_and(|it| it.version == version));
+    }
+}
+
+#[test]
+fn a_folder_from_when_the_world_had_one_server_serves_nothing_and_harms_no_copy() {
+    let mut stage = Stage::new(1);
+    let (folder, backup) = (stage.cluster.data_dir(0).to_owned(), stage.folder.path().join("old"));
+    stage.cluster.pause(0);
+    assert!(Command::new("cp").arg("-a").args([&folder, &backup]).status().unwrap().success());
+    stage.cluster.resume(0);
+    (0..2).for_each(|_| _ = stage.cluster.add(ServerPlan::default()).unwrap());
+    eventually("three copies", || stage.cluster.map().is_ok_and(|map| map.copies() == 3));
+    stage.settle();
+    let traffic = Traffic::start(&stage);
+
+    stage.cluster.directory().kill_all();
+    stage.destroy(0);
+    fs::rename(backup, folder).unwrap();
+    stage.cluster.restart(0).unwrap();
+    let log = stage.cluster.log_file(0).to_owned();
+    let has_said =
+        || fs::read_to_string(&log).unwrap().contains("this data folder may be an old one");
+    eventually("it to find that it is behind", has_said);
+    stage.cluster.directory().restart_all().unwrap();
+    stage.settle();
+    traffic.stop(&stage);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use meridian_placement::Standing;
 use meridian_replication::{Role, Status};
-use meridian_world::ServerId;
+use meridian_world::{ServerId, timing};
 
 use super::Host;
 use crate::{ForHost, Message};
@@ -10,20 +10,22 @@ use crate::{ForHost, Message};
 impl Host {
     /// Has every region's leader drop any silent voter, since this server is about to stop.
     pub fn prepare_to_stop(&mut self) {
+        self.stopping_since.get_or_insert(self.now);
         self.replicas.prepare_to_stop();
     }
 
-    /// Whether no running region that this server votes in still counts on one that is out of reach.
+    /// Whether no region that this server votes in still counts on one server that is out of reach.
     /// Such a region could not go on when this server is back, until that one is too.
     pub fn is_ready_to_stop(&self) -> bool {
-        let is_silent = |id: &ServerId| *id != self.settings.me && !self.reachable.contains(id);
+        let is_silent = |id: &&ServerId| **id != self.settings.me && !self.reachable.contains(id);
         let would_wait = |it: Status| {
             it.role != Role::Learner
-                && it.leader.is_some()
                 && it.voters.len() > 2
-                && it.voters.iter().filter(|id| is_silent(id)).count() == 1
+                && it.voters.iter().filter(is_silent).count() == 1
         };
-        !self.replicas.status().any(would_wait)
+        // A server that died just before this one was asked to stop still seems to be in reach.
+        let has_listened = |since| self.now - since > timing::PEER_SILENCE + 2 * timing::HEARTBEAT;
+        self.stopping_since.is_some_and(has_listened) && !self.replicas.status().any(would_wait)
     }
 
     /// Whether the cluster has moved on without this server: its map is known to be old, it reaches
@@ -59,5 +61,110 @@ impl Host {
     pub(super) fn may_exchange(&self, server: ServerId, message: &Message) -> bool {
         matches!(message, Message::Host(ForHost::Replication(_)))
             || !self.unconsulted.contains(&server)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use meridian_placement::{Map, Member};
+    use meridian_replication::MemoryDisk;
+    use meridian_world::{Moment, RegionId, Stamp, World};
+
+    use super::*;
+    use crate::{Config, ForFront, News};
+
+    /// One region, on server 0 of so many.
+    fn map(servers: u32) -> Arc<Map> {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let (peer_address, client_url, domain) = Default::default();
+        let member = Member { peer_address, client_url, domain, standing: Standing::Serving };
+        let members = (0..servers).map(|id| (ServerId(id), member.clone())).collect();
+        let founders = [(ServerId(0), 0)].into();
+        let map = Map::found(7, World::from_toml(world).unwrap(), members, founders);
+        let placement = vec![[ServerId(0)].into_iter().collect()];
+        Arc::new(Map { revision: servers.into(), placement, ..map })
+    }
+
+    struct Server {
+        host: Host,
+        disk: MemoryDisk,
+        now: Moment,
+    }
+
+    impl Server {
+        fn start(id: u32, incarnation: u64, map: Arc<Map>, disk: MemoryDisk) -> Self {
+            let config = Config {
+                me: ServerId(id),
+                incarnation,
+                slot: timing::SLOT,
+                collection_interval: meridian_region::COLLECTION_INTERVAL,
+                keeps_commits: false,
+                replication: meridian_replication::Config::new(ServerId(id), incarnation),
+                feed: meridian_feed::Config::default(),
+                #[cfg(feature = "planted-bugs")]
+                bug: None,
+            };
+            Self { host: Host::new(&config, map, disk.stored(), Moment(0)), disk, now: Moment(0) }
+        }
+
+        /// Runs for one step, in which it has something for the front of `other`.
+        fn step(&mut self, mut other: Option<&mut Self>) {
+            self.now = self.now + timing::STEP;
+            let to = ServerId(1 - self.host.settings.me.0);
+            let answers = ForFront::Answers { region: RegionId(0), batch: 0, answers: Vec::new() };
+            self.host.send(to, Message::Front(answers));
+            self.host.handle_timeout(self.now, Stamp(0));
+            while let Some(write) = self.host.poll_write() {
+                self.host.handle_saved(self.now, self.disk.write(&[write]));
+            }
+            while let Some((_, packet)) = self.host.poll_packet() {
+                if let Some(other) = &mut other {
+                    other.host.handle_packet(other.now, self.host.settings.me, packet);
+                }
+            }
+        }
+
+        fn has_had_mail(&mut self) -> bool {
+            let news = Vec::from_iter(std::iter::from_fn(|| self.host.poll_front()));
+            news.iter().any(|it| matches!(it.news, News::Message(..)))
+        }
+    }
+
+    /// Server 0, which has restarted its region alone, and server 1, whose map has them both.
+    fn old_and_new() -> (Server, Server) {
+        let mut founder = Server::start(0, 0, map(1), MemoryDisk::default());
+        (0..100).for_each(|_| founder.step(None));
+        let mut old = Server::start(0, 1, map(1), founder.disk);
+        (0..100).for_each(|_| old.step(None));
+        assert_eq!(old.host.owned_regions().count(), 1);
+        (old, Server::start(1, 2, map(2), MemoryDisk::default()))
+    }
+
+    #[test]
+    fn a_heartbeat_from_outside_its_map_stops_a_server_that_restarted_alone_until_it_has_that_map()
+    {
+        let (mut old, mut new) = old_and_new();
+        new.step(Some(&mut old));
+        old.step(Some(&mut new));
+        assert!(old.host.is_stranded());
+        old.host.handle_map(old.now, map(2));
+        for _ in 0..100 {
+            old.step(Some(&mut new));
+            new.step(Some(&mut old));
+        }
+        assert_eq!((old.host.is_stranded(), old.host.owned_regions().count()), (false, 1));
+    }
+
+    #[test]
+    fn such_a_server_tells_a_newcomer_nothing_until_the_newcomer_has_had_nothing_against_it() {
+        let (mut old, mut new) = old_and_new();
+        old.host.handle_map(old.now, map(2));
+        (0..100).for_each(|_| old.step(Some(&mut new)));
+        assert!(!new.has_had_mail());
+        new.step(Some(&mut old));
+        (0..2).for_each(|_| old.step(Some(&mut new)));
+        assert!(new.has_had_mail());
     }
 }
