@@ -110,8 +110,6 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
-    /// Its search, if it has been led to a region that has no owner and has had no answer since.
-    pub detour: Option<Box<Detour>>,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -128,7 +126,6 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
-            detour: None,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -165,6 +162,7 @@ impl Track {
     /// Unless it `may_tour`, it goes only where a clue points.
     pub fn look_elsewhere(
         &mut self,
+        writer: &mut Writer,
         now: Moment,
         land: &Land,
         may_tour: bool,
@@ -185,7 +183,8 @@ impl Track {
                 Clues { id, places: places.collect(), may_be_anywhere: true }
             }
         };
-        let detour = self.detour.get_or_insert_with(|| Box::new(Detour::new(now, self.region)));
+        let detour =
+            writer.detours.entry(self.subject).or_insert_with(|| Detour::new(now, self.region));
         let stop = detour.next(now, land, &clues, may_tour, clients);
         if let Stop::Likely(region) | Stop::Unlikely(region) = stop {
             (self.region, self.is_told) = (region, false);
@@ -266,10 +265,11 @@ impl Track {
     }
 
     /// Takes what has been found out about that parent back to the child's region.
-    pub fn end_search(&mut self, found: Lead) {
+    pub fn end_search(&mut self, writer: &mut Writer, found: Lead) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
-            (self.region, self.is_told, self.detour) = (region, true, None);
+            (self.region, self.is_told) = (region, true);
+            writer.end_detour(self.subject);
         }
     }
 
