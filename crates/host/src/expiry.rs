@@ -1,28 +1,33 @@
 //! How a region's owner finds out that an avatar's player has gone.
 //!
 //! Silence proves nothing: a session's changes and touches may be stuck on a slow server, or on the
-//! far side of a split. So four times in each grace period the owner takes a *roll call*. It asks
-//! every server about the sessions that the region has not heard from since the last one. A session
-//! counts as absent only once each server in reach has said that it doesn't have it, and only if
-//! those servers are most of the cluster. The region deletes an avatar after five absences in a row.
+//! far side of a split. So the owner takes regular *roll calls*. It asks every server about the
+//! sessions that the region has not heard from lately. A session counts as away only once each server
+//! in reach has said that it doesn't have it, and only if those servers are most of the cluster.
 //!
-//! Each absence stands for a whole interval in which the avatar's region ran. So after a stop, the
-//! owner starts the interval again, both for its own roll calls and for the avatars that it hands off.
+//! The owner also tells the region, with each entry, how long it has run. The region adds that up
+//! for each avatar, and deletes those whose clients have been away for the whole grace period.
 //!
 //! A server that is out of reach is not waited for. It has either failed or is cut off, and in both
-//! cases its clients go to the others.
+//! cases its clients go to the others. But it may have had a session until then, as may one that has
+//! restarted, so a roll call says how far back the answers go.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use meridian_region::{Attendance, Command, ROLL_CALLS_PER_GRACE, Region, WriterId};
+use meridian_region::{Attendance, Command, Region, Roll, WriterId};
 use meridian_world::{HashMap, Moment, ObjectId, RegionId, ServerId, timing};
 use serde::{Deserialize, Serialize};
 
-/// While a commit or a tick takes so long, the region may have stopped, and no avatar's grace is used up.
-pub(crate) const BACKED_UP: Duration = Duration::from_millis(250);
+use crate::stopwatch::millis;
+
+/// An avatar may outlast its grace by a quarter. It waits for one roll call, and may lose the time
+/// of two more if a server is drained.
+const ROLL_CALLS_PER_GRACE: u32 = 16;
+/// A server that has been in reach for so long without answering is slow, and has not just failed.
+const SLOW_TO_ANSWER: Duration = Duration::from_secs(3);
 
 /// Asks a server's front which of these sessions it has, or has lately had.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,13 +45,19 @@ pub struct RollCallAnswer {
     began: Moment,
     /// Each session that the server knows, with how long ago its last connection there ended.
     known: Vec<(WriterId, Duration)>,
+    /// It remembers nothing from before it started.
+    uptime: Duration,
 }
 
 impl RollCall {
     /// `gone_for` says how long a session has had no connection here, if it ever had one.
-    pub fn answer(self, gone_for: impl Fn(WriterId) -> Option<Duration>) -> RollCallAnswer {
+    pub fn answer(
+        self,
+        uptime: Duration,
+        gone_for: impl Fn(WriterId) -> Option<Duration>,
+    ) -> RollCallAnswer {
         let known = self.sessions.into_iter().filter_map(|it| Some((it, gone_for(it)?))).collect();
-        RollCallAnswer { region: self.region, began: self.began, known }
+        RollCallAnswer { region: self.region, began: self.began, known, uptime }
     }
 }
 
@@ -62,14 +73,12 @@ pub(crate) struct Reach {
 /// One region's roll calls.
 pub(crate) struct Expiry {
     grace: Duration,
-    /// The last time that the region was seen to be running.
-    polled_at: Moment,
-    /// Since when it has been running under this owner without a break.
-    running_since: Moment,
     next_at: Moment,
+    /// Holders of control are checked on at every other one.
+    checks_holders: bool,
     current: Option<Round>,
-    /// When the last roll call that counted began.
-    counted_at: Moment,
+    /// When the first of the roll calls began that have not been answered in full.
+    unanswered_since: Option<Moment>,
     /// The latest time at which any server is known to have had each session.
     held_at: HashMap<WriterId, Moment>,
 }
@@ -78,6 +87,8 @@ struct Round {
     began: Moment,
     silent: Vec<(ObjectId, WriterId)>,
     answered: BTreeSet<ServerId>,
+    /// The shortest uptime of those.
+    witnessed: Duration,
     ask_at: Moment,
 }
 
@@ -88,17 +99,25 @@ pub(crate) enum Chore {
 }
 
 impl Expiry {
+    /// The first roll call is due at once, so that no change of owner puts one off.
     pub fn new(now: Moment, grace: Duration) -> Self {
-        let next_at = now + grace / u32::from(ROLL_CALLS_PER_GRACE);
         Self {
             grace,
-            polled_at: now,
-            running_since: now,
-            next_at,
+            next_at: now,
+            checks_holders: false,
             current: None,
-            counted_at: now,
+            unanswered_since: None,
             held_at: HashMap::default(),
         }
+    }
+
+    /// A region that has an avatar is never longer without an entry.
+    pub fn longest_pause(&self) -> Duration {
+        2 * self.interval()
+    }
+
+    fn interval(&self) -> Duration {
+        self.grace / ROLL_CALLS_PER_GRACE
     }
 
     /// An answer that comes too late to say who is absent still says who is not.
@@ -109,46 +128,39 @@ impl Expiry {
         }
         if let Some(round) = self.current.as_mut().filter(|round| round.began == answer.began) {
             round.answered.insert(from);
+            round.witnessed = round.witnessed.min(answer.uptime.saturating_sub(now - round.began));
         }
-    }
-
-    /// Whether the region may have been stopped at any time in the last interval between roll calls.
-    pub fn was_lately_stopped(&self, now: Moment) -> bool {
-        now - self.polled_at > BACKED_UP
-            || now - self.running_since < self.grace / u32::from(ROLL_CALLS_PER_GRACE)
     }
 
     /// Call it at every tick at which the region is known to be running.
     pub fn poll(&mut self, now: Moment, region: &Region, reach: &Reach) -> Option<Chore> {
-        let interval = self.grace / u32::from(ROLL_CALLS_PER_GRACE);
-        if now - std::mem::replace(&mut self.polled_at, now) > BACKED_UP {
-            // A roll call stands for a whole interval in which the region ran, so this one starts again.
-            (self.running_since, self.next_at, self.current) = (now, now + interval, None);
-        }
-        if now >= self.next_at {
-            if self.current.take().is_some() {
-                // Nobody is marked absent, but the region still checks on holders of control.
-                return Some(Chore::Propose(self.command(Vec::new())));
-            }
-            self.next_at = now + interval;
-            if !region.wants_roll_call() {
-                self.counted_at = now;
+        if let Some(round) = self.current.take_if(|it| now - it.began >= self.grace / 4) {
+            return self.give_up(round, reach).map(Chore::Propose);
+        } else if now >= self.next_at {
+            self.next_at = now + self.interval();
+            self.checks_holders ^= true;
+            if self.current.is_some() {
+                // Checks on holders don't wait for a slow server.
+                return self.command(Vec::new()).map(Chore::Propose);
+            } else if !region.wants_roll_call() {
                 return None;
             }
             self.current = Some(Round {
                 began: now,
-                silent: region.silent_avatars(),
+                silent: region.silent_avatars(millis(self.interval())),
                 answered: BTreeSet::new(),
+                witnessed: Duration::MAX,
                 ask_at: now,
             });
         }
+        let patience = self.longest_pause().max(timing::PEER_SILENCE);
         let round = self.current.as_mut()?;
         // A very slow server is in reach only now and then.
-        let running = reach.running_at.iter().filter(|(_, then)| round.began - **then < interval);
-        let awaited = running.map(|(server, _)| *server).filter(|it| !round.answered.contains(it));
-        let awaited = Vec::from_iter(awaited);
+        let awaited = round.unanswered(reach).filter(|(_, then)| now - *then < patience);
+        let awaited = Vec::from_iter(awaited.map(|(server, _)| server));
         if round.silent.is_empty() || (awaited.is_empty() && reach.is_majority) {
-            return self.current.take().map(|round| Chore::Propose(self.count(round)));
+            let round = self.current.take()?;
+            return self.count(round, reach).map(Chore::Propose);
         }
         (now >= round.ask_at).then(|| {
             round.ask_at = now + timing::FIRST_BATCH_PATIENCE;
@@ -157,21 +169,40 @@ impl Expiry {
         })
     }
 
-    fn count(&mut self, Round { began, silent, .. }: Round) -> Command {
-        let previous = std::mem::replace(&mut self.counted_at, began);
+    fn count(&mut self, round: Round, reach: &Reach) -> Option<Command> {
+        self.unanswered_since = None;
+        let lost = round.unanswered(reach).map(|(_, then)| round.began - then);
+        let witnessed_ms = millis(lost.fold(round.witnessed, Duration::min));
         let held_at = std::mem::take(&mut self.held_at);
         let attendance = |session| match held_at.get(&session) {
-            Some(&then) if then > previous => Attendance::Present,
-            Some(&then) if began - then < self.grace => Attendance::LeftLately,
-            _ => Attendance::Absent,
+            Some(&then) if then >= round.began => Attendance::Present,
+            Some(&then) => Attendance::Away { for_ms: millis(round.began - then), witnessed_ms },
+            None => Attendance::Away { for_ms: u32::MAX, witnessed_ms },
         };
-        self.command(silent.into_iter().map(|(id, it)| (id, attendance(it))).collect())
+        self.command(round.silent.into_iter().map(|(id, it)| (id, attendance(it))).collect())
     }
 
-    fn command(&self, roll: Vec<(ObjectId, Attendance)>) -> Command {
-        Command::RollCall {
-            roll,
-            interval_ms: self.grace.as_millis() as u32 / u32::from(ROLL_CALLS_PER_GRACE),
-        }
+    /// Nobody is found away. And a client that was may have come back, to a server that is slow.
+    fn give_up(&mut self, round: Round, reach: &Reach) -> Option<Command> {
+        let since = *self.unanswered_since.get_or_insert(round.began);
+        let is_slow = round.unanswered(reach).any(|(_, then)| then - since > SLOW_TO_ANSWER);
+        let unknown = round.silent.into_iter().map(|(id, _)| (id, Attendance::Unknown));
+        self.command(unknown.filter(|_| is_slow).collect())
+    }
+
+    fn command(&self, avatars: Vec<(ObjectId, Attendance)>) -> Option<Command> {
+        let checks_holders = self.checks_holders;
+        (checks_holders || !avatars.is_empty()).then(|| Command::RollCall {
+            roll: Roll::new(avatars, millis(self.grace)),
+            checks_holders,
+        })
+    }
+}
+
+impl Round {
+    /// The servers that have yet to answer, each with when it was last in reach.
+    fn unanswered(&self, reach: &Reach) -> impl Iterator<Item = (ServerId, Moment)> {
+        let running = reach.running_at.iter().map(|(server, then)| (*server, *then));
+        running.filter(|(server, _)| !self.answered.contains(server))
     }
 }

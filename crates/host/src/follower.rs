@@ -32,6 +32,8 @@ pub(crate) struct Unapplied {
     /// When each of them came.
     arrivals: Vec<Moment>,
     size_bytes: usize,
+    /// When the newest entry came, even if that has been taken.
+    pub last_arrival: Option<Moment>,
 }
 
 impl Unapplied {
@@ -39,6 +41,7 @@ impl Unapplied {
         self.size_bytes += size_of_entry(&entry);
         self.entries.push(entry);
         self.arrivals.push(now);
+        self.last_arrival = Some(now);
     }
 
     /// Removes some of the older entries, if it is time to apply them.
@@ -66,7 +69,8 @@ impl Unapplied {
         let entries = Vec::from_iter(self.entries.drain(..count));
         let size_bytes = entries.iter().map(size_of_entry).sum();
         self.size_bytes -= size_bytes;
-        Self { entries, arrivals: self.arrivals.drain(..count).collect(), size_bytes }
+        let arrivals = self.arrivals.drain(..count).collect();
+        Self { entries, arrivals, size_bytes, last_arrival: None }
     }
 
     /// Oldest first.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
-use meridian_region::Region;
+use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
@@ -138,7 +138,7 @@ impl Host {
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
-            clock: Stamp(0),
+            clock: newest_stamp(&stored),
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
@@ -177,6 +177,11 @@ impl Host {
         }
         host.handle_map(now, map);
         host
+    }
+
+    /// The highest stamp that it has heard of, or found on its disk.
+    pub fn clock(&self) -> Stamp {
+        self.clock
     }
 
     /// When the next of the entries that were lately committed here was proposed and committed.
@@ -566,6 +571,14 @@ impl Host {
             }
         }
     }
+}
+
+/// Stamps stay ahead of every wall clock if one was once too fast, or if all are now too slow.
+fn newest_stamp(stored: &Stored) -> Stamp {
+    let stamps = stored.copies().map(|(snapshot, entries)| {
+        entries.fold(Region::stamp_of(snapshot), |stamp, entry| Entry::stamp_after(stamp, entry))
+    });
+    stamps.max().unwrap_or_default()
 }
 
 fn open_regions<'a>(

@@ -11,7 +11,8 @@ use meridian_world::{
 use crate::{
     HostCounters,
     courier::Courier,
-    expiry::{BACKED_UP, Chore, Expiry, Reach, RollCall},
+    expiry::{Chore, Expiry, Reach, RollCall},
+    stopwatch::{BACKED_UP, Stopwatch},
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +33,7 @@ pub(crate) struct Ownership {
     pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
     pub expiry: Expiry,
+    pub stopwatch: Stopwatch,
     /// What the region has cost since it was owned here, counted in changes.
     pub work: u64,
     report_at: Moment,
@@ -59,9 +61,16 @@ impl Ownership {
             work: 0,
             report_at: now + REPORT_INTERVAL,
             expiry: Expiry::new(now, grace),
+            stopwatch: Stopwatch::after_outage(now),
             collect_at: real_now + collection_interval + turn,
             collection_interval,
         }
+    }
+
+    /// The last owner has handed the region over. Its last entry came at this time, if that is known.
+    pub fn carry_on(&mut self, now: Moment, last_entry_at: Option<Moment>) {
+        let uncounted = last_entry_at.map_or(Duration::ZERO, |then| now - then);
+        self.stopwatch = Stopwatch::after_handover(now, uncounted.min(self.expiry.longest_pause()));
     }
 
     /// Makes the first thing that this owner commits the news that the log was recovered by force.
@@ -108,6 +117,9 @@ impl Ownership {
     ) -> Option<(Vec<ServerId>, RollCall)> {
         if self.proposed_at.front().is_some_and(|&it| clock.real_now() - it > BACKED_UP) {
             return None;
+        }
+        if reach.is_majority {
+            self.stopwatch.poll(clock.now());
         }
         match self.expiry.poll(clock.now(), region, reach)? {
             Chore::Ask(servers, call) => return Some((servers, call)),

@@ -162,7 +162,7 @@ impl Town {
         let hosts = settings
             .each_ref()
             .map(|it| Host::new(&it.for_host(), map.clone(), Stored::default(), now));
-        let fronts = settings.each_ref().map(|it| Front::new(it, map.clone(), now));
+        let fronts = settings.each_ref().map(|it| Front::new(it, map.clone(), now, Stamp(0)));
         let mut town = Self {
             now,
             stride: STEP,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Effects, Shipment, attaching,
     commit::{Before, Commit},
+    expiry::Silence,
     forest::Forest,
     group::Group,
     handoff::Handoff,
@@ -34,17 +35,30 @@ pub(crate) struct Arrivals<'a, 'b, E> {
 impl<E: Effects> Arrivals<'_, '_, E> {
     /// Admits those of a shipment's handoffs that are next in line.
     pub fn admit(&mut self, shipment: Shipment) {
-        let source = shipment.source;
+        let (source, rules) = (shipment.source, self.commit.rules);
+        let unbroken_ms = shipment.unbroken_ms;
+        let was_stopped = self.commit.horizon.is_far_ahead_of(shipment.horizon);
         #[cfg(feature = "planted-bugs")]
         if self.commit.bug == Some(crate::Bug::AdmitTwice) {
             self.commit.exchange.rewind_to(&shipment);
         }
         // If it is from another epoch, whichever region is behind will hear of the recovery it missed.
-        let Some((admission, handoffs)) = self.commit.exchange.admit(shipment, self.commit.forest)
+        let Some((admission, handoffs)) =
+            self.commit.exchange.admit(shipment, self.commit.forest, rules)
         else {
             return;
         };
-        for handoff in handoffs {
+        for mut handoff in handoffs {
+            let Commit { stamp, uptime, .. } = *self.commit;
+            let transit_ms = uptime.transit_ms(handoff.departed(), stamp, unbroken_ms);
+            for (_, record) in handoff.records_mut() {
+                if was_stopped {
+                    record.retention.spare(stamp);
+                }
+                if let Some(login) = record.login_mut() {
+                    login.silence.arrive(uptime, transit_ms, unbroken_ms);
+                }
+            }
             match handoff {
                 Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
                     self.meet_duplicates(Group::of_one(id, *record));
@@ -66,10 +80,17 @@ impl<E: Effects> Arrivals<'_, '_, E> {
 
     /// Ends a census, and restores doubtful records, if either has become due.
     pub fn conclude_census(&mut self) {
-        if let Some(affected) = self.commit.exchange.end_census_if_due(self.commit.forest) {
-            self.commit.effects.census_ended(affected);
+        let Commit { exchange, forest, horizon, effects, .. } = &mut *self.commit;
+        if let Some(affected) = exchange.end_census_if_due(forest, horizon) {
+            effects.census_ended(affected);
         }
-        for group in self.commit.exchange.take_restored() {
+        for mut group in self.commit.exchange.take_restored() {
+            for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_current()) {
+                record.retention.spare(self.commit.stamp);
+                if let Some(login) = record.login_mut() {
+                    login.silence = Silence::from(self.commit.uptime);
+                }
+            }
             if self.is_new(&group) {
                 self.take_from_anywhere(group);
             } else {
@@ -83,8 +104,15 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     }
 
     fn put(&mut self, records: impl IntoIterator<Item = (ObjectId, Record)>) {
-        let Commit { forest, exchange, .. } = &mut *self.commit;
-        forest.put(records.into_iter().inspect(|(id, _)| exchange.note_arrival(*id)));
+        let Commit { forest, exchange, passers, rules, .. } = &mut *self.commit;
+        forest.put(records.into_iter().map(|(id, mut record)| {
+            exchange.note_arrival(id);
+            passers.note_arrival(id);
+            if rules.are_current() {
+                record.progress_on_arrival = record.progress();
+            }
+            (id, record)
+        }));
     }
 
     fn take_group(&mut self, group: Group) {

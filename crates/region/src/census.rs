@@ -11,7 +11,7 @@
 //!    [doubtful](crate::doubtful) records. It tells each home which of that home's records it holds,
 //!    and *offers* the doubtful ones.
 //! 3. A home that has heard from every region gives its verdict. It chooses the newest offer for each
-//!    id that no region holds. An id with no record at all is gone.
+//!    id that no region holds, unless the id has since been deleted and forgotten. An id with no record at all is gone.
 //! 4. A region that has all its verdicts restores the chosen records, at a version above any that
 //!    may have been lost, and drops the others.
 //!
@@ -19,10 +19,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{Land, ObjectId, RegionId, Version};
+use meridian_world::{Land, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::format2;
+use crate::{format::since_4, format2, horizon::Horizon};
 
 /// What a home is told of one doubtful record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +34,38 @@ pub(crate) struct Offer {
     pub origin: Origin,
     /// It holds an object, and not just a deletion.
     pub is_live: bool,
+    /// Absent if a release before format 4 made the offer.
+    #[serde(with = "since_4")]
+    pub history: Option<History>,
+}
+
+/// What tells a doubtful record from one that is out of date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// So much of its progress is sure to have been committed.
+    pub committed: Version,
+    /// No writer's change to it was made after this.
+    pub changed_by: Stamp,
+}
+
+impl Offer {
+    /// Orders the offers for one id, which `region` and others have made.
+    ///
+    /// A recovered log may end with changes that were never committed, while the true record went on
+    /// elsewhere. Those would outnumber later changes that were acknowledged, so what is sure to have
+    /// been committed comes first. Every home ranks two copies of one group alike, so it is chosen whole.
+    fn rank(self, region: RegionId) -> impl Ord {
+        let committed = self.history.map_or(self.progress, |it| it.committed);
+        (committed, self.progress, self.origin, region, self.group)
+    }
+
+    /// For an id that its home knows nothing of: whether this is a copy from before a deletion that
+    /// the home has collected. Otherwise the id was first used in the part of the log that is lost.
+    /// Its record then began above all collected versions, and after the horizon.
+    fn is_behind(self, horizon: &Horizon) -> bool {
+        self.progress <= horizon.version()
+            && self.history.is_some_and(|it| it.changed_by <= horizon.stamp())
+    }
 }
 
 /// Where a doubtful record was found. Of two that are equally new, the later kind is preferred.
@@ -171,10 +203,8 @@ impl Census {
         for offer in offers {
             count.offerers.insert(region);
             count.of_recovered.extend((offer.origin != Origin::Outbox).then_some(offer.id));
-            // Every home ranks two copies of one group alike, so a group is chosen whole.
-            let rank = |(it, region): (Offer, RegionId)| (it.progress, it.origin, region, it.group);
             let best = count.best.entry(offer.id).or_insert((offer, region));
-            *best = std::cmp::max_by_key(*best, (offer, region), |it| rank(*it));
+            *best = std::cmp::max_by_key(*best, (offer, region), |(it, region)| it.rank(*region));
         }
     }
 
@@ -186,11 +216,13 @@ impl Census {
     /// Ends the census, and returns the verdict for each region that made offers.
     ///
     /// `unclaimed` are the ids that the home knows to be in use, and that no region holds.
-    /// `is_held` says whether one does.
+    /// `is_held` says whether one does. Those that it `had` in its own recovered table are in use too.
     pub fn end(
         &mut self,
         mut unclaimed: BTreeSet<ObjectId>,
         is_held: impl Fn(ObjectId) -> bool,
+        had: &BTreeSet<ObjectId>,
+        horizon: &Horizon,
     ) -> BTreeMap<RegionId, Verdict> {
         let Count { offerers, best, of_recovered, .. } = self.count.take().unwrap_or_default();
         let mut verdicts = BTreeMap::from_iter(offerers.into_iter().map(|it| (it, Verdict::new())));
@@ -198,7 +230,8 @@ impl Census {
         let mut affected = Affected::default();
         for (id, (offer, region)) in best {
             // A home that lost nothing, and knows nothing of the id, has collected it as deleted.
-            if unclaimed.remove(&id) || (was_incomplete && !is_held(id)) {
+            let may_be_in_use = was_incomplete && (had.contains(&id) || !offer.is_behind(horizon));
+            if unclaimed.remove(&id) || (may_be_in_use && !is_held(id)) {
                 affected.restored.extend(offer.is_live.then_some(id));
                 verdicts.entry(region).or_default().push((id, offer.group));
             } else if of_recovered.contains(&id) && offer.is_live {

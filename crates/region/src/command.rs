@@ -4,9 +4,10 @@ use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attendance, HolderCheck, Request, Shipment,
+    HolderCheck, Request, Roll, Shipment,
     batch_reader::{BatchReader, Garbled},
     format::{MARK, Stored},
+    format3,
     handoff::MAX_HANDOFFS,
 };
 
@@ -24,7 +25,12 @@ impl Entry {
     ///
     /// `stamp` must be above the clock of every server that sent one of them.
     pub fn encode(stamp: Stamp, commands: &[u8]) -> Vec<u8> {
-        [&stamp.0.to_le_bytes(), &MARK[..], commands].concat()
+        Self::join(stamp, &[], commands)
+    }
+
+    /// The same for some `first` commands and the `rest`.
+    pub fn join(stamp: Stamp, first: &[u8], rest: &[u8]) -> Vec<u8> {
+        [&stamp.0.to_le_bytes(), &MARK[..], first, rest].concat()
     }
 
     /// The stamp that `entry` gives to a region that has `stamp` before it.
@@ -79,13 +85,23 @@ pub enum Command {
     },
     /// Find out whether a holder of control is still logged in, and end its control if not.
     CheckHolder(HolderCheck),
-    /// Count what the servers have said of these silent avatars' sessions, and remove the avatars
-    /// that are past their grace. Check on each holder of control.
+    /// Found only in entries of format 3.
+    OldRollCall(format3::RollCall),
+    /// Count what the servers have said of some silent avatars' sessions, and remove the avatars
+    /// that are past their grace.
     RollCall {
-        /// The avatars that were asked about.
-        roll: Vec<(ObjectId, Attendance)>,
-        /// The time from one roll call to the next.
-        interval_ms: u32,
+        /// What they have said.
+        roll: Roll,
+        /// Whether to check on each holder of control too.
+        checks_holders: bool,
+    },
+    /// The region has run for some more time. The owner begins each entry with this, and never
+    /// counts the same time twice.
+    Elapse {
+        /// How long, by the owner's steady clock.
+        ms: u32,
+        /// Whether the region may also have been stopped, at any time since the last entry.
+        was_broken: bool,
     },
 }
 
@@ -132,6 +148,8 @@ impl Command {
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
+            // No server sends these to another.
+            Self::Elapse { .. } | Self::OldRollCall(_) => false,
         }
     }
 }

@@ -9,7 +9,9 @@ use meridian_world::{
 use crate::{
     Effects, InGroup, Transition,
     exchange::Exchange,
+    expiry::{Passers, Uptime},
     forest::Forest,
+    format::Rules,
     handoff::{Handoff, Visit},
     horizon::Horizon,
     permit::Permit,
@@ -20,12 +22,15 @@ use crate::{
 
 /// A region, as one entry may alter it, and whoever hears of that.
 pub(crate) struct Commit<'a, E> {
+    pub rules: Rules,
     pub here: RegionId,
     pub land: Land,
     pub stamp: Stamp,
+    pub uptime: Uptime,
     pub forest: &'a mut Forest,
     pub exchange: &'a mut Exchange,
     pub horizon: &'a mut Horizon,
+    pub passers: &'a mut Passers,
     pub effects: &'a mut E,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<crate::Bug>,
@@ -114,13 +119,13 @@ impl<E: Effects> Commit<'_, E> {
     #[inline]
     pub fn recall(&mut self, attempt: Attempt) -> Option<Outcome> {
         let floor = self.horizon.version().max(self.exchange.version_floor());
-        let record = self.forest.open(attempt.id(), floor);
+        let record = self.forest.open(attempt.id(), floor, self.rules);
         #[cfg(feature = "planted-bugs")]
         if self.bug == Some(crate::Bug::ForgetRevocations) && !record.is_avatar() {
             record.revocations = Default::default();
         }
-        record.receipts.refuse_before(self.horizon.stamp());
-        record.receipts.recall(attempt.writer, attempt.submission.sequence, attempt.born)
+        record.refuse_before(self.horizon.stamp());
+        record.receipts.recall(attempt.author(), attempt.submission.sequence, attempt.born)
     }
 
     /// Judges a new change.
@@ -137,12 +142,12 @@ impl<E: Effects> Commit<'_, E> {
                 gait.into_iter().for_each(|it| it.rewind_to(pace.sent()));
             }
         }
-        Permit::grant(attempt, self.forest, &self.land)
+        Permit::grant(attempt, self.forest, &self.land, self.rules)
     }
 
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
     pub fn make(&mut self, attempt: Attempt, permit: Result<Permit, Refusal>) -> Outcome {
-        let outcome = permit.map(|permit| permit.carry_out(self.forest, &self.land));
+        let outcome = permit.map(|permit| permit.carry_out(self.forest, &self.land, self.uptime));
         self.keep_receipt(attempt, outcome)
     }
 
@@ -161,14 +166,16 @@ impl<E: Effects> Commit<'_, E> {
     #[inline]
     fn note_presence(&mut self, attempt: Attempt) {
         if attempt.submission.as_avatar {
-            _ = self.forest[attempt.id()].touch(attempt.writer);
+            _ = self.forest[attempt.id()].touch(attempt.writer, self.uptime);
         }
     }
 
     #[inline(always)]
     fn keep_receipt(&mut self, attempt: Attempt, outcome: Outcome) -> Outcome {
         let (sequence, retry_depth) = (attempt.submission.sequence, attempt.submission.retry_depth);
-        let receipt = Receipt::new(attempt.writer, sequence, outcome, self.stamp);
+        let author =
+            if self.rules.are_current() { attempt.author() } else { attempt.writer.into() };
+        let receipt = Receipt::new(author, sequence, outcome, self.stamp);
         let receipts = &mut self.forest[attempt.id()].receipts;
         receipts.keep(receipt.standing_for(attempt.replaced), sequence.saturating_sub(retry_depth));
         outcome
@@ -238,9 +245,8 @@ impl<E: Effects> Commit<'_, E> {
     }
 
     fn send_record(&mut self, id: ObjectId, target: RegionId) {
-        let mut record = Box::new(self.forest.take(id));
-        record.events.trim(self.stamp);
-        self.exchange.hand_off(target, Handoff::Record { id, record, departed: self.stamp });
+        let record = Box::new(self.forest.take(id));
+        self.hand_off(target, Handoff::Record { id, record, departed: self.stamp });
     }
 
     fn send_group(&mut self, root: ObjectId, target: RegionId, visit: Option<Box<Visit>>) {
@@ -248,13 +254,23 @@ impl<E: Effects> Commit<'_, E> {
         group.limit_receipts();
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
-            record.events.trim(self.stamp);
             #[cfg(feature = "planted-bugs")]
             if self.bug == Some(crate::Bug::UncountedGroupHandoffs) {
                 record.links_mut().handoffs = 0;
             }
         }
-        self.exchange.hand_off(target, Handoff::Group { group, departed: self.stamp, visit });
+        self.hand_off(target, Handoff::Group { group, departed: self.stamp, visit });
+    }
+
+    fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
+        for (id, record) in handoff.records_mut() {
+            record.events.trim(self.stamp);
+            if self.rules.are_current() {
+                self.passers.note_departure(id, record, self.uptime);
+            }
+            record.login_mut().into_iter().for_each(|it| it.silence.depart(self.uptime));
+        }
+        self.exchange.hand_off(target, handoff, self.rules);
     }
 }
 

@@ -10,9 +10,11 @@ use meridian_world::{Land, Object, ObjectId, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    census::{Offer, Origin, Verdict},
+    census::{History, Offer, Origin, Verdict},
     forest::Forest,
+    format::Rules,
     group::Group,
+    record::Record,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,20 +34,22 @@ impl Doubtful {
 
     /// This region has lost some of its past. Its log may end with changes whose versions other
     /// changes were given, so no retry may be told one of those versions.
-    pub fn distrust(&mut self, floor: Version) {
+    ///
+    /// The exception is the present term of control. Its holder may know it already, so it can't leap.
+    pub fn distrust(&mut self, floor: Version, rules: Rules) {
         for (group, origin) in &mut self.groups {
             *origin = Origin::RecoveredOutbox.max(*origin);
-            group
-                .0
-                .iter_mut()
-                .for_each(|(_, it)| it.receipts.raise(|version| leap(version, floor)));
+            for (_, record) in &mut group.0 {
+                let term = if rules.are_current() { record.control().term } else { Version(0) };
+                record.receipts.raise_but_for(term, |version| leap(version, floor));
+            }
         }
     }
 
     /// Forgets the verdicts of any earlier census, and returns the offers for each home.
-    pub fn offer_all(&mut self, land: &Land) -> BTreeMap<RegionId, Vec<Offer>> {
+    pub fn offer_all(&mut self, land: &Land, rules: Rules) -> BTreeMap<RegionId, Vec<Offer>> {
         let mut offers = BTreeMap::<_, Vec<_>>::new();
-        for offer in (0..self.groups.len()).flat_map(|index| self.offers_of(index)) {
+        for offer in (0..self.groups.len()).flat_map(|index| self.offers_of(index, rules)) {
             offers.entry(land.home_of(offer.id)).or_default().push(offer);
         }
         (self.awaited, self.chosen) = (offers.keys().copied().collect(), BTreeMap::new());
@@ -56,10 +60,10 @@ impl Doubtful {
     pub fn offer_one(&mut self, group: Group, origin: Origin, home: RegionId) -> Vec<Offer> {
         self.push(group, origin);
         self.awaited.insert(home);
-        self.offers_of(self.groups.len() - 1).collect()
+        self.offers_of(self.groups.len() - 1, Rules::Format3).collect()
     }
 
-    fn offers_of(&self, index: usize) -> impl Iterator<Item = Offer> {
+    fn offers_of(&self, index: usize, rules: Rules) -> impl Iterator<Item = Offer> {
         let (Group(members), origin) = &self.groups[index];
         members.iter().map(move |(id, record)| Offer {
             id: *id,
@@ -67,6 +71,7 @@ impl Doubtful {
             progress: record.progress(),
             origin: *origin,
             is_live: record.body.is_some(),
+            history: rules.are_current().then(|| history(record, *origin)),
         })
     }
 
@@ -95,6 +100,12 @@ impl Doubtful {
         self.groups.iter().any(|(_, origin)| *origin == Origin::RecoveredTable)
     }
 
+    /// The ids of those.
+    pub fn ids_in_table(&self) -> impl Iterator<Item = ObjectId> {
+        let table = self.groups.iter().filter(|(_, origin)| *origin == Origin::RecoveredTable);
+        table.flat_map(|(group, _)| group.ids())
+    }
+
     /// Once every verdict is in, returns the chosen records and drops the rest. Viewers may hold
     /// later versions with other contents, so each record leaps to `floor`.
     pub fn take_restored(&mut self, floor: Version, land: &Land) -> Vec<Group> {
@@ -111,6 +122,14 @@ impl Doubtful {
         }
         restored
     }
+}
+
+fn history(record: &Record, origin: Origin) -> History {
+    let committed = match record.progress_on_arrival {
+        arrived if origin != Origin::Outbox && arrived > Version(0) => arrived,
+        _ => record.progress(),
+    };
+    History { committed, changed_by: record.receipts.newest_stamp() }
 }
 
 /// Takes `version` up to the high bits of a census's `floor`. The low bits go on counting.

@@ -11,8 +11,10 @@ use crate::{
     census::{Census, News, Origin},
     doubtful::Doubtful,
     forest::Forest,
+    format::Rules,
     group::Group,
     handoff::{Handoff, Note},
+    horizon::Horizon,
     outbox::{Inbox, Outbox},
     record::Record,
     whereabouts::{Hint, Whereabouts},
@@ -93,28 +95,16 @@ impl Exchange {
     }
 
     /// The one moment at which ownership moves.
-    pub fn hand_off(&mut self, target: RegionId, handoff: Handoff) {
-        let mut point = |id, record: &Record| {
-            let home = Some(self.land.home_of(id)).filter(|&home| home != self.here);
-            self.whereabouts.departed(
-                id,
-                Hint { region: target, version: record.progress() },
-                home,
-            );
-        };
-        match &handoff {
-            Handoff::Record { id, record, .. } => point(*id, record),
-            Handoff::Group { group, .. } => group.0.iter().for_each(|(id, it)| point(*id, it)),
-            Handoff::Note(_) => {}
+    pub fn hand_off(&mut self, target: RegionId, handoff: Handoff, rules: Rules) {
+        for (id, record) in handoff.records() {
+            let (hint, home) =
+                (Hint { region: target, version: record.progress() }, self.land.home_of(id));
+            self.whereabouts.departed(id, hint, Some(home).filter(|&it| it != self.here));
+            if rules.are_current() {
+                self.whereabouts.withhold(id, home);
+            }
         }
         self.outbox.post(target, handoff);
-    }
-
-    /// The handoffs waiting for `target`, from number `from` on.
-    pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
-        let (first, handoffs) = self.outbox.waiting_from(target, from)?;
-        let (lineage, epoch) = (self.lineage(), self.inbox.epoch());
-        Some(Shipment { source: self.here, lineage, epoch, first, handoffs })
     }
 
     /// Returns the handoffs of `shipment` that are next in line, unless it is from another epoch.
@@ -122,11 +112,12 @@ impl Exchange {
         &mut self,
         shipment: Shipment,
         forest: &mut Forest,
+        rules: Rules,
     ) -> Option<(Admission, Vec<Handoff>)> {
         self.census.learn(shipment.source, shipment.lineage);
         if self.census.news() == News::Settled && shipment.epoch == self.census.newest_epoch() {
             // The sender has heard the same, and has waited long enough for both.
-            self.enter_newest_epoch(false, forest);
+            self.enter_newest_epoch(false, forest, rules);
         }
         (shipment.epoch == self.inbox.epoch()).then(|| self.inbox.admit(shipment))
     }
@@ -158,8 +149,18 @@ impl Exchange {
     }
 
     /// `target` has admitted all handoffs below this number.
-    pub fn confirm(&mut self, target: RegionId, admitted: u64) {
+    ///
+    /// Only now are homes told of them. Before, a home would have sent requests to the target, and
+    /// the target back to the home, for as long as this region was stopped.
+    pub fn confirm(&mut self, target: RegionId, admitted: u64, rules: Rules) {
         for handoff in self.outbox.confirm(target, admitted) {
+            for (id, record) in handoff.records().filter(|_| rules.are_current()) {
+                let (home, hint) = (self.land.home_of(id), self.whereabouts.hint(id));
+                let is_last = hint == Some(Hint { region: target, version: record.progress() });
+                if is_last && home != self.here {
+                    self.whereabouts.tell(id, home);
+                }
+            }
             if let Handoff::Note(Note::Hints(hints)) = handoff {
                 hints.into_iter().for_each(|(id, hint)| self.whereabouts.reported(id, hint));
             }
@@ -172,9 +173,9 @@ impl Exchange {
     }
 
     /// Tells homes where their records went, and begins a census if one is due.
-    pub fn report(&mut self, forest: &mut Forest) {
+    pub fn report(&mut self, forest: &mut Forest, rules: Rules) {
         if self.census.count_report() {
-            self.enter_newest_epoch(false, forest);
+            self.enter_newest_epoch(false, forest, rules);
         }
         for home in Vec::from_iter(self.homes_to_report_to()) {
             let hints = self.whereabouts.take_report(home);
@@ -247,13 +248,13 @@ impl Exchange {
     }
 
     /// Takes word that this region's own log was recovered by force.
-    pub fn recover(&mut self, lineage: u64, forest: &mut Forest) {
+    pub fn recover(&mut self, lineage: u64, forest: &mut Forest, rules: Rules) {
         if self.census.learn(self.here, lineage) {
-            self.enter_newest_epoch(true, forest);
+            self.enter_newest_epoch(true, forest, rules);
         }
     }
 
-    fn enter_newest_epoch(&mut self, has_lost_its_past: bool, forest: &mut Forest) {
+    fn enter_newest_epoch(&mut self, has_lost_its_past: bool, forest: &mut Forest, rules: Rules) {
         let epoch = self.census.newest_epoch();
         self.census.begin(self.here, &self.land, has_lost_its_past);
         self.inbox = Inbox::new(epoch, BTreeMap::new());
@@ -273,14 +274,14 @@ impl Exchange {
                 .take_all()
                 .into_iter()
                 .for_each(|it| self.doubtful.push(it, Origin::RecoveredTable));
-            self.doubtful.distrust(self.census.version_floor());
+            self.doubtful.distrust(self.census.version_floor(), rules);
         }
-        self.claim_records(forest);
+        self.claim_records(forest, rules);
     }
 
     /// Tells every home which of its records are here, and that this is all.
-    fn claim_records(&mut self, forest: &Forest) {
-        let mut offers = self.doubtful.offer_all(&self.land);
+    fn claim_records(&mut self, forest: &Forest, rules: Rules) {
+        let mut offers = self.doubtful.offer_all(&self.land, rules);
         let mut claims = vec![Vec::new(); self.land.region_count()];
         for (id, record) in forest.iter() {
             let hint = Hint { region: self.here, version: record.progress() };
@@ -306,13 +307,14 @@ impl Exchange {
     }
 
     /// At the home: gives the verdicts, if every region has now been heard from.
-    pub fn end_census_if_due(&mut self, forest: &Forest) -> Option<&Affected> {
+    pub fn end_census_if_due(&mut self, forest: &Forest, horizon: &Horizon) -> Option<&Affected> {
         if !self.census.is_due_to_end() {
             return None;
         }
         let unclaimed = self.whereabouts.take_unclaimed();
         let is_held = |id| forest.has(id) || self.whereabouts.hint(id).is_some();
-        for (region, verdict) in self.census.end(unclaimed, is_held) {
+        let had = self.doubtful.ids_in_table().collect();
+        for (region, verdict) in self.census.end(unclaimed, is_held, &had, horizon) {
             // Any later report of a restored record is newer than this pointer.
             let hint = Hint { region, version: Version(1) };
             verdict.iter().for_each(|&(id, _)| self.whereabouts.departed(id, hint, None));

@@ -5,11 +5,12 @@
 
 use std::ops::{Index, IndexMut};
 
-use meridian_world::{Land, Layer, ObjectId, Place, Pose, Stamp, Transform, Version};
+use meridian_world::{Land, Layer, Layers, ObjectId, Place, Pose, Stamp, Transform, Version};
 use serde::Deserialize;
 
 use crate::{
     Departure, Found, Player, Transition,
+    format::Rules,
     group::{self, Group},
     horizon::Horizon,
     record::{Body, Record},
@@ -187,11 +188,19 @@ impl Forest {
     /// A player can cause that in many ways, and some of them can't be refused. So it never hides or
     /// reveals anything, except that a rider goes back to its own layer if it could do so directly.
     /// Which objects are the rider's own is known only if its `player` makes the change.
-    pub fn layer_once_detached(&self, id: ObjectId, player: Option<&Player>) -> Layer {
+    ///
+    /// `granted` are the layers that a rider may see afterwards, if the same change may alter those.
+    pub fn layer_once_detached(
+        &self,
+        id: ObjectId,
+        player: Option<&Player>,
+        granted: Option<&Layers>,
+    ) -> Layer {
         let own = self[id].layer();
         let goes_back = match &self[id].body {
             Some(Body { login: Some(login), data, .. }) if login.is_player => {
-                data.extras().settings.layers.allow(own) && self.may_follow(id, own, player)
+                granted.unwrap_or(&data.extras().settings.layers).allow(own)
+                    && self.may_follow(id, own, player)
             }
             _ => self[id].is_avatar(),
         };
@@ -248,8 +257,9 @@ impl Forest {
     /// The record of an id. This is the only way in which a new one begins, and the caller must be
     /// the id's home if there is none. No earlier life of the id got beyond `floor`.
     #[inline]
-    pub fn open(&mut self, id: ObjectId, floor: Version) -> &mut Record {
-        let unused = || Record { is_unused: true, ..Record::default() };
+    pub fn open(&mut self, id: ObjectId, floor: Version, rules: Rules) -> &mut Record {
+        let progress_on_arrival = if rules.are_current() { floor.next() } else { Version(0) };
+        let unused = || Record { is_unused: true, progress_on_arrival, ..Record::default() };
         let record = self.0.get_or_insert_with(id, unused);
         if record.is_unused {
             record.version = record.version.max(floor);
@@ -275,7 +285,7 @@ impl Forest {
             if self.transform(id).is_some_and(|it| !it.is_on(land)) {
                 self.let_off_capped_riders(id, land);
             }
-            let layer = self.layer_once_detached(id, None);
+            let layer = self.layer_once_detached(id, None, None);
             self[id].put_down(pose.place, pose.rotation, layer);
             self.relink(id, Some(parent), None);
         }
@@ -389,10 +399,13 @@ impl Forest {
     ///
     /// A record with no object is always at its id's home. So is the next creation of that id, which
     /// the horizon's stamp keeps from being an old one, and its version from starting too low.
-    pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp) {
+    pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp, rules: Rules) {
+        if rules.are_current() {
+            horizon.note_stamp();
+        }
         horizon.advance(now);
         self.0.retain(|record| {
-            let is_spent = record.forget_before(horizon.stamp(), now);
+            let is_spent = record.forget_before(horizon.stamp(), now, rules);
             if is_spent {
                 horizon.cover(record.progress());
             }

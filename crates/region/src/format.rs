@@ -1,13 +1,26 @@
-//! The mark that says in which format a snapshot or a log entry is.
+//! The formats in which snapshots and log entries have been stored.
 //!
-//! To change what is stored, or what a command does, between two releases: copy the types and the
-//! rules to a module like [`format2`], and raise [`CURRENT`]. Raise the formats of the data folder
-//! and of the links too, so that older servers refuse what they can't read.
+//! A server replays its log at every start, and each entry must do what it did when clients were
+//! told of it. So a snapshot and an entry begin with a mark that says in which format they are.
+//!
+//! - Formats 1 and 2 have frozen copies of their types and rules, in [`format1`] and [`format2`].
+//! - Format 3 is replayed by today's code. Fields that it lacks are marked [`since_4`], and each
+//!   rule that has changed asks which [`Rules`] hold. An entry of format 3 must leave all those
+//!   fields at their defaults, since another replica may start from a snapshot that lacks them.
+//!   The test in [`format3`](crate::format3) holds the code to entries that were recorded at the time.
+//!
+//! To change what is stored, or what a command does, between two releases: raise [`CURRENT`], and
+//! do one or the other. Raise the formats of the data folder and of the links too, so that older
+//! servers refuse what they can't read.
+
+use std::cell::Cell;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{append, format1, format2};
 
 /// The format that is written.
-const CURRENT: u8 = 3;
+const CURRENT: u8 = 4;
 /// Format 1 has no mark, and starts with a varint. This is a zero in two bytes, which it never wrote.
 const ESCAPE: [u8; 2] = [0x80, 0x00];
 /// Goes before a snapshot, and before an entry's commands.
@@ -17,7 +30,8 @@ pub(crate) const MARK: [u8; 3] = [ESCAPE[0], ESCAPE[1], CURRENT];
 pub(crate) enum Stored<'a> {
     Format1(&'a [u8]),
     Format2(&'a [u8]),
-    Current(&'a [u8]),
+    /// In one of the formats that today's types can read.
+    Live(Rules, &'a [u8]),
 }
 
 impl<'a> Stored<'a> {
@@ -26,13 +40,78 @@ impl<'a> Stored<'a> {
         match bytes.strip_prefix(&ESCAPE) {
             None => Some(Self::Format1(bytes)),
             Some([2, rest @ ..]) => Some(Self::Format2(rest)),
-            Some([CURRENT, rest @ ..]) => Some(Self::Current(rest)),
+            Some([3, rest @ ..]) => Some(Self::Live(Rules::Format3, rest)),
+            Some([CURRENT, rest @ ..]) => Some(Self::Live(Rules::Current, rest)),
             Some(_) => None,
         }
     }
 }
 
-/// A region whose log has had no entry in the current format yet.
+/// The rules by which one entry is applied, which are those of the release that wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rules {
+    Format3,
+    Current,
+}
+
+impl Rules {
+    pub fn are_current(self) -> bool {
+        self == Self::Current
+    }
+
+    /// Runs `decode` on bytes that were written under these rules.
+    pub fn read<T>(self, decode: impl FnOnce() -> T) -> T {
+        if self.are_current() { decode() } else { before_4(decode) }
+    }
+}
+
+thread_local! {
+    /// Set only inside [`before_4`]. Serde has no other way to tell a nested field of the format.
+    static IS_BEFORE_4: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `convert`, which reads or writes bytes of an earlier format than 4, and no others.
+pub(crate) fn before_4<T>(convert: impl FnOnce() -> T) -> T {
+    let was_before = IS_BEFORE_4.replace(true);
+    let result = convert();
+    IS_BEFORE_4.set(was_before);
+    result
+}
+
+/// `#[serde(with = "since_4")]` marks a field that earlier formats lack. It then has its default.
+pub(crate) mod since_4 {
+    use super::*;
+
+    pub fn serialize<T: Serialize, S: Serializer>(field: &T, to: S) -> Result<S::Ok, S::Error> {
+        if IS_BEFORE_4.get() { to.serialize_unit() } else { field.serialize(to) }
+    }
+
+    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de> + Default,
+        D: Deserializer<'de>,
+    {
+        if IS_BEFORE_4.get() { Ok(T::default()) } else { T::deserialize(from) }
+    }
+}
+
+/// Stands where earlier formats than 4 have a number that is no longer needed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct RetiredNumber;
+
+impl Serialize for RetiredNumber {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if IS_BEFORE_4.get() { to.serialize_u64(0) } else { to.serialize_unit() }
+    }
+}
+
+impl<'de> Deserialize<'de> for RetiredNumber {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if IS_BEFORE_4.get() { u64::deserialize(from).map(|_| Self) } else { Ok(Self) }
+    }
+}
+
+/// A region whose log has had only entries of formats 1 and 2 so far.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum OldRegion {
     Format1(Box<format1::Region>),
@@ -51,10 +130,10 @@ impl OldRegion {
     /// Its snapshot, in its own format.
     pub fn snapshot(&self) -> Vec<u8> {
         let mut snapshot = Vec::new();
-        match self {
+        before_4(|| match self {
             Self::Format1(old) => append(old, &mut snapshot),
             Self::Format2(old) => append(&(ESCAPE, 2_u8, old), &mut snapshot),
-        }
+        });
         snapshot
     }
 

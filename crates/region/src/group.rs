@@ -53,10 +53,10 @@ impl Group {
             && expected.is_empty()
     }
 
-    /// Holds each object, together with all that a player has hung on it, to [`MAX_PLAYER_RECEIPTS`].
-    /// One move hands them all off, so they must weigh no more than one object may.
+    /// Holds each object, together with all that a player has hung on it, to [`MAX_PLAYER_RECEIPTS`]
+    /// of each player. One move hands them all off, so they must weigh no more than one object may.
     ///
-    /// The oldest receipts go first. Each rider is counted apart, so no player loses by another's.
+    /// The oldest receipts go first.
     pub fn limit_receipts(&mut self) {
         let count = |record: &Record| record.receipts.of_players();
         if self.0.iter().map(|(_, it)| count(it)).sum::<usize>() <= MAX_PLAYER_RECEIPTS {
@@ -69,11 +69,16 @@ impl Group {
             carriers.insert(*id, carrier);
             loads.entry(carrier).or_default().push(&mut record.receipts);
         }
-        for load in loads.into_values() {
-            let mut stamps = Vec::from_iter(load.iter().flat_map(|it| it.stamps_of_players()));
-            if let Some(last_to_go) = stamps.len().checked_sub(MAX_PLAYER_RECEIPTS + 1) {
-                let (_, &mut limit, _) = stamps.select_nth_unstable(last_to_go);
-                load.into_iter().for_each(|receipts| receipts.forget_players_until(limit));
+        for mut load in loads.into_values() {
+            let mut stamps = BTreeMap::<_, Vec<_>>::new();
+            for (player, stamp) in load.iter().flat_map(|it| it.stamps_of_players()) {
+                stamps.entry(player).or_default().push(stamp);
+            }
+            for (player, mut stamps) in stamps {
+                if let Some(last_to_go) = stamps.len().checked_sub(MAX_PLAYER_RECEIPTS + 1) {
+                    let (_, &mut limit, _) = stamps.select_nth_unstable(last_to_go);
+                    load.iter_mut().for_each(|it| it.forget_player_until(player, limit));
+                }
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Ending the control of a player that has gone.
 //!
 //! Control lasts as long as its holder's avatar does, and the two may be in different regions. At
-//! each roll call a region sends one check for each holder of any of its objects. The check follows the
+//! every other roll call a region sends one check for each holder of any of its objects. The check follows the
 //! pointers to the avatar, and comes back only if there is no such avatar. So a lost check, or a
 //! stopped region, makes control last longer and never ends it.
 
@@ -31,13 +31,13 @@ pub struct HolderCheck {
 }
 
 impl HolderCheck {
-    /// Starts a check on each holder of one of this region's objects.
+    /// Starts a check on each holder of one of this region's objects, or of one that has just left.
     pub(crate) fn start_all(commit: &mut Commit<impl Effects>) {
         let mut by_holder = BTreeMap::<_, Vec<_>>::new();
-        for (id, record) in commit.forest.iter() {
-            if let Some(Tenure { avatar, term }) = record.tenure() {
-                by_holder.entry(avatar).or_default().push((id, term));
-            }
+        let here = commit.forest.iter().filter_map(|(id, record)| Some((id, record.tenure()?)));
+        for (id, Tenure { avatar, term }) in here.chain(std::mem::take(commit.passers).into_held())
+        {
+            by_holder.entry(avatar).or_default().push((id, term));
         }
         for (avatar, mut held) in by_holder {
             // Replicas' tables differ in order, and what they publish must not.

@@ -5,6 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use meridian_world::{Stamp, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::format::since_4;
+
 /// A change gets a true answer if it reaches its region this soon after its timestamp was issued.
 pub const RETRY_LIMIT: Duration = Duration::from_secs(10 * 60);
 /// An owner waits at least this long before each [`Command::Collect`](crate::Command::Collect).
@@ -24,6 +26,9 @@ pub(crate) struct Horizon {
     recent: VecDeque<Stamp>,
     stamp: Stamp,
     version: Version,
+    /// What `stamp` was one collection ago. Running regions differ by that much.
+    #[serde(with = "since_4")]
+    earlier_stamp: Stamp,
 }
 
 impl Horizon {
@@ -37,6 +42,16 @@ impl Horizon {
         self.version
     }
 
+    /// Whether a region with this `horizon` has fallen behind, as one does by being stopped.
+    pub fn is_far_ahead_of(&self, horizon: Stamp) -> bool {
+        horizon < self.earlier_stamp
+    }
+
+    /// Call it before [`Self::advance`].
+    pub fn note_stamp(&mut self) {
+        self.earlier_stamp = self.stamp;
+    }
+
     /// Counts a collection at `now`.
     pub fn advance(&mut self, now: Stamp) {
         self.recent.push_back(now);
@@ -48,5 +63,43 @@ impl Horizon {
     /// Notes the last version of an id whose record is being dropped.
     pub fn cover(&mut self, version: Version) {
         self.version = self.version.max(version);
+    }
+}
+
+/// The reasons, other than its receipts, for which one record outlasts its region's horizon.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Retention {
+    /// The horizon counts for this record only once it has come so far.
+    spared_until: Stamp,
+    /// The first collection at the id's home since the deletion, or 0 if there has been none.
+    /// A child that is deleted with its parent has no receipt to go by.
+    deletion_dated: Stamp,
+}
+
+impl Retention {
+    /// The record has been out of its writers' reach until `now`. Their changes have waited for it,
+    /// and that time must not count against the retry limit in a region that has run meanwhile.
+    pub fn spare(&mut self, now: Stamp) {
+        self.spared_until = self.spared_until.max(now);
+    }
+
+    #[inline]
+    pub fn is_spared_from(&self, horizon: Stamp) -> bool {
+        horizon < self.spared_until
+    }
+
+    pub fn note_deletion(&mut self) {
+        self.deletion_dated = Stamp(0);
+    }
+
+    /// A collection at `now` has found the object deleted.
+    pub fn date_deletion(&mut self, now: Stamp) {
+        if self.deletion_dated == Stamp(0) {
+            self.deletion_dated = now;
+        }
+    }
+
+    pub fn is_deletion_behind(&self, horizon: Stamp) -> bool {
+        self.deletion_dated <= horizon
     }
 }

@@ -3,9 +3,12 @@
 use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, Version};
 
 use crate::{
+    expiry::{Silence, Uptime},
     forest::Forest,
+    format::Rules,
+    format3::Rounds,
     plan::{self, Plan, State},
-    record::{Body, Login, Occasion, Record},
+    record::{Body, Login, Record},
     request::Attempt,
     rights::{self, Charges, Rights},
 };
@@ -20,12 +23,17 @@ impl<'a> Permit<'a> {
     /// Judges a change, and alters nothing. Its record must be in `forest`. So must any parent that
     /// it names, unless the record doesn't [admit](plan::admits) it.
     #[inline]
-    pub fn grant(attempt: Attempt<'a>, forest: &Forest, land: &Land) -> Result<Self, Refusal> {
+    pub fn grant(
+        attempt: Attempt<'a>,
+        forest: &Forest,
+        land: &Land,
+        rules: Rules,
+    ) -> Result<Self, Refusal> {
         let record = &forest[attempt.id()];
         plan::admits(record, attempt)?;
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, land });
         rights.iter().try_for_each(Rights::check_names)?;
-        let plan = Plan::of(attempt, record, forest, land)?;
+        let plan = Plan::of(attempt, record, forest, land, rules)?;
         let charges = match (rights, &plan) {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
             _ => Charges::new(),
@@ -67,7 +75,7 @@ impl<'a> Permit<'a> {
     /// Makes the change, and returns the object's version. Nothing may have altered `forest` since
     /// the permit was granted.
     #[inline]
-    pub fn carry_out(self, forest: &mut Forest, land: &Land) -> Version {
+    pub fn carry_out(self, forest: &mut Forest, land: &Land, now: Uptime) -> Version {
         let Self { attempt, plan, charges } = self;
         for (payer, gait) in charges {
             **forest[payer].gait.get_or_insert_default() = gait;
@@ -89,7 +97,7 @@ impl<'a> Permit<'a> {
             }
             Plan::Put(state) => {
                 let (version, old_parent, parent) = (state.version, record.parent(), state.parent);
-                put(record, state, attempt);
+                put(record, state, attempt, now);
                 forest.relink(id, old_parent, parent);
                 version
             }
@@ -98,7 +106,7 @@ impl<'a> Permit<'a> {
 }
 
 #[inline]
-fn put(record: &mut Record, state: State, attempt: Attempt) {
+fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
     let State { version, pose, data, revocations, parent: _ } = state;
     record.version = version;
     revocations.into_iter().for_each(|it| record.revocations = it);
@@ -111,8 +119,8 @@ fn put(record: &mut Record, state: State, attempt: Attempt) {
             let login = Login {
                 writer: attempt.writer,
                 is_player: attempt.player().is_some(),
-                silent_rounds: 0,
-                counted: Occasion::default(),
+                rounds: Rounds::default(),
+                silence: Silence::from(now),
             };
             let login = matches!(edit, Edit::Login(..)).then_some(login);
             *body = Some(Body { pose, data: data.unwrap_or_default(), login });

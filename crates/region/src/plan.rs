@@ -4,6 +4,7 @@ use meridian_world::{Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, 
 
 use crate::{
     forest::Forest,
+    format::Rules,
     placement::Placement,
     record::{Body, Record},
     request::Attempt,
@@ -39,6 +40,7 @@ impl Plan {
         record: &Record,
         forest: &Forest,
         land: &Land,
+        rules: Rules,
     ) -> Result<Self, Refusal> {
         let edit = attempt.edit();
         let access = edit.extras_patch().and_then(|patch| patch.access);
@@ -70,7 +72,7 @@ impl Plan {
             data.edit_extras(|extras| extras.control = control);
         }
         if record.concerns_group(edit) {
-            state.hang(attempt, forest, land)?;
+            state.hang(attempt, forest, land, rules)?;
         }
         if let (Edit::Login(..), Some(_)) = (edit, &record.body) {
             state.keep_hidden_what_is_carried(attempt, forest);
@@ -81,7 +83,13 @@ impl Plan {
 
 impl State {
     /// Gives it the parent, the pose and the layer that follow from the change's attachment.
-    fn hang(&mut self, attempt: Attempt, forest: &Forest, land: &Land) -> Result<(), Refusal> {
+    fn hang(
+        &mut self,
+        attempt: Attempt,
+        forest: &Forest,
+        land: &Land,
+        rules: Rules,
+    ) -> Result<(), Refusal> {
         let (id, edit) = (attempt.id(), attempt.edit());
         let old = forest[id].body.as_ref().map(|body| &body.data);
         let mut data = self.data.take().or_else(|| old.cloned()).unwrap_or_default();
@@ -95,7 +103,8 @@ impl State {
             // Only an update gets here, since the data of a creation or a login names its parent.
             let is_detached = parent.is_none() && edit.layer().is_none();
             let layer = if is_detached {
-                forest.layer_once_detached(id, attempt.player())
+                let granted = rules.are_current().then_some(&data.extras().settings.layers);
+                forest.layer_once_detached(id, attempt.player(), granted)
             } else {
                 data.extras().layer
             };

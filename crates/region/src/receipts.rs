@@ -4,16 +4,45 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use meridian_world::{Outcome, Refusal, Stamp, Version};
+use std::collections::BTreeMap;
+
+use meridian_world::{ObjectId, Outcome, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use self::table::{Key, Table};
-use crate::{Replaced, WriterId, format1};
+use crate::{
+    Replaced, WriterId,
+    format::{RetiredNumber, since_4},
+    format1,
+};
 
 /// Receipts travel with their object, so a player must not be able to make them weigh much. This is
-/// twice what one session of a player may leave unread. It holds for each record, and at a handoff
-/// for each object together with all that a player has hung on it.
+/// twice what one session of a player may leave unread. It holds for each player by itself: on each
+/// record, and at a handoff on each object together with all that a player has hung on it.
 pub const MAX_PLAYER_RECEIPTS: usize = 2048;
+/// Nor must many accounts together. Beyond this, the player that has most loses its receipts.
+const MAX_RECEIPTS_OF_ALL_PLAYERS: usize = 16 * MAX_PLAYER_RECEIPTS;
+/// A player that has no more than this keeps them, however large the crowd.
+const FEW_RECEIPTS: usize = 64;
+
+/// Whose change it is.
+#[derive(Clone, Copy)]
+pub(crate) struct Author {
+    pub writer: WriterId,
+    /// The first id in a player's token, which is the same for all of that player's sessions.
+    pub player: ObjectId,
+}
+
+impl Author {
+    /// For a service. Before format 4 no player was named either, so all counted as one.
+    pub const UNNAMED: ObjectId = ObjectId(0);
+}
+
+impl From<WriterId> for Author {
+    fn from(writer: WriterId) -> Self {
+        Self { writer, player: Self::UNNAMED }
+    }
+}
 
 /// The outcomes of the changes to one object that their writers may yet retry.
 ///
@@ -25,10 +54,14 @@ pub(crate) struct Receipts {
     kept: Table,
     /// Receipts with stamps up to this one may have been forgotten.
     forgotten: Stamp,
-    /// The same for players' receipts, of which there have been too many.
-    forgotten_of_players: Stamp,
-    /// How many of those that are kept are players'.
-    player_receipts: u16,
+    /// The same for the receipts of [unnamed](Author::UNNAMED) players, who have had too many.
+    /// Those may have been anybody's.
+    forgotten_of_unnamed: Stamp,
+    _count: RetiredNumber,
+    /// The same for each named player that has had too many.
+    #[serde(with = "since_4")]
+    #[expect(clippy::box_collection, reason = "nearly every record has none")]
+    forgotten_of_named: Option<Box<BTreeMap<ObjectId, Stamp>>>,
 }
 
 /// Each record has room for two, so the outcome is kept in parts, which pack better.
@@ -44,6 +77,8 @@ pub(crate) struct Receipt {
     streak: u32,
     /// Or else it stands, in the same way, for the moves that were merged with it.
     replaced: Option<Box<Replaced>>,
+    #[serde(with = "since_4")]
+    player: ObjectId,
 }
 
 /// The moves that one receipt stands for, in a form that can be searched.
@@ -54,9 +89,10 @@ struct Unpacked {
 }
 
 impl Receipt {
-    pub fn new(writer: WriterId, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
+    pub fn new(author: impl Into<Author>, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
+        let Author { writer, player } = author.into();
         let (version, refusal) = (outcome.unwrap_or_default(), outcome.err());
-        Self { writer, sequence, version, refusal, stamp, streak: 0, replaced: None }
+        Self { writer, sequence, version, refusal, stamp, streak: 0, replaced: None, player }
     }
 
     /// The same receipt, for a move that stands for the `replaced` ones too.
@@ -67,6 +103,24 @@ impl Receipt {
 
     fn key(&self) -> Key {
         (self.writer, self.sequence)
+    }
+
+    /// The player against whose limit it counts, unless it is a service's.
+    fn player(&self) -> Option<ObjectId> {
+        self.writer.is_player().then_some(self.player)
+    }
+
+    /// The receipt of those of its changes that made versions up to `last`, and that of the others.
+    fn split_after(self, last: Version) -> [Option<Self>; 2] {
+        match self.version.0.saturating_sub(last.0) {
+            0 => [Some(self), None],
+            later if later > self.streak.into() => [None, Some(self)],
+            later => {
+                let (sequence, streak) = (self.sequence - later, self.streak - later as u32);
+                let first = Self { sequence, version: last, streak, ..self.clone() };
+                [Some(first), Some(Self { streak: later as u32 - 1, ..self })]
+            }
+        }
     }
 
     fn outcome(&self) -> Outcome {
@@ -100,34 +154,48 @@ impl Receipts {
     /// The answer to a change that must not be made now, or `None` for a new change.
     ///
     /// If any copy of the change was ever made, that was at a stamp above `born`.
-    pub fn recall(&self, writer: WriterId, sequence: u64, born: Stamp) -> Option<Outcome> {
-        self.recall_with((writer, sequence), born, &mut Unpacked::default())
+    pub fn recall(&self, author: impl Into<Author>, sequence: u64, born: Stamp) -> Option<Outcome> {
+        self.recall_with(author.into(), sequence, born, &mut Unpacked::default())
     }
 
     /// The same for each of some merged moves, up to the first that is new.
     ///
     /// Such moves are sent again when their region is overloaded, so this must not cost more for
     /// each of them as their number grows.
-    pub fn recall_each(&self, writer: WriterId, moves: &Replaced, born: Stamp) -> Vec<Outcome> {
+    pub fn recall_each(&self, author: Author, moves: &Replaced, born: Stamp) -> Vec<Outcome> {
         let mut unpacked = Unpacked::default();
-        let recall = |sequence| self.recall_with((writer, sequence), born, &mut unpacked);
+        let recall = |sequence| self.recall_with(author, sequence, born, &mut unpacked);
         moves.sequences().map_while(recall).collect()
     }
 
     #[inline]
-    fn recall_with(&self, key: Key, born: Stamp, unpacked: &mut Unpacked) -> Option<Outcome> {
-        let (writer, sequence) = key;
-        let next = self.kept.first_from(writer, sequence);
+    fn recall_with(
+        &self,
+        author: Author,
+        sequence: u64,
+        born: Stamp,
+        unpacked: &mut Unpacked,
+    ) -> Option<Outcome> {
+        let next = self.kept.first_from(author.writer, sequence);
         if let Some(outcome) = next.and_then(|receipt| receipt.outcome_of(sequence, unpacked)) {
             Some(outcome)
-        } else if born < self.forgotten || (writer.is_player() && born < self.forgotten_of_players)
-        {
+        } else if born < self.forgotten_of(author) {
             Some(Err(Refusal::Forgotten))
         } else {
             // A later change got here and this one never did, so a gateway refused it for want of
             // this region. Or its writer has read its answer, and nobody is waiting for this one.
             next.map(|_| Err(Refusal::Unavailable))
         }
+    }
+
+    /// The author's receipts with stamps up to this one may have been forgotten.
+    #[inline]
+    fn forgotten_of(&self, author: Author) -> Stamp {
+        if !author.writer.is_player() {
+            return self.forgotten;
+        }
+        let own = self.forgotten_of_named.as_ref().and_then(|it| it.get(&author.player).copied());
+        self.forgotten.max(self.forgotten_of_unnamed).max(own.unwrap_or_default())
     }
 
     pub fn knows(&self, writer: WriterId) -> bool {
@@ -151,7 +219,7 @@ impl Receipts {
     }
 
     fn keep_among_others(&mut self, mut receipt: Receipt, oldest_retry: u64) {
-        let (writer, count_before) = (receipt.writer, self.kept.len());
+        let writer = receipt.writer;
         if let Some(last_read) = oldest_retry.checked_sub(1) {
             self.kept.remove(writer, 0..=last_read);
         }
@@ -160,14 +228,21 @@ impl Receipts {
             receipt.streak = streak + 1;
             self.kept.remove(writer, sequence..=sequence);
         }
-        let stamp = receipt.stamp;
+        let player = receipt.player();
         self.kept.insert(receipt);
-        if writer.is_player() {
-            let count = usize::from(self.player_receipts) + self.kept.len();
-            self.player_receipts = count.saturating_sub(count_before) as u16;
-            if usize::from(self.player_receipts) > MAX_PLAYER_RECEIPTS {
-                self.forget_players(stamp);
+        if let Some(greedy) = player.and_then(|it| self.player_with_too_many(it)) {
+            self.forget_player_until(greedy, Stamp(u64::MAX));
+        }
+    }
+
+    /// The player that must lose its receipts, if there is one now that `player` has had one more.
+    fn player_with_too_many(&self, player: ObjectId) -> Option<ObjectId> {
+        match self.kept.count_of(player) {
+            count if count > MAX_PLAYER_RECEIPTS => Some(player),
+            count if count > FEW_RECEIPTS && self.of_players() > MAX_RECEIPTS_OF_ALL_PLAYERS => {
+                self.kept.player_with_most()
             }
+            _ => None,
         }
     }
 
@@ -185,6 +260,20 @@ impl Receipts {
         self.kept = self.kept.iter().map(raised).collect();
     }
 
+    /// The same, but if one of the changes has begun the present `term` of control, that one and
+    /// those before it keep their versions. Its writer must be told the term.
+    pub fn raise_but_for(&mut self, term: Version, raise: impl Fn(Version) -> Version) {
+        let stands_for_term = |it: &Receipt| {
+            it.outcome().is_ok_and(|last| last >= term && last.0 - term.0 <= it.streak.into())
+        };
+        if term == Version(0) || !self.kept.iter().any(stands_for_term) {
+            return self.raise(raise);
+        }
+        let parts = self.kept.iter().flat_map(|it| it.clone().split_after(term)).flatten();
+        self.kept = parts.collect();
+        self.raise(|version| if version > term { raise(version) } else { version });
+    }
+
     /// From now on, a change from before `horizon` is never made, in any region.
     pub fn refuse_before(&mut self, horizon: Stamp) {
         self.forgotten = self.forgotten.max(horizon);
@@ -195,44 +284,47 @@ impl Receipts {
         if self.kept.iter().any(|receipt| receipt.stamp < horizon) {
             self.refuse_before(horizon);
             self.kept.retain(|receipt| receipt.stamp >= horizon);
-            self.player_receipts = count_players(&self.kept);
         }
+        if let Some(named) = &mut self.forgotten_of_named {
+            named.retain(|_, stamp| *stamp > self.forgotten);
+        }
+        self.forgotten_of_named.take_if(|named| named.is_empty());
     }
 
     /// Whether they say no more than that changes from before `horizon` may be forgotten.
     pub fn are_covered_by(&self, horizon: Stamp) -> bool {
-        self.kept.len() == 0 && self.forgotten.max(self.forgotten_of_players) <= horizon
+        self.kept.len() == 0 && self.newest_stamp() <= horizon
+    }
+
+    /// No change that they have ever stood for was made or refused after this.
+    pub fn newest_stamp(&self) -> Stamp {
+        let named = self.forgotten_of_named.iter().flat_map(|it| it.values().copied());
+        let stamps = self.kept.iter().map(|it| it.stamp).chain(named);
+        stamps.fold(self.forgotten.max(self.forgotten_of_unnamed), Stamp::max)
     }
 
     /// How many of them are players'.
     pub fn of_players(&self) -> usize {
-        self.player_receipts.into()
+        self.kept.count_of_players()
     }
 
-    /// The stamps of those.
-    pub fn stamps_of_players(&self) -> impl Iterator<Item = Stamp> {
-        self.kept.iter().filter(|it| it.writer.is_player()).map(|it| it.stamp)
+    /// The player and the stamp of each of those.
+    pub fn stamps_of_players(&self) -> impl Iterator<Item = (ObjectId, Stamp)> {
+        self.kept.iter().filter_map(|it| Some((it.player()?, it.stamp)))
     }
 
-    /// Drops players' receipts with stamps up to `limit`.
-    pub fn forget_players_until(&mut self, limit: Stamp) {
-        if let Some(newest) = self.stamps_of_players().filter(|&stamp| stamp <= limit).max() {
-            self.kept.retain(|it| !it.writer.is_player() || it.stamp > limit);
-            self.forgotten_of_players = self.forgotten_of_players.max(newest);
-            self.player_receipts = count_players(&self.kept);
-        }
+    /// Drops one player's receipts with stamps up to `limit`. No other named player loses by it.
+    pub fn forget_player_until(&mut self, player: ObjectId, limit: Stamp) {
+        let is_dropped = |it: &Receipt| it.player() == Some(player) && it.stamp <= limit;
+        let dropped = self.kept.iter().filter(|it| is_dropped(it));
+        let Some(newest) = dropped.map(|it| it.stamp).max() else { return };
+        self.kept.retain(|it| !is_dropped(it));
+        let forgotten = match player {
+            Author::UNNAMED => &mut self.forgotten_of_unnamed,
+            _ => self.forgotten_of_named.get_or_insert_default().entry(player).or_default(),
+        };
+        *forgotten = newest.max(*forgotten);
     }
-
-    /// Only the players that may write to this object lose by it.
-    fn forget_players(&mut self, now: Stamp) {
-        self.kept.retain(|receipt| !receipt.writer.is_player());
-        (self.forgotten_of_players, self.player_receipts) = (now, 0);
-    }
-}
-
-fn count_players(kept: &Table) -> u16 {
-    let count = kept.iter().filter(|receipt| receipt.writer.is_player()).count();
-    count.min(MAX_PLAYER_RECEIPTS) as u16
 }
 
 impl From<format1::Receipts> for Receipts {
@@ -241,8 +333,6 @@ impl From<format1::Receipts> for Receipts {
             streak: it.streak.try_into().unwrap_or(u32::MAX),
             ..Receipt::new(it.writer, it.sequence, it.outcome, it.stamp)
         }));
-        let (forgotten, player_receipts) =
-            (old.forgotten.unwrap_or_default(), count_players(&kept));
-        Self { kept, forgotten, forgotten_of_players: Stamp(0), player_receipts }
+        Self { kept, forgotten: old.forgotten.unwrap_or_default(), ..Self::default() }
     }
 }

@@ -7,8 +7,16 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Departure, Transition, WriterId, format2, gait::Gait, receipts::Receipts,
-    recent_events::RecentEvents, revocations::Revocations,
+    Departure, Transition, WriterId,
+    expiry::{Silence, Uptime},
+    format::{Rules, since_4},
+    format2,
+    format3::Rounds,
+    gait::Gait,
+    horizon::Retention,
+    receipts::Receipts,
+    recent_events::RecentEvents,
+    revocations::Revocations,
 };
 
 /// An id's object, or what remains of it after a deletion.
@@ -27,6 +35,12 @@ pub(crate) struct Record {
     pub links: Option<Box<Links>>,
     pub revocations: Revocations,
     pub events: RecentEvents,
+    /// Its [progress](Self::progress) as it came to this region or began here, or 0 if that is not
+    /// known. A recovered log may end with changes that were never committed, but they don't raise this.
+    #[serde(with = "since_4")]
+    pub progress_on_arrival: Version,
+    #[serde(with = "since_4")]
+    pub retention: Retention,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,30 +55,10 @@ pub(crate) struct Body {
 pub(crate) struct Login {
     pub writer: WriterId,
     pub is_player: bool,
-    /// How many roll calls there have been since its session was last known to be there.
-    pub silent_rounds: u8,
-    /// The last of those, or its departure from a region that had just been stopped.
-    pub counted: Occasion,
-}
-
-/// Where and when a roll call was taken. Both are cut to their low bits, to fit in a record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[repr(C, packed(2))]
-pub(crate) struct Occasion {
-    pub region: u16,
-    pub ms: u32,
-}
-
-impl Occasion {
-    pub fn new(region: RegionId, stamp: Stamp) -> Self {
-        Self { region: region.0 as u16, ms: (stamp.0 / 1000) as u32 }
-    }
-
-    /// Whether it comes a whole interval after `last`. An owner spaces its own roll calls, but a
-    /// rider may meet those of several regions one after another.
-    pub fn is_due_after(self, last: Self, interval_ms: u32) -> bool {
-        self.region == last.region || self.ms.wrapping_sub(last.ms) >= interval_ms
-    }
+    /// Only entries of format 3 look at this.
+    pub rounds: Rounds,
+    #[serde(with = "since_4")]
+    pub silence: Silence,
 }
 
 /// What a record keeps once it has been in a group.
@@ -105,7 +99,15 @@ impl Record {
     }
 
     pub fn is_avatar(&self) -> bool {
-        self.body.as_ref().is_some_and(|body| body.login.is_some())
+        self.login().is_some()
+    }
+
+    pub fn login(&self) -> Option<&Login> {
+        self.body.as_ref()?.login.as_ref()
+    }
+
+    pub fn login_mut(&mut self) -> Option<&mut Login> {
+        self.body.as_mut()?.login.as_mut()
     }
 
     /// Its own layer, which counts only while it has no parent.
@@ -214,6 +216,7 @@ impl Record {
         if let (Some(gait), Some(body)) = (&mut self.gait, self.body.take()) {
             gait.last_place = Some(body.pose.place);
         }
+        self.retention.note_deletion();
         self.take_version()
     }
 
@@ -232,22 +235,41 @@ impl Record {
     }
 
     /// Notes that `writer` is still there, if this is still its avatar.
-    pub fn touch(&mut self, writer: WriterId) -> Result<(), Refusal> {
+    pub fn touch(&mut self, writer: WriterId, now: Uptime) -> Result<(), Refusal> {
         let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
         let login = body.login.as_mut().filter(|login| login.writer == writer);
-        login.ok_or(Refusal::Superseded)?.silent_rounds = 0;
+        let login = login.ok_or(Refusal::Superseded)?;
+        (login.rounds.silent, login.silence) = (0, Silence::from(now));
         Ok(())
     }
 
+    /// From now on, a change from before its region's `horizon` is never made, unless it is spared.
+    #[inline]
+    pub fn refuse_before(&mut self, horizon: Stamp) {
+        if !self.retention.is_spared_from(horizon) {
+            self.receipts.refuse_before(horizon);
+        }
+    }
+
     /// Drops the receipts from before `horizon`, and says whether the whole record may go.
-    pub fn forget_before(&mut self, horizon: Stamp, now: Stamp) -> bool {
+    pub fn forget_before(&mut self, horizon: Stamp, now: Stamp, rules: Rules) -> bool {
         // However long an avatar stands still, its session must be told if it is taken over.
         if let Some(Body { login: Some(login), .. }) = &self.body {
             self.receipts.renew(login.writer, now);
         }
-        self.receipts.forget_before(horizon);
+        if rules.are_current() && self.body.is_none() && !self.is_unused {
+            self.retention.date_deletion(now);
+        }
+        if rules.are_current() && self.progress_on_arrival == Version(0) {
+            self.progress_on_arrival = self.progress();
+        }
         self.events.trim(now);
+        if self.retention.is_spared_from(horizon) {
+            return false;
+        }
+        self.receipts.forget_before(horizon);
         self.body.is_none()
+            && self.retention.is_deletion_behind(horizon)
             && self.revocations.layers().is_none()
             && self.receipts.are_covered_by(horizon)
     }
@@ -258,8 +280,8 @@ impl From<format2::Record> for Record {
         let login = |(writer, silent_rounds): (WriterId, u8)| Login {
             writer,
             is_player: writer.is_player(),
-            silent_rounds,
-            counted: Occasion::default(),
+            rounds: Rounds::new(silent_rounds),
+            silence: Silence::default(),
         };
         // Format 2 didn't say who had attached an object. Only these two cases are clear.
         let is_players_avatar = old.body.iter().flat_map(|it| it.login).any(|it| it.0.is_player());
@@ -284,7 +306,7 @@ impl From<format2::Record> for Record {
             gait: old.gait.map(|it| Box::new((*it).into())),
             links: links.map(Box::new),
             revocations: old.revocations,
-            events: RecentEvents::default(),
+            ..Self::default()
         }
     }
 }

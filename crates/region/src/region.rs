@@ -10,9 +10,9 @@ use crate::{
     batch_reader::BatchReader,
     commit::Commit,
     exchange::Exchange,
-    expiry,
+    expiry::{Passers, Uptime},
     forest::Forest,
-    format::{MARK, OldRegion, Stored},
+    format::{MARK, OldRegion, Rules, Stored, before_4, since_4},
     format1, format2,
     horizon::Horizon,
     serving,
@@ -28,7 +28,11 @@ pub struct Region {
     exchange: Exchange,
     horizon: Horizon,
     duplicates: Duplicates,
-    /// The real state, for as long as the log has had no entry in the current format.
+    #[serde(with = "since_4")]
+    uptime: Uptime,
+    #[serde(with = "since_4")]
+    passers: Passers,
+    /// The real state, for as long as the log has had only entries of formats 1 and 2.
     #[serde(skip)]
     old: Option<OldRegion>,
     #[cfg(feature = "planted-bugs")]
@@ -47,6 +51,8 @@ impl Region {
             exchange: Exchange::new(id, land),
             horizon: Horizon::default(),
             duplicates: Duplicates::default(),
+            uptime: Uptime::default(),
+            passers: Passers::default(),
             old: None,
             #[cfg(feature = "planted-bugs")]
             bug: None,
@@ -58,19 +64,19 @@ impl Region {
         let (proposed, commands) = Entry::open(entry);
         self.stamp = Entry::stamp_after(self.stamp, entry);
         match (commands, self.old.take()) {
-            (Stored::Current(mut commands), old) => {
+            (Stored::Live(rules, mut commands), old) => {
                 old.into_iter().for_each(|old| self.upgrade(old));
                 while !commands.is_empty() {
-                    commands = self.obey(commands, effects);
+                    commands = self.obey(rules, commands, effects);
                 }
             }
             (Stored::Format2(commands), Some(old)) => {
                 let mut old = old.into_format2();
-                old.apply(proposed, commands);
+                before_4(|| old.apply(proposed, commands));
                 self.old = Some(OldRegion::Format2(old));
             }
             (Stored::Format1(commands), Some(OldRegion::Format1(mut old))) => {
-                old.apply(proposed, commands);
+                before_4(|| old.apply(proposed, commands));
                 self.old = Some(OldRegion::Format1(old));
             }
             _ => panic!("formats only rise along a log"),
@@ -78,12 +84,20 @@ impl Region {
     }
 
     /// Does the first of `commands`, and returns the rest.
-    fn obey<'a>(&mut self, commands: &'a [u8], effects: &mut impl Effects) -> &'a [u8] {
+    fn obey<'a>(
+        &mut self,
+        rules: Rules,
+        commands: &'a [u8],
+        effects: &mut impl Effects,
+    ) -> &'a [u8] {
         let commit = &mut Commit {
+            rules,
             here: self.id,
             land: self.land,
             stamp: self.stamp,
+            uptime: self.uptime,
             forest: &mut self.forest,
+            passers: &mut self.passers,
             exchange: &mut self.exchange,
             horizon: &mut self.horizon,
             effects,
@@ -95,12 +109,14 @@ impl Region {
             serving::serve_packed(commit, &mut batch);
             batch.rest
         } else {
-            let (command, rest) =
-                postcard::take_from_bytes(commands).expect("an entry holds commands");
+            let (command, rest) = rules
+                .read(|| postcard::take_from_bytes(commands))
+                .expect("an entry holds commands");
             carry_out(command, commit, duplicates);
             rest
         };
         Arrivals { commit, duplicates }.conclude_census();
+        self.uptime = commit.uptime;
         rest
     }
 
@@ -144,6 +160,7 @@ impl Region {
     fn snapshot_tail(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         append(&(&self.exchange, &self.horizon, &self.duplicates), &mut bytes);
+        append(&(self.uptime, &self.passers), &mut bytes);
         bytes
     }
 
@@ -155,17 +172,27 @@ impl Region {
     /// The region in a snapshot of any known format, if that is what `snapshot` is.
     pub fn decode(snapshot: &[u8]) -> Option<Self> {
         let (id, land, stamp, old) = match Stored::of(snapshot)? {
-            Stored::Current(state) => return postcard::from_bytes(state).ok(),
+            Stored::Live(rules, state) => return rules.read(|| postcard::from_bytes(state)).ok(),
             Stored::Format2(state) => {
-                let old: Box<format2::Region> = postcard::from_bytes(state).ok()?;
+                let old: Box<format2::Region> = before_4(|| postcard::from_bytes(state)).ok()?;
                 (old.id, old.land, old.stamp, OldRegion::Format2(old))
             }
             Stored::Format1(state) => {
-                let old: Box<format1::Region> = postcard::from_bytes(state).ok()?;
+                let old: Box<format1::Region> = before_4(|| postcard::from_bytes(state)).ok()?;
                 (old.id, old.land, old.stamp, OldRegion::Format1(old))
             }
         };
         Some(Self { stamp, old: Some(old), ..Self::new(id, land) })
+    }
+
+    /// The stamp of the region in a snapshot, without the cost of restoring it.
+    pub fn stamp_of(snapshot: &[u8]) -> Stamp {
+        // Every format begins with these fields.
+        let head = Stored::of(snapshot).and_then(|stored| {
+            let (Stored::Format1(state) | Stored::Format2(state) | Stored::Live(_, state)) = stored;
+            postcard::from_bytes::<(RegionId, Land, Stamp)>(state).ok()
+        });
+        head.map_or(Stamp(0), |(_, _, stamp)| stamp)
     }
 
     /// All that a copy holds which a forced recovery has passed over.
@@ -192,18 +219,30 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         Command::Serve(batch) => serving::serve(commit, batch),
         Command::Pursue { batch, hops_left } => serving::pursue(commit, batch, hops_left),
         Command::Admit(shipment) => Arrivals { commit, duplicates }.admit(shipment),
-        Command::Confirm { target, admitted } => commit.exchange.confirm(target, admitted),
-        Command::Report => commit.exchange.report(commit.forest),
-        Command::Recover { lineage } => commit.exchange.recover(lineage, commit.forest),
-        Command::RollCall { roll, interval_ms } => {
-            expiry::call_roll(commit, roll, interval_ms);
+        Command::Confirm { target, admitted } => {
+            commit.exchange.confirm(target, admitted, commit.rules)
+        }
+        Command::Report => commit.exchange.report(commit.forest, commit.rules),
+        Command::Recover { lineage } => {
+            commit.exchange.recover(lineage, commit.forest, commit.rules)
+        }
+        Command::OldRollCall(call) => {
+            call.count(commit);
             HolderCheck::start_all(commit);
+        }
+        Command::Elapse { ms, was_broken } => commit.uptime.advance(ms, was_broken),
+        Command::RollCall { roll, checks_holders } => {
+            roll.count(commit);
+            if checks_holders {
+                HolderCheck::start_all(commit);
+            }
         }
         Command::CheckHolder(check) => check.step(commit),
         // An old record of a deleted id may yet be offered, and only its deletion would overrule it.
         Command::Collect if commit.exchange.census().is_incomplete() => {}
+        Command::Collect if commit.rules.are_current() && commit.exchange.is_missing_records() => {}
         Command::Collect => {
-            commit.forest.collect(commit.horizon, commit.stamp);
+            commit.forest.collect(commit.horizon, commit.stamp, commit.rules);
             commit.exchange.shrink();
         }
     }
@@ -276,7 +315,16 @@ impl Region {
 
     /// The handoffs waiting for `target`, from number `from` on.
     pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
-        self.exchange.ship(target, from)
+        let (first, handoffs) = self.exchange.outbox().waiting_from(target, from)?;
+        Some(Shipment {
+            source: self.id,
+            lineage: self.exchange.lineage(),
+            epoch: self.epoch(),
+            first,
+            handoffs,
+            horizon: self.horizon.stamp(),
+            unbroken_ms: self.uptime.unbroken_ms(),
+        })
     }
 
     /// The number of the next handoff to admit from `source`.
@@ -289,14 +337,16 @@ impl Region {
         self.exchange.wants_report()
     }
 
-    /// The avatars that the region has not heard from since the last roll call, with their sessions.
-    pub fn silent_avatars(&self) -> Vec<(ObjectId, WriterId)> {
-        expiry::silent_avatars(&self.forest)
+    /// The avatars that have not been heard from for `least_ms`, with their sessions. Some may just
+    /// have left the region.
+    pub fn silent_avatars(&self, least_ms: u32) -> Vec<(ObjectId, WriterId)> {
+        self.passers.silent_with(&self.forest, self.uptime, least_ms)
     }
 
     /// Whether a [`Command::RollCall`] would do anything.
     pub fn wants_roll_call(&self) -> bool {
-        self.forest.iter().any(|(_, record)| record.is_avatar() || record.tenure().is_some())
+        !self.passers.is_empty()
+            || self.forest.iter().any(|(_, record)| record.is_avatar() || record.tenure().is_some())
     }
 
     /// The lineage in which this region was last recovered by force, or 0.

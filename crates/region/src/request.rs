@@ -3,7 +3,7 @@
 use meridian_world::{Change, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Pace, Replaced};
+use crate::{Pace, Replaced, receipts::Author};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -178,5 +178,11 @@ impl<'a> Attempt<'a> {
     #[inline]
     pub fn player(self) -> Option<&'a Player> {
         self.submission.player.as_deref()
+    }
+
+    #[inline]
+    pub fn author(self) -> Author {
+        let name = self.player().and_then(|it| it.avatar.or(Some(it.objects?.0)));
+        Author { writer: self.writer, player: name.unwrap_or(Author::UNNAMED) }
     }
 }

@@ -110,7 +110,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {
         let Some(record) = self.commit.forest.get_mut(id) else { return Answer::Unmet };
-        match record.touch(writer) {
+        match record.touch(writer, self.commit.uptime) {
             Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
             result => {
                 let place = self.commit.forest.world_place(id, &self.commit.land);
@@ -126,9 +126,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let attempt = Attempt { writer, submission, replaced: None, born };
         let Some(replaced) = &request.replaced else { return self.change(attempt) };
         let mut recalled = Vec::new();
-        if let Some(Record { receipts, .. }) = self.commit.forest.get_mut(attempt.id()) {
-            receipts.refuse_before(self.commit.horizon.stamp());
-            recalled = receipts.recall_each(writer, replaced, born);
+        if let Some(record) = self.commit.forest.get_mut(attempt.id()) {
+            record.refuse_before(self.commit.horizon.stamp());
+            recalled = record.receipts.recall_each(attempt.author(), replaced, born);
         }
         let rest = replaced.skip(recalled.len());
         let answer = self.change(Attempt { replaced: rest.as_deref(), ..attempt });
@@ -175,29 +175,32 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         if self.commit.bug == Some(crate::Bug::IgnoreTerms) {
             return None;
         }
-        let Attempt { writer, submission, born, .. } = attempt;
-        let record = self.commit.forest.get(attempt.id());
-        let receipt = if !change.is_allowed_by(&record.map(Record::control).unwrap_or_default()) {
-            // No copy can be made from now on, so this one needs no receipt, and fills nobody's.
-            record.and_then(|it| it.receipts.recall(writer, submission.sequence, born))
-        } else if rights::is_unseen_claim(attempt, self.commit.forest, &self.commit.land) {
-            // No copy has been made, or the term would be over. But one from another server might be.
-            if self.commit.recall(attempt).is_none() {
-                // A copy from a view that does see the object is given this reason.
-                let why = submission.veto.filter(|&it| it == Refusal::Unavailable);
-                _ = self.commit.make(attempt, Err(why.unwrap_or(Refusal::NotInControl)));
+        let Commit { forest, land, rules, .. } = &*self.commit;
+        let control = forest.get(attempt.id()).map(Record::control).unwrap_or_default();
+        if change.is_allowed_by(&control) {
+            if !rights::is_unseen_claim(attempt, forest, land) {
+                return None;
             }
-            None
-        } else {
-            return None;
-        };
-        Some(match receipt {
-            None if born < self.commit.horizon.stamp() => Err(Refusal::Forgotten),
-            None | Some(Err(Refusal::Unavailable | Refusal::NotInControl)) => {
-                let had_no_view = submission.veto == Some(Refusal::Unavailable);
-                Err(if had_no_view { Refusal::Unavailable } else { Refusal::NotInControl })
+        } else if !rules.are_current() {
+            return Some(Err(Refusal::NotInControl));
+        }
+        // A copy from a view that does see the object is given this reason.
+        let had_no_view = attempt.submission.veto == Some(Refusal::Unavailable);
+        let why = if had_no_view { Refusal::Unavailable } else { Refusal::NotInControl };
+        // The term may be yet to begin, and a late copy must be refused even then. One that is over
+        // leaves a receipt too, or the number of its receipts would tell a player the object's version.
+        let recalled = self.commit.recall(attempt);
+        let outcome = recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why)));
+        let Commit { forest, land, horizon, .. } = &*self.commit;
+        Some(match outcome {
+            // A record may be spared from the horizon, and an unused id never is.
+            Err(Refusal::Unavailable | Refusal::NotInControl)
+                if attempt.born < horizon.stamp() && rights::is_hidden(attempt, forest, land) =>
+            {
+                Err(Refusal::Forgotten)
             }
-            Some(outcome) => outcome,
+            Err(Refusal::Unavailable | Refusal::NotInControl) => Err(why),
+            _ => outcome,
         })
     }
 

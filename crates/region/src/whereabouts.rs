@@ -56,11 +56,23 @@ impl Whereabouts {
         self.away.shrink_to(2 * self.away.len());
     }
 
-    /// `home` is `None` at the home itself.
+    /// A `home` that is given is [told](Self::tell) without more ado.
     pub fn departed(&mut self, id: ObjectId, hint: Hint, home: Option<RegionId>) {
         self.away.insert(id, hint);
-        if let Some(home) = home {
-            self.unreported.entry(home).or_default().insert(id);
+        home.into_iter().for_each(|home| self.tell(id, home));
+    }
+
+    /// The next report to the id's `home` will say where its record went.
+    pub fn tell(&mut self, id: ObjectId, home: RegionId) {
+        self.unreported.entry(home).or_default().insert(id);
+    }
+
+    /// Undoes that.
+    pub fn withhold(&mut self, id: ObjectId, home: RegionId) {
+        let Some(ids) = self.unreported.get_mut(&home) else { return };
+        ids.remove(&id);
+        if ids.is_empty() {
+            self.unreported.remove(&home);
         }
     }
 

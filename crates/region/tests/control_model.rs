@@ -11,10 +11,10 @@ use std::{
 };
 
 use kit::*;
-use meridian_region::{Answer, Command, Operation, Region};
+use meridian_region::{Answer, Command, Entry, Operation, Region, Unheard};
 use meridian_world::{
     Access, Control, ControlChange, Data, Edit, ExtrasPatch, Layer, Object, ObjectId, Outcome,
-    Patch, Refusal, RegionId, Tenure, Version,
+    Patch, Refusal, RegionId, Stamp, Tenure, Version,
 };
 use stateright::{Checker, Model, Property};
 
@@ -224,14 +224,34 @@ fn control_ends_at_the_first_sweep_after_its_holder_has_gone() {
 }
 
 #[test]
-fn a_refused_stranger_leaves_nothing_behind() {
+fn a_refused_stranger_alters_no_object_and_leaves_nothing_past_the_retry_limit() {
     let intrusion = with_control(ControlChange::Use(Tenure { avatar: BOB, term: Version(1) }), A);
-    for start in [after([]), after([create_in(A)])] {
+    for mut start in [after([]), after([create_in(A)])] {
         let mut regions = start.clone();
         let answer = serve(&mut regions, 7, change(1, intrusion.clone()));
         assert!(matches!(answer, Answer::Changed(Err(Refusal::NotInControl), _)));
-        regions.iter_mut().for_each(|region| stop_the_clock(region, LAND));
+        assert!(regions.iter().map(scan).eq(start.iter().map(scan)));
+        for region in regions.iter_mut().chain(&mut start) {
+            region.apply(&Entry::encode(Stamp(1000), &[]), &mut Unheard);
+            wait(region, 12);
+        }
         assert_eq!(regions, start);
+    }
+}
+
+#[test]
+fn a_change_that_was_refused_for_a_term_to_come_is_not_made_in_that_term() {
+    let early = with_control(ControlChange::Use(Tenure { avatar: ADA, term: Version(2) }), A);
+    for is_created_later in [false, true] {
+        let world = &mut after((!is_created_later).then(|| create_in(A)));
+        let answer = |world: &mut [Region]| serve(world, 7, change(1, early.clone())).outcome();
+        assert_eq!(answer(world).unwrap().0, Err(Refusal::NotInControl));
+        if is_created_later {
+            serve(world, 8, change(1, create_in(A)));
+        }
+        let given = serve(world, 8, change(2, give(ADA, A)));
+        assert_eq!(given, Answer::Changed(Ok(Version(2)), A));
+        assert_eq!(answer(world).unwrap().0, Err(Refusal::NotInControl));
     }
 }
 

@@ -118,8 +118,8 @@ fn a_home_that_confirms_nothing_is_sent_one_report() {
     let world = &mut with_a_cup_in(A);
     let mut leave_and_report = |sequence, from: RegionId, to: RegionId| {
         commit(&mut world[from.index()], &batch(1, [change(sequence, move_to(to))]));
-        let shipment = world[from.index()].ship(to, 0).unwrap();
-        commit(&mut world[to.index()], &Command::Admit(shipment));
+        ship(world, from, to);
+        confirm(world, from, to);
         let wants_report = world[from.index()].wants_report();
         commit(&mut world[from.index()], &Command::Report);
         wants_report

@@ -110,7 +110,7 @@ fn an_avatar_that_expires_leaves_its_vehicle_and_drops_what_it_carries() {
     let mut stage = Stage::new();
     stage.board(1, CART).unwrap();
     stage.hang(2, 1, -1).unwrap();
-    (0..=meridian_region::ROLL_CALLS_PER_GRACE)
+    (0..=ROLL_CALLS_PER_GRACE)
         .for_each(|_| _ = commit(&mut stage.regions[1], &absence_of(ObjectId(1))));
     settle(&mut stage.regions);
     assert_eq!([1, 2].map(|id| stage.at(id)), [None, Some((A, 0, [999, 0]))]);
@@ -238,10 +238,10 @@ fn a_rider_that_meets_a_roll_call_in_each_region_that_it_crosses_still_has_its_w
     let mut stage = Stage::new();
     stage.board(1, CART).unwrap();
     // Each region calls the roll once a second, a third of a second after the one before.
-    let is_there = [A, B, HOME].into_iter().cycle().zip(0..18).map(|(region, third)| {
+    let is_there = [A, B, HOME].into_iter().cycle().take(18).map(|region| {
         stage.edit(CART, move_to(region)).unwrap();
-        let entry =
-            Entry::encode(Stamp(1_000_000 + third * 333_334), &absence_of(ObjectId(1)).encode());
+        stage.regions.iter_mut().for_each(|it| elapse(it, 334));
+        let entry = Entry::encode(Stamp(0), &absence_of(ObjectId(1)).encode());
         stage.regions[region.index()].apply(&entry, &mut Unheard);
         settle(&mut stage.regions);
         stage.at(1).is_some()

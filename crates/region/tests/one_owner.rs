@@ -12,11 +12,6 @@ use meridian_world::{
 
 const CART: ObjectId = ObjectId(8);
 
-fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
-    let shipment = world[from.index()].ship(to, 0).unwrap();
-    commit(&mut world[to.index()], &Command::Admit(shipment));
-}
-
 /// Serves a change in one region, with a timestamp from just now.
 fn fresh(world: &mut [Region], at: RegionId, writer: u64, operation: Operation) -> Answer {
     let Command::Serve(mut batch) = batch(writer, [operation]) else { unreachable!() };
@@ -44,9 +39,11 @@ fn collected_while_a_report_waits(last_stop: RegionId) -> Vec<Region> {
     if last_stop != A {
         fresh(&mut world, A, 2, change(9, move_to(last_stop)));
         ship(&mut world, A, last_stop);
+        confirm(&mut world, A, last_stop);
     }
     fresh(&mut world, last_stop, 2, change(10, Edit::Delete));
     ship(&mut world, last_stop, HOME);
+    confirm(&mut world, last_stop, HOME);
     let home = &mut world[HOME.index()];
     while home.owned_under(CUP).next().is_some() {
         let stamp = Stamp(home.stamp().0 + COLLECTION_INTERVAL.as_micros() as u64);

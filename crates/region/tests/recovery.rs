@@ -1,15 +1,12 @@
-//! A census that waits for a stopped region, while the rest of the world goes on.
+//! What a census keeps and what it drops, while the rest of the world goes on.
 
 mod kit;
 
 use kit::*;
-use meridian_region::{Answer, Command, Entry, Operation, Region, Unheard};
-use meridian_world::{Edit, ObjectId, RegionId, Stamp, Version};
-
-fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
-    let shipment = world[from.index()].ship(to, 0).unwrap();
-    commit(&mut world[to.index()], &Command::Admit(shipment));
-}
+use meridian_region::{Answer, Command, Entry, Lead, Operation, Region, Unheard};
+use meridian_world::{
+    ControlChange, Edit, ExtrasPatch, ObjectId, Patch, RegionId, Stamp, Tenure, Version,
+};
 
 /// Has a region hear of the home's recovery, and act on it.
 fn announce(world: &mut [Region], to: RegionId) {
@@ -84,4 +81,120 @@ fn a_retry_is_not_told_a_version_that_the_lost_end_of_the_log_may_have_made() {
 fn a_copy_that_is_set_aside_during_a_census_can_be_salvaged() {
     let contents = recovered_home().remove(HOME.index()).into_contents();
     assert!(contents.departed.iter().any(|object| object.id == CUP));
+}
+
+/// Tells a region that it was recovered, and lets the census end.
+fn recover(world: &mut [Region], region: RegionId) {
+    commit(&mut world[region.index()], &Command::Recover { lineage: 1 << 32 });
+    deliver(world, region.index());
+    end_census(world);
+}
+
+/// No handoff is delivered until every region is in the new epoch.
+fn end_census(world: &mut [Region]) {
+    for _ in 0..3 {
+        world.iter_mut().for_each(|it| _ = commit(it, &Command::Report));
+    }
+    (0..3).cycle().take(30).for_each(|source| deliver(world, source));
+}
+
+#[test]
+fn a_recovery_that_loses_nothing_undoes_no_deletion() {
+    let world = &mut regions();
+    serve(world, 2, change(1, create_in(A)));
+    // A stops before it hears that its handoff was admitted.
+    ask(world, A, change(2, move_to(HOME)));
+    ship(world, A, HOME);
+    assert_eq!(ask(world, HOME, change(3, Edit::Delete)), Answer::Changed(Ok(Version(3)), HOME));
+    wait(&mut world[HOME.index()], 12);
+    recover(world, HOME);
+    assert_eq!(ask(world, HOME, Operation::Read(CUP)), Answer::Read(None));
+}
+
+/// The home has collected another id, at version 10.
+fn with_a_forgotten_id(world: &mut [Region]) {
+    let other = (4..).map(ObjectId).find(|&id| LAND.home_of(id) == HOME).unwrap();
+    for sequence in 1..=10 {
+        let edit = if sequence % 2 == 1 { create_in(HOME) } else { Edit::Delete };
+        serve(world, 2, change_to(other, sequence, edit, Lead::Unknown));
+    }
+    wait(&mut world[HOME.index()], 12);
+}
+
+#[test]
+fn an_object_that_is_older_than_all_that_its_home_has_forgotten_is_restored() {
+    for place in [HOME, A] {
+        let world = &mut regions();
+        serve(world, 2, change(1, create_in(place)));
+        with_a_forgotten_id(world);
+        commit(&mut world[A.index()], &Command::Recover { lineage: 1 << 32 });
+        deliver(world, A.index());
+        recover(world, HOME);
+        assert_eq!(scan(&world[place.index()]).owned.len(), 1);
+    }
+}
+
+/// The recovered log may even end with a collection that was never committed.
+#[test]
+fn so_is_one_that_was_created_in_the_lost_end_of_its_homes_log() {
+    let world = &mut regions();
+    let mut deposed = regions();
+    with_a_forgotten_id(&mut deposed);
+    let now = Entry::encode(deposed[HOME.index()].stamp(), &[]);
+    world.iter_mut().for_each(|it| it.apply(&now, &mut Unheard));
+    serve(world, 2, change(1, create_in(A)));
+    ask(world, A, change(2, move_to(B)));
+    world[HOME.index()] = deposed.remove(HOME.index());
+    recover(world, HOME);
+    assert_eq!(scan(&world[B.index()]).owned.len(), 1);
+}
+
+#[test]
+fn a_change_that_is_acknowledged_after_a_recovery_beats_entries_that_were_never_committed() {
+    for (recovered, has_left) in [(B, false), (B, true), (HOME, false), (HOME, true)] {
+        let world = &mut regions();
+        serve(world, 2, change(1, create_in(recovered)));
+        // An owner that is cut off has these in its log. Its successor hands the cup to A instead.
+        let mut deposed = world[recovered.index()].clone();
+        let to = |sequence| if sequence == 4 && has_left { A } else { recovered };
+        commit(&mut deposed, &batch(4, (1..5).map(|it| change(it, move_to(to(it))))));
+        serve(world, 2, change(2, move_to(A)));
+        world[recovered.index()] = deposed;
+        commit(&mut world[recovered.index()], &Command::Recover { lineage: 1 << 32 });
+        deliver(world, recovered.index());
+
+        let data = Some(b"afterwards"[..].into());
+        let patch = Patch { place: Some(pose_in(recovered).place), data, ..Patch::default() };
+        let answer = ask(world, A, change(3, Edit::Update(patch)));
+        assert_eq!(answer, Answer::Changed(Ok(Version(3)), recovered));
+        end_census(world);
+        assert_eq!(&scan(&world[recovered.index()]).owned[0].data[..], b"afterwards");
+    }
+}
+
+#[test]
+fn a_claim_that_is_resent_after_a_recovery_is_told_its_term() {
+    let with = |control| {
+        Edit::Update(ExtrasPatch { control: Some(control), ..ExtrasPatch::default() }.into())
+    };
+    let tenure = |term| Tenure { avatar: ObjectId(100), term: Version(term) };
+    let edits = [
+        create_in(A),
+        with(ControlChange::Set { holder: None, is_claimable: true }),
+        with(ControlChange::Claim(tenure(2))),
+        with(ControlChange::Use(tenure(3))),
+        with(ControlChange::Use(tenure(3))),
+    ];
+    // One receipt stands for them all.
+    for sent in 3..=5 {
+        let world = &mut regions();
+        let play = |world: &mut [Region]| {
+            let operations = (1..=sent).zip(&edits).map(|(n, edit)| change(n, edit.clone()));
+            Vec::from_iter(operations.map(|it| serve(world, 4, it).outcome().unwrap().0.unwrap().0))
+        };
+        play(world);
+        recover(world, A);
+        assert_eq!(scan(&world[A.index()]).owned[0].data.extras().control.term, Version(3));
+        assert_eq!(play(world), [1, 2, 3, (1 << 32) + 4, (1 << 32) + 5][..sent as usize]);
+    }
 }

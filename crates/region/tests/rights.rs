@@ -6,7 +6,7 @@ use kit::{stage::*, *};
 use meridian_region::{Answer, Command, Lead, MAX_PLAYER_RECEIPTS, Operation, Pace, Player};
 use meridian_world::{
     Access, ControlChange, Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Place, Refusal,
-    Rotation, Stamp, Tenure,
+    Rotation, Stamp, Tenure, Version,
 };
 
 const ADA: u64 = 100;
@@ -702,4 +702,41 @@ fn a_player_does_not_publish_an_avatar_that_a_service_has_seated_on_the_draft_th
     stage.edit(guard, Edit::Login(pose_in(B), Data::default())).unwrap();
     stage.update(guard, attach(ADA + 1)).unwrap();
     assert_eq!(by(stage, ADA, |it| it.update(ADA, put_on(Layer::PUBLIC))), FORBIDDEN);
+}
+
+#[test]
+fn a_rider_is_not_put_on_a_layer_that_the_same_change_revokes() {
+    let stage = &mut town();
+    by(stage, ADA, |it| it.update(ADA, put_on(ROOM)).and(it.update(ADA, attach(CART)))).unwrap();
+    let off = Patch::detach().extras.unwrap().attachment;
+    let revocation = extras(|it| it.access = Some(Access::Revoke(ROOM)));
+    stage.update(ADA, revocation.with_attachment(off)).unwrap();
+    assert_eq!(state(stage, ADA), (0, Layer::PUBLIC));
+}
+
+#[test]
+fn other_players_refused_claims_cost_a_player_no_answer_about_its_avatar_or_its_hat() {
+    for claims in [MAX_PLAYER_RECEIPTS as u64 - 1, 3 * MAX_PLAYER_RECEIPTS as u64] {
+        let (stage, hat) = (&mut town(), ObjectId(ADA + 1));
+        // Her login was the third change on this stage.
+        let login =
+            change_to(ObjectId(ADA), 3, Edit::Login(pose_in(B), Data::default()), Lead::Unknown);
+        by(stage, ADA, |it| it.hang(hat.0, ADA, 0)).unwrap();
+        let offer = ControlChange::Set { holder: None, is_claimable: true };
+        stage.update(hat.0, extras(|it| it.control = Some(offer))).unwrap();
+        let tenure = Tenure { avatar: ObjectId(BOB), term: stage.find(hat.0).unwrap().1.version };
+        for session in 0..claims {
+            let claim = extras(|it| it.control = Some(ControlChange::Claim(tenure)));
+            let mut claim = change_to(hat, 1, Edit::Update(claim), Lead::Unknown);
+            let Operation::Change(it) = &mut claim else { unreachable!() };
+            (it.change.expected, it.player) = (Some(Version(0)), player(BOB).map(Box::new));
+            serve_now(&mut stage.regions[B.index()], 1001 + 2 * session, claim);
+        }
+        by(stage, ADA, |it| it.edit(ADA, move_to(A))).unwrap();
+        assert_eq!(
+            serve(&mut stage.regions, 2 * ADA + 1, login),
+            Answer::Changed(Ok(Version(1)), A)
+        );
+        assert_eq!(by(stage, ADA, |it| it.update(hat.0, Patch::default())), Ok(()));
+    }
 }

@@ -4,10 +4,11 @@ mod kit;
 
 use kit::*;
 use meridian_region::{
-    Admission, Answer, Batch, COLLECTION_INTERVAL, Command, Entry, Operation, ROLL_CALLS_PER_GRACE,
-    Region, Submission, Unheard,
+    Admission, Answer, Command, Entry, Lead, Operation, Region, Submission, Unheard,
 };
-use meridian_world::{Change, Data, Edit, Outcome, Refusal, Stamp, Version};
+use meridian_world::{
+    Change, Data, Edit, ObjectId, Offset, Outcome, Patch, Pose, Refusal, Stamp, Version,
+};
 
 fn outcome(regions: &mut [Region], writer: u64, operation: Operation) -> Outcome {
     match serve(regions, writer, operation) {
@@ -139,20 +140,6 @@ fn a_snapshot_taken_mid_handoff_restores_everything() {
     assert_eq!(scan(&restored).departed.len(), 1);
 }
 
-/// Lets so many minutes pass in one region.
-fn wait(region: &mut Region, minutes: u64) {
-    for _ in 0..minutes * 60 / COLLECTION_INTERVAL.as_secs() {
-        let stamp = Stamp(region.stamp().0 + COLLECTION_INTERVAL.as_micros() as u64);
-        region.apply(&Entry::encode(stamp, &Command::Collect.encode()), &mut Unheard);
-    }
-}
-
-/// Serves a change at `region`, with a timestamp from just now.
-fn fresh(region: &mut Region, writer: u64, operation: Operation) -> Answer {
-    let Command::Serve(batch) = batch(writer, [operation]) else { unreachable!() };
-    commit(region, &Command::Serve(Batch { sent: region.stamp(), ..batch })).answers.remove(0)
-}
-
 #[test]
 fn a_deleted_id_is_collected_after_the_retry_limit_and_still_goes_on_at_a_higher_version() {
     let world = &mut regions();
@@ -165,7 +152,7 @@ fn a_deleted_id_is_collected_after_the_retry_limit_and_still_goes_on_at_a_higher
     assert!(world.iter().all(|region| region.id_count() == 0));
     let home = &mut world[HOME.index()];
     *home = Region::restore(&home.snapshot());
-    assert_eq!(fresh(home, 4, change(1, create_in(A))), Answer::Changed(Ok(Version(3)), A));
+    assert_eq!(serve_now(home, 4, change(1, create_in(A))), Answer::Changed(Ok(Version(3)), A));
     settle(world);
     // No time has passed in A, but the record knows what its home had forgotten.
     assert_eq!(outcome(world, 2, change(2, Edit::Delete)), Err(Refusal::Forgotten));
@@ -189,7 +176,7 @@ fn a_record_is_kept_until_its_home_has_forgotten_as_much_as_the_regions_that_it_
     wait(&mut world[A.index()], 30);
     outcome(world, 2, change(1, create_in(A))).unwrap();
     wait(&mut world[A.index()], 1);
-    fresh(&mut world[A.index()], 4, change(1, Edit::Delete));
+    serve_now(&mut world[A.index()], 4, change(1, Edit::Delete));
     settle(world);
     wait(&mut world[HOME.index()], 12);
     assert_eq!(world[HOME.index()].id_count(), 1);
@@ -212,7 +199,7 @@ fn a_session_that_has_stood_still_for_an_hour_is_told_when_its_avatar_is_taken_o
     let world = &mut regions();
     outcome(world, 2, change(1, login())).unwrap();
     wait(&mut world[A.index()], 60);
-    fresh(&mut world[A.index()], 4, change(1, login()));
+    serve_now(&mut world[A.index()], 4, change(1, login()));
     assert_eq!(serve(world, 2, Operation::Touch(CUP)), Answer::Touched(Err(Refusal::Superseded)));
 }
 
@@ -225,4 +212,60 @@ fn a_follower_ends_up_like_the_owner_though_it_answers_no_scan() {
     commit(&mut world[A.index()], &entry);
     follower.apply(&Entry::encode(Stamp(0), &entry.encode()), &mut Unheard);
     assert_eq!(follower, world[A.index()]);
+}
+
+const CART: ObjectId = ObjectId(8);
+
+#[test]
+fn a_childs_deletion_is_remembered_until_the_retry_limit() {
+    let world = &mut regions();
+    serve(world, 2, change_to(CART, 1, create_in(HOME), Lead::Unknown));
+    let pose = Pose { place: Offset::default().into(), ..pose_in(A) };
+    serve(world, 2, change(2, Edit::Create(pose, Data::default().with_parent(Some(CART)))));
+    let home = &mut world[HOME.index()];
+    wait(home, 12);
+    serve_now(home, 2, change_to(CART, 3, Edit::DeleteWithChildren, Lead::Unknown));
+    for (minutes, expected) in [(1, 2), (9, 2), (2, 0)] {
+        wait(home, minutes);
+        let change = Change { id: CUP, edit: create_in(HOME), expected: Some(Version(expected)) };
+        let answer = serve_now(&mut home.clone(), 2, Operation::Change(Submission::new(change, 4)));
+        assert_eq!(answer, Answer::Changed(Ok(Version(3)), HOME));
+    }
+}
+
+#[test]
+fn changes_that_waited_for_a_stopped_region_are_not_forgotten_by_the_next_one() {
+    for first in [move_to(B), Edit::Update(Patch::attach(CART))] {
+        let world = &mut regions();
+        outcome(world, 2, change_to(CART, 1, create_in(B), Lead::Unknown)).unwrap();
+        outcome(world, 2, change(2, create_in(A))).unwrap();
+        // A is stopped meanwhile.
+        wait(&mut world[B.index()], 30);
+        commit(&mut world[A.index()], &batch(2, [change_to(CUP, 3, first.clone(), Lead::In(B))]));
+        settle(world);
+        wait(&mut world[B.index()], 10);
+        assert_eq!(outcome(world, 2, change(3, first)), Ok(Version(2)));
+        assert_eq!(outcome(world, 2, change(4, Edit::Update(Patch::default()))), Ok(Version(3)));
+        wait(&mut world[B.index()], 2);
+        assert_eq!(outcome(world, 2, change(5, Edit::Delete)), Err(Refusal::Forgotten));
+    }
+}
+
+#[test]
+fn a_home_is_told_where_a_record_went_only_once_it_has_got_there() {
+    let world = &mut regions();
+    outcome(world, 2, change(1, create_in(A))).unwrap();
+    let report = |world: &mut [Region]| {
+        commit(&mut world[A.index()], &Command::Report);
+        if world[A.index()].ship(HOME, 0).is_some() {
+            ship(world, A, HOME);
+        }
+        serve_now(&mut world[HOME.index()], 2, Operation::Read(CUP))
+    };
+    serve_now(&mut world[A.index()], 2, change(2, move_to(B)));
+    // B would send the read back to the home.
+    assert_eq!(report(world), Answer::Elsewhere(A));
+    ship(world, A, B);
+    confirm(world, A, B);
+    assert_eq!(report(world), Answer::Elsewhere(B));
 }

@@ -71,7 +71,19 @@ impl Stored {
     /// Each copy that was set aside, as a snapshot and the entries after it. The last of those
     /// may never have been committed.
     pub fn kept_copies(&self) -> impl Iterator<Item = (&Bytes, impl Iterator<Item = &Bytes>)> {
-        self.regions.range(RegionId(Land::MAX_REGIONS)..).filter_map(|(_, (_, log))| {
+        self.copies_from(RegionId(Land::MAX_REGIONS))
+    }
+
+    /// The same for every copy, whether it was set aside or not.
+    pub fn copies(&self) -> impl Iterator<Item = (&Bytes, impl Iterator<Item = &Bytes>)> {
+        self.copies_from(RegionId(0))
+    }
+
+    fn copies_from(
+        &self,
+        first: RegionId,
+    ) -> impl Iterator<Item = (&Bytes, impl Iterator<Item = &Bytes>)> {
+        self.regions.range(first..).filter_map(|(_, (_, log))| {
             let snapshot = log.latest_snapshot()?;
             let entries = log.after(snapshot.position.index).filter_map(|it| match &it.payload {
                 Payload::Data(data) => Some(data),

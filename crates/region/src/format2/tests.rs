@@ -4,11 +4,14 @@
 use meridian_world::Stamp;
 
 use super::Region;
-use crate::{Command, Entry, Unheard, format::Stored};
+use crate::{
+    Command, Entry, Unheard,
+    format::{Stored, before_4},
+};
 
 fn decode(snapshot: &[u8]) -> Region {
     let Some(Stored::Format2(state)) = Stored::of(snapshot) else { panic!("not in format 2") };
-    postcard::from_bytes(state).unwrap()
+    before_4(|| postcard::from_bytes(state)).unwrap()
 }
 
 pub(crate) fn recorded() -> Vec<[Vec<u8>; 3]> {
@@ -20,7 +23,7 @@ fn each_recorded_entry_does_what_it_did_in_its_day() {
     for (number, [before, entry, after]) in recorded().iter().enumerate() {
         let (stamp, Stored::Format2(commands)) = Entry::open(entry) else { panic!() };
         let mut region = decode(before);
-        region.apply(stamp, commands);
+        before_4(|| region.apply(stamp, commands));
         assert_eq!(region, decode(after), "entry {number}");
     }
 }

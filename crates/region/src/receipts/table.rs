@@ -6,9 +6,10 @@
 use std::{
     collections::BTreeMap,
     hash::{Hash, Hasher},
-    ops::RangeInclusive,
+    ops::{RangeBounds, RangeInclusive},
 };
 
+use meridian_world::ObjectId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
@@ -22,21 +23,82 @@ pub(super) type Key = (WriterId, u64);
 #[derive(Clone, Debug)]
 pub(super) enum Table {
     List(SmallVec<[Receipt; 2]>),
-    Tree(BTreeMap<Key, Receipt>),
+    Tree(Box<Tree>),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tree {
+    receipts: BTreeMap<Key, Receipt>,
+    counts: Counts,
+}
+
+/// How many receipts each player has, and how many all of them have.
+#[derive(Clone, Debug, Default)]
+struct Counts {
+    each: BTreeMap<ObjectId, usize>,
+    total: usize,
+}
+
+impl Counts {
+    fn add(&mut self, receipt: &Receipt) {
+        let Some(player) = receipt.player() else { return };
+        *self.each.entry(player).or_default() += 1;
+        self.total += 1;
+    }
+
+    fn subtract(&mut self, receipt: &Receipt) {
+        let Some(player) = receipt.player() else { return };
+        match self.each[&player] {
+            1 => self.each.remove(&player),
+            count => self.each.insert(player, count - 1),
+        };
+        self.total -= 1;
+    }
+}
+
+impl Tree {
+    fn insert(&mut self, receipt: Receipt) {
+        self.counts.add(&receipt);
+        self.receipts.insert(receipt.key(), receipt).inspect(|old| self.counts.subtract(old));
+    }
+
+    fn remove(&mut self, keys: impl RangeBounds<Key>, is_dropped: impl Fn(&Receipt) -> bool) {
+        let dropped = self.receipts.extract_if(keys, |_, it| is_dropped(it));
+        dropped.for_each(|(_, it)| self.counts.subtract(&it));
+    }
 }
 
 impl Table {
     pub fn len(&self) -> usize {
         match self {
             Self::List(list) => list.len(),
-            Self::Tree(tree) => tree.len(),
+            Self::Tree(tree) => tree.receipts.len(),
         }
+    }
+
+    pub fn count_of(&self, player: ObjectId) -> usize {
+        match self {
+            Self::List(list) => list.iter().filter(|it| it.player() == Some(player)).count(),
+            Self::Tree(tree) => tree.counts.each.get(&player).copied().unwrap_or(0),
+        }
+    }
+
+    pub fn count_of_players(&self) -> usize {
+        match self {
+            Self::List(list) => list.iter().filter_map(Receipt::player).count(),
+            Self::Tree(tree) => tree.counts.total,
+        }
+    }
+
+    /// Of those with equally many, the one with the highest name.
+    pub fn player_with_most(&self) -> Option<ObjectId> {
+        self.iter().filter_map(Receipt::player).max_by_key(|&it| (self.count_of(it), it))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Receipt> {
         let (list, tree) = match self {
             Self::List(list) => (&list[..], None),
-            Self::Tree(tree) => (&[][..], Some(tree)),
+            Self::Tree(tree) => (&[][..], Some(&tree.receipts)),
         };
         list.iter().chain(tree.into_iter().flat_map(BTreeMap::values))
     }
@@ -47,7 +109,7 @@ impl Table {
         let keys = keys_from(writer, sequence);
         match self {
             Self::List(list) => list.iter().find(|it| keys.contains(&it.key())),
-            Self::Tree(tree) => tree.range(keys).next().map(|(_, it)| it),
+            Self::Tree(tree) => tree.receipts.range(keys).next().map(|(_, it)| it),
         }
     }
 
@@ -55,7 +117,9 @@ impl Table {
     pub fn newest_of(&mut self, writer: WriterId) -> Option<&mut Receipt> {
         match self {
             Self::List(list) => list.iter_mut().rfind(|it| it.writer == writer),
-            Self::Tree(tree) => tree.range_mut(keys_from(writer, 0)).next_back().map(|(_, it)| it),
+            Self::Tree(tree) => {
+                tree.receipts.range_mut(keys_from(writer, 0)).next_back().map(|(_, it)| it)
+            }
         }
     }
 
@@ -75,10 +139,11 @@ impl Table {
                 list.insert(list.partition_point(|it| it.key() < receipt.key()), receipt);
             }
             Self::List(list) => {
-                *self =
-                    Self::Tree(list.drain(..).chain([receipt]).map(|it| (it.key(), it)).collect())
+                let mut tree = Box::<Tree>::default();
+                list.drain(..).chain([receipt]).for_each(|it| tree.insert(it));
+                *self = Self::Tree(tree);
             }
-            Self::Tree(tree) => _ = tree.insert(receipt.key(), receipt),
+            Self::Tree(tree) => tree.insert(receipt),
         }
     }
 
@@ -88,7 +153,7 @@ impl Table {
         let keys = (writer, *sequences.start())..=(writer, *sequences.end());
         match self {
             Self::List(list) => list.retain(|it| !keys.contains(&it.key())),
-            Self::Tree(tree) => tree.extract_if(keys, |_, _| true).for_each(drop),
+            Self::Tree(tree) => tree.remove(keys, |_| true),
         }
         self.shrink();
     }
@@ -96,7 +161,7 @@ impl Table {
     pub fn retain(&mut self, is_kept: impl Fn(&Receipt) -> bool) {
         match self {
             Self::List(list) => list.retain(|it| is_kept(it)),
-            Self::Tree(tree) => tree.retain(|_, it| is_kept(it)),
+            Self::Tree(tree) => tree.remove(.., |it| !is_kept(it)),
         }
         self.shrink();
     }
@@ -106,7 +171,9 @@ impl Table {
     fn shrink(&mut self) {
         match self {
             Self::List(list) if list.spilled() && list.len() <= 1 => list.shrink_to_fit(),
-            Self::Tree(tree) if tree.len() <= 1 => *self = tree.values().cloned().collect(),
+            Self::Tree(tree) if tree.receipts.len() <= 1 => {
+                *self = tree.receipts.values().cloned().collect()
+            }
             Self::List(_) | Self::Tree(_) => {}
         }
     }
@@ -150,7 +217,7 @@ impl Serialize for Table {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::List(list) => serializer.collect_seq(list),
-            Self::Tree(tree) => serializer.collect_seq(tree.values()),
+            Self::Tree(tree) => serializer.collect_seq(tree.receipts.values()),
         }
     }
 }

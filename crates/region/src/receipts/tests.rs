@@ -88,3 +88,21 @@ fn a_player_that_reads_its_answers_never_has_too_many_receipts() {
     (1..=10_000).for_each(|n| receipts.keep(made(player, 2 * n, n), 2 * n.saturating_sub(1024)));
     assert_eq!(receipts.recall(player, 18_000, Stamp(0)), Some(Ok(Version(18_000))));
 }
+
+#[test]
+fn a_crowd_that_piles_receipts_up_costs_no_player_that_has_fewer() {
+    let author = |n| Author { writer: WriterId::new(n << 1, true), player: ObjectId(n) };
+    let (mut receipts, mut now) = (Receipts::default(), 0);
+    for (player, count) in [(1, 1024)].into_iter().chain((2..40).map(|it| (it, 2000))) {
+        for sequence in (1..=count).map(|it| 2 * it) {
+            now += 1;
+            receipts.keep(Receipt::new(author(player), sequence, Ok(Version(1)), Stamp(now)), 1);
+            assert!(receipts.len() <= MAX_RECEIPTS_OF_ALL_PLAYERS + FEW_RECEIPTS);
+        }
+    }
+    assert_eq!(receipts.recall(author(1), 2, Stamp(0)), Some(Ok(Version(1))));
+    assert_eq!(receipts.recall(author(1), 5000, Stamp(0)), None);
+    assert!((2..40).any(|it| receipts.recall(author(it), 2, Stamp(0)) == FORGOTTEN));
+    receipts.forget_before(Stamp(now + 1));
+    assert!(receipts.are_covered_by(Stamp(now + 1)) && receipts.forgotten_of_named.is_none());
+}

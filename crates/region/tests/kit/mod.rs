@@ -5,8 +5,8 @@
 pub mod stage;
 
 use meridian_region::{
-    Admission, Answer, Attendance, Batch, Command, Contents, Effects, Entry, Lead, Operation,
-    Region, Request, Submission, Transition, WriterId,
+    Admission, Answer, Attendance, Batch, COLLECTION_INTERVAL, Command, Contents, Effects, Entry,
+    Lead, Operation, Region, Request, Roll, Submission, Transition, Unheard, WriterId,
 };
 use meridian_world::{
     Blob, Bounds, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId,
@@ -14,6 +14,8 @@ use meridian_world::{
 };
 
 pub const LAND: Land = Land { columns: 3, rows: 1, region_side_mm: 1000 };
+pub const GRACE_MS: u32 = 4000;
+pub const ROLL_CALLS_PER_GRACE: u32 = 4;
 pub const A: RegionId = RegionId(0);
 pub const B: RegionId = RegionId(1);
 pub const HOME: RegionId = RegionId(2);
@@ -73,8 +75,42 @@ pub fn regions() -> Vec<Region> {
 
 pub fn commit(region: &mut Region, command: &Command) -> Heard {
     let mut heard = Heard::default();
+    if let Command::RollCall { checks_holders: true, .. } = command {
+        elapse(region, GRACE_MS / ROLL_CALLS_PER_GRACE);
+    }
     region.apply(&Entry::encode(Stamp(0), &command.encode()), &mut heard);
     heard
+}
+
+/// Has a region run for so long.
+pub fn elapse(region: &mut Region, ms: u32) {
+    commit(region, &Command::Elapse { ms, was_broken: false });
+}
+
+/// Lets so many minutes' collections pass in one region.
+pub fn wait(region: &mut Region, minutes: u64) {
+    for _ in 0..minutes * 60 / COLLECTION_INTERVAL.as_secs() {
+        let stamp = Stamp(region.stamp().0 + COLLECTION_INTERVAL.as_micros() as u64);
+        region.apply(&Entry::encode(stamp, &Command::Collect.encode()), &mut Unheard);
+    }
+}
+
+/// Serves an operation in one region, with a timestamp from just now.
+pub fn serve_now(region: &mut Region, writer: u64, operation: Operation) -> Answer {
+    let Command::Serve(batch) = batch(writer, [operation]) else { unreachable!() };
+    commit(region, &Command::Serve(Batch { sent: region.stamp(), ..batch })).answers.remove(0)
+}
+
+/// Has one region admit all that another has waiting for it. The source doesn't hear of that.
+pub fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
+    let shipment = world[from.index()].ship(to, 0).unwrap();
+    commit(&mut world[to.index()], &Command::Admit(shipment));
+}
+
+/// Tells the source how much a target has admitted.
+pub fn confirm(world: &mut [Region], source: RegionId, target: RegionId) {
+    let admitted = world[target.index()].admitted(source);
+    commit(&mut world[source.index()], &Command::Confirm { target, admitted });
 }
 
 pub fn batch(writer: u64, operations: impl IntoIterator<Item = Operation>) -> Command {
@@ -108,9 +144,11 @@ pub fn move_to(region: RegionId) -> Edit {
     Edit::Update(Patch { place: Some(pose_in(region).place), ..Patch::default() })
 }
 
-/// A roll call at which no server has this avatar's session.
+/// A roll call at which no server has this avatar's session, though one may have had it until now.
+/// To [`commit`] it lets a quarter of the grace pass first.
 pub fn absence_of(avatar: ObjectId) -> Command {
-    Command::RollCall { roll: vec![(avatar, Attendance::Absent)], interval_ms: 1000 }
+    let away = Attendance::Away { for_ms: u32::MAX, witnessed_ms: 0 };
+    Command::RollCall { roll: Roll::new(vec![(avatar, away)], GRACE_MS), checks_holders: true }
 }
 
 /// What a region holds, without committing anything.
@@ -140,10 +178,8 @@ pub fn try_settle(regions: &mut [Region]) -> bool {
 /// Ships all that one region has waiting, and has it confirmed if it is admitted.
 pub fn deliver(regions: &mut [Region], source: usize) {
     for (target, _) in regions[source].targets().collect::<Vec<_>>() {
-        let shipment = regions[source].ship(target, 0).unwrap();
-        commit(&mut regions[target.index()], &Command::Admit(shipment));
-        let admitted = regions[target.index()].admitted(RegionId(source as u32));
-        commit(&mut regions[source], &Command::Confirm { target, admitted });
+        ship(regions, RegionId(source as u32), target);
+        confirm(regions, RegionId(source as u32), target);
     }
 }
 

@@ -142,9 +142,6 @@ impl Judge<'_> {
         let is_for_a_fault = match refusal {
             _ if request.has_cause(refusal) => return None,
             Refusal::Unavailable => true,
-            Refusal::Forgotten => {
-                change.answered - change.scheduled >= self.terms.run.retry_limit()
-            }
             Refusal::OverLimit => may_be_too_fast,
             _ => false,
         };

@@ -1,0 +1,16 @@
+//! `recorded.bin` has entries that d486b28 applied, each with its region's snapshot before and after.
+//! They are from its simulator and from tests of this crate. Among them are entries that each of the
+//! rules which have since changed would treat otherwise.
+
+use crate::{Region, Unheard};
+
+#[test]
+fn each_recorded_entry_does_what_it_did_in_its_day() {
+    let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(include_bytes!("recorded.bin")).unwrap();
+    for (number, [before, entry, after]) in recorded.iter().enumerate() {
+        // A replica may have taken a snapshot in today's format, in the midst of the old entries.
+        let mut region = Region::restore(&Region::restore(before).snapshot());
+        region.apply(entry, &mut Unheard);
+        assert!(region == Region::restore(after), "entry {number}");
+    }
+}
