@@ -198,3 +198,29 @@ fn a_claim_that_is_resent_after_a_recovery_is_told_its_term() {
         assert_eq!(play(world), [1, 2, 3, (1 << 32) + 4, (1 << 32) + 5][..sent as usize]);
     }
 }
+
+/// The second recovery would find that record in the home's own table, and no trace of the deletion.
+#[test]
+fn a_deletion_is_not_collected_while_its_home_keeps_an_old_record_for_want_of_another_homes_verdict()
+ {
+    let world = &mut regions();
+    let other = (4..).map(ObjectId).find(|&id| LAND.home_of(id) == B).unwrap();
+    serve(world, 1, change(1, create_in(HOME)));
+    serve(world, 1, change_to(other, 2, create_in(HOME), Lead::Unknown));
+    let old_copy = world[HOME.index()].clone();
+    serve(world, 1, change(3, move_to(A)));
+    world[HOME.index()] = old_copy;
+    commit(&mut world[HOME.index()], &Command::Recover { lineage: 1 << 32 });
+    // B stops after it has made its claims, and before it has given its verdict.
+    for region in [A, B] {
+        announce(world, region);
+        ship(world, region, HOME);
+    }
+    assert_eq!(ask(world, A, change(4, Edit::Delete)), Answer::Changed(Ok(Version(3)), HOME));
+    deliver(world, A.index());
+    wait(&mut world[HOME.index()], 12);
+    commit(&mut world[HOME.index()], &Command::Recover { lineage: 2 << 32 });
+    deliver(world, HOME.index());
+    end_census(world);
+    assert_eq!(ask(world, HOME, Operation::Read(CUP)), Answer::Read(None));
+}

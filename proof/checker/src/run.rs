@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meridian_world::{Moment, ObjectId, RegionId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::spans::{MS, Time};
+use crate::spans::{MS, Span, Spans, Time, time};
 
 /// The contents of `run.toml`. Times are on the run's clock, which may start anywhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,10 @@ pub struct Run {
     pub faults: Vec<Fault>,
     /// What the plan excuses beyond the 5 s after each fault.
     pub excuses: Vec<Excuse>,
+    /// From when until when the cluster was split, so that a writer's server may have been unable
+    /// to reach regions that ran. That uses up the retry limit, which waiting for a stopped region doesn't.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<(Moment, Moment)>,
 }
 
 /// The operator's caps on players, as docs/security.md describes them. By default there are none.
@@ -104,6 +108,13 @@ impl Run {
         Time::from(self.retry_limit_ms) * MS
     }
 
+    /// Whether splits took up the whole retry limit of a change that was under way for this `span`.
+    pub(crate) fn may_have_forgotten(&self, span: Span) -> bool {
+        let splits: Spans = self.splits.iter().map(|&(from, to)| time(from)..time(to)).collect();
+        let whole: Time = splits.outside(span.clone()).map(|it| it.end - it.start).sum();
+        span.end - span.start - whole >= self.retry_limit()
+    }
+
     /// A run on one clock, with no faults.
     pub fn new(world: World, timed_from: Moment, end: Moment) -> Self {
         Self {
@@ -118,6 +129,7 @@ impl Run {
             world,
             faults: Vec::new(),
             excuses: Vec::new(),
+            splits: Vec::new(),
         }
     }
 }

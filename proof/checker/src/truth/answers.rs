@@ -142,6 +142,9 @@ impl Judge<'_> {
         let is_for_a_fault = match refusal {
             _ if request.has_cause(refusal) => return None,
             Refusal::Unavailable => true,
+            Refusal::Forgotten => {
+                self.terms.run.may_have_forgotten(change.scheduled..change.answered)
+            }
             Refusal::OverLimit => may_be_too_fast,
             _ => false,
         };

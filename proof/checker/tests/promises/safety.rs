@@ -458,8 +458,15 @@ fn an_unanswered_creation_may_skip_versions_only_in_a_run_that_is_longer_than_th
 
 #[test]
 fn a_change_may_not_be_forgotten_before_the_retry_limit_even_while_machines_fail() {
-    for (answered_ms, broken) in [(604_999, &[Refused][..]), (605_000, &[])] {
+    // Time counts only while a split may have kept the change from a region that ran.
+    let cases = [
+        (604_999, 605_000, &[Refused][..]),
+        (605_000, 604_999, &[Refused]),
+        (605_000, 605_000, &[]),
+    ];
+    for (answered_ms, split_ms, broken) in cases {
         let mut story = town();
+        story.run.splits.push((ms(0), ms(split_ms)));
         story.run.excuses.push(Excuse {
             from: ms(0),
             until: ms(605_000),

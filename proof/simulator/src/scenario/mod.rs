@@ -20,7 +20,8 @@ use meridian_placement::{Map, Member, Standing};
 use meridian_workloads::{Latency, Links};
 use meridian_world::{Land, Moment, ServerId, World};
 
-use self::{faults::Fault, hostile::LongStop, overload::Overload, workload::Role};
+pub(crate) use self::hostile::LongStop;
+use self::{faults::Fault, overload::Overload, workload::Role};
 use crate::dice::Dice;
 
 /// By then a new cluster is ready, and clients begin.

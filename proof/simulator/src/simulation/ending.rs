@@ -132,6 +132,8 @@ impl Simulation<'_> {
                 what: format!("{fault:?}"),
             })
             .collect();
+        let cuts = self.scenario.faults.iter().filter(|(_, it)| matches!(it, Fault::Cut { .. }));
+        run.splits = cuts.map(|(span, _)| (span.start, span.end)).collect();
         if let (Weather::Storm, Some(first)) = (self.scenario.weather, run.faults.first()) {
             run.excuses.push(Excuse {
                 from: first.at,

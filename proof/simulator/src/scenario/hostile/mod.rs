@@ -13,7 +13,7 @@ use meridian_access::{Caps, Grant, Role as TokenRole};
 use meridian_world::{Change, Data, Edit, Layer, MAX_SIZE_MM, Moment, ObjectId, Place, World};
 
 pub(crate) use self::improviser::{Deed, Improviser};
-pub(super) use self::long_stop::LongStop;
+pub(crate) use self::long_stop::LongStop;
 use super::{
     FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, OPENING, Scenario,
     workload::{Cue, Role},

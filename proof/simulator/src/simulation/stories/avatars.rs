@@ -49,6 +49,21 @@ impl Simulation<'_> {
         let mut records = hosts.flat_map(|host| host.owned_regions()).flat_map(|it| it.owned());
         records.find(|record| record.id == id)?.after.map(|(_, data)| data.clone())
     }
+
+    /// The same, after waiting a moment if the object is between two regions or two owners.
+    fn settled(&mut self, id: ObjectId) -> Option<Data> {
+        (0..20).find_map(|_| {
+            self.stored(id).or_else(|| {
+                self.play_until(self.agenda.now + Duration::from_millis(3));
+                None
+            })
+        })
+    }
+}
+
+fn given_to(avatar: ObjectId) -> Patch {
+    let control = Some(ControlChange::Set { holder: Some(avatar), is_claimable: false });
+    Patch::from(ExtrasPatch { control, ..ExtrasPatch::default() })
 }
 
 fn played_until(scenario: &Scenario, end: Moment) -> Simulation<'_> {
@@ -67,9 +82,7 @@ fn check_outage(blow: Blow) {
     for region in scenario.world.land.regions() {
         let (avatar, van) = (scenario.add_idler(region), ObjectId(10 + u64::from(region.0)));
         service.create(after_opening(1000), van, spot(RegionId((region.0 + 1) % 5), 0), 3000);
-        let control = Some(ControlChange::Set { holder: Some(avatar), is_claimable: false });
-        let patch = Patch::from(ExtrasPatch { control, ..ExtrasPatch::default() });
-        service.submit(after_opening(1000), van, Edit::Update(patch));
+        service.submit(after_opening(1000), van, Edit::Update(given_to(avatar)));
         holdings.push((avatar, van));
     }
     scenario.roles.push(service);
@@ -201,5 +214,90 @@ fn check_passage_through_an_outage(gone_ms: u64, longer_ms: u64, goes_back: bool
 fn nor_does_the_time_that_a_rider_spends_in_a_stopped_region_between_two_roll_calls() {
     (0..18).into_par_iter().for_each(|case| {
         check_passage_through_an_outage(case % 3 * 333, case / 3 % 3 * 333, case < 9);
+    });
+}
+
+/// A vanished player rides a ferry, which goes round three regions at this pace. It holds a van
+/// that is on the ferry too.
+fn check_crossings(every_ms: usize, glitch: Option<Fault>) {
+    let mut scenario = Scenario::with_short_grace(7);
+    let (ferry, van, gone_at) = (ObjectId(10), ObjectId(11), after_opening(FAULT_AT_MS + 900));
+    let rider = scenario.add_idler(RegionId(0));
+    scenario.roles[0].cues.push((gone_at, Cue::Vanish));
+    scenario.faults.extend(glitch.map(|it| (after_opening(0)..after_opening(1000), it)));
+    let mut service = Role::default();
+    [ferry, van]
+        .into_iter()
+        .for_each(|id| service.create(after_opening(0), id, spot(RegionId(0), 0), 3000));
+    for (id, patch) in
+        [(rider, Patch::attach(ferry)), (van, Patch::attach(ferry)), (van, given_to(rider))]
+    {
+        service.submit(after_opening(500), id, Edit::Update(patch));
+    }
+    let due = gone_at + GRACE * 5 / 4;
+    for (trip, ms) in (0..).zip((1000..12_000).step_by(every_ms)) {
+        service.move_to(after_opening(ms), ferry, spot(RegionId(trip % 3), 0));
+    }
+    scenario.roles.push(service);
+
+    let mut simulation = played_until(&scenario, gone_at + (GRACE - Duration::from_millis(20)));
+    assert!(simulation.settled(rider).is_some(), "early at {every_ms} ms");
+    simulation.play_until(due);
+    assert!(simulation.settled(rider).is_none(), "late at {every_ms} ms");
+    simulation.play_until(due + GRACE / 4);
+    assert_eq!(simulation.settled(van).unwrap().extras().control.holder, None, "at {every_ms} ms");
+}
+
+#[test]
+fn a_rider_and_its_control_end_on_time_however_often_they_cross_borders() {
+    [60, 125, 333, 500, 750].into_par_iter().for_each(|every_ms| check_crossings(every_ms, None));
+}
+
+#[test]
+fn and_though_stamps_stand_still_because_a_clock_was_once_ahead() {
+    check_crossings(750, Some(Fault::ClockJump { server: 1, by_us: 3_600_000_000 }));
+}
+
+#[test]
+fn a_server_that_restarts_at_once_does_not_vouch_for_the_time_before() {
+    (0..12).into_par_iter().for_each(|case| {
+        let mut scenario = Scenario::with_short_grace(8);
+        // A session is heard from every 1.7 s, which is longer than a restart takes.
+        let grace = 4 * GRACE;
+        scenario.world.avatar_grace_ms = grace.as_millis() as u32;
+        let (avatar, from) =
+            (scenario.add_idler(RegionId(0)), after_opening(FAULT_AT_MS + case * 350));
+        let server = (0..5).find(|it| !scenario.placement()[0].contains(it)).unwrap();
+        scenario.roles[0].cues.push((from + Duration::from_millis(1), Cue::Vanish));
+        (scenario.roles[0].entrance, scenario.roles[0].ignores_transfers) = (Some(server), true);
+        scenario.strike(Blow::Kill, &[server], from, Duration::from_millis(50));
+        let mut simulation = played_until(&scenario, from + grace);
+        assert!(simulation.has_avatar(avatar), "case {case}");
+        simulation.play_until(from + grace * 5 / 4);
+        assert!(!simulation.has_avatar(avatar), "case {case}");
+    });
+}
+
+#[test]
+fn a_drain_puts_off_neither_an_expiry_nor_the_end_of_control() {
+    (0..8).into_par_iter().for_each(|case| {
+        let mut scenario = Scenario::with_short_grace(9);
+        let (van, gone_at) = (ObjectId(10), after_opening(FAULT_AT_MS));
+        let avatar = scenario.add_idler(RegionId(0));
+        scenario.roles[0].cues.push((gone_at, Cue::Vanish));
+        let mut service = Role::default();
+        service.create(after_opening(0), van, spot(RegionId(0), 0), 3000);
+        service.submit(after_opening(500), van, Edit::Update(given_to(avatar)));
+        scenario.roles.push(service);
+        let drain = Fault::Replan { draining: Some(scenario.placement()[0][0]) };
+        scenario.healed = gone_at + 2 * GRACE;
+        scenario.faults.push((gone_at + Duration::from_millis(case * 600)..scenario.healed, drain));
+
+        let mut simulation = played_until(&scenario, gone_at + (GRACE - Duration::from_millis(20)));
+        assert!(simulation.settled(avatar).is_some(), "case {case}");
+        simulation.play_until(gone_at + GRACE * 5 / 4);
+        assert!(simulation.settled(avatar).is_none(), "case {case}");
+        simulation.play_until(gone_at + GRACE * 3 / 2);
+        assert_eq!(simulation.settled(van).unwrap().extras().control.holder, None, "case {case}");
     });
 }

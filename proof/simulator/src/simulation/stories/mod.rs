@@ -10,6 +10,7 @@ mod failover;
 mod forwarders;
 mod handoff;
 mod journey;
+mod retry_limit;
 mod stopped_regions;
 mod transfers;
 mod views;
