@@ -1,0 +1,66 @@
+# A check of every promise
+
+[The list of promises](../docs/promises.md) was checked from outside, by someone who wrote none of the code and didn't read the servers' source.
+Every server and the directory ran as a process of its own. Outside clients, written from the documents, recorded what they sent and got.
+
+## The runs under load
+
+Each run has five servers, 100 to 240 players and 1,200 to 3,000 objects, and uses every feature unless its name says `loose`. Every viewer and object is judged at every moment.
+Servers and clients shared four cores of a busy machine, often with a light probe beside them. The disks were in memory, so an fsync cost nothing. A seed repeats the moves, and not the timing.
+
+| run | faults |
+| --- | --- |
+| `calm`, `reconnects` | There are none. In the second, clients hang up every 15 s or so. A name that ends in `80ms` or `120ms` gives the players that round trip. |
+| `processes`, `partitions` | Servers are killed and paused, or cut off fully, one way, partly and by turns. |
+| `disks`, `lost-empty`, `lost-old`, `blackouts`, `power-cut` | A server returns with an empty or old disk: at once, after it was declared lost, or after all were killed. In the last it stays away, so [the wait for it](../docs/guarantees.md#what-is-not-promised) always counts as `stopped`. |
+| `two-down`, `split` | Two servers are dead, paused or split off, so that some regions stop. |
+| `directory`, `planned` | The directory is dead or emptied. Servers are drained and restarted, and the world is exported. |
+| `squeezed`, `starved`, `two-slow` | All servers, one or two are short of CPU. |
+| `storm` | Kills, pauses and cuts overlap, with no time to recover. |
+| `growth`, `tempest`, `etcd` | The world grows from one server. That server and the directory then go back to their first folders, one fault at a time or in a storm. The last has etcd, and pauses it. |
+| `racks` | Five servers are in three domains, and a domain dies during a drain. |
+| `woken` | Hung servers are replaced, and then wake. A server and the directory go back to before a drain. |
+| `recoveries` | There are four safe recoveries in a row, with the directory emptied or put back, and the missing server returning. |
+| `orderly` | A server is restarted while another is dead. All are stopped, and start without the directory. |
+
+The findings are named as in [guarantees.md](../docs/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
+`paused` is a near object that stood still for over 5 s in an overload, `crashed` is a server that exited unasked, and `unrecovered` is a cluster that didn't become whole, or a command that failed.
+
+| commit | run | seed | million changes | findings |
+| --- | --- | --- | --- | --- |
+| d486b28 | `storm` | 301 | 2.1 | 94 `early_event`, 6 `late`, 19 `leaked`, 15 `stale` |
+| d486b28 | `disks` | 301 | 1.7 | 122 `early_event`, 2 `late`, 7 `leaked`, 7 `stale` |
+| d486b28 | `blackouts` | 301 | 1.3 | 39 `early_event`, 31 `late`, 11 `leaked`, 10 `stale` |
+| d486b28 | `directory` | 301 | 1.5 | 24 `early_event`, 2 `late`, 5 `leaked`, 8 `stale` |
+| d486b28 | `planned` | 301 | 1.4 | 3 `lingered`, 3 `early_event`, 17 `late`, 2 `leaked`, 10 `stale` |
+| d486b28 | `calm` | 301 | 1.2 | 5 `early_event`, 21 `late`, 4 `stale` |
+| d486b28 | `growth` |  |  | no verdict. Seed 301. The cluster was not whole 90 s after the first server came back on its oldest folder with the directory down. The clients then waited for ever for their logins, and were stopped by hand |
+| d486b28 | `racks` | 301 | 1.9 | 2 `lingered`, 23 `early_event`, 306 `late`, 149 `leaked`, 188 `stale`, 16,658 `refused`, 17 `missed_event`, 2 `late_event`, 9 `unrecovered` |
+| d486b28 | `woken` | 301 | 2.1 | 12 `early_event`, 333 `late`, 373 `leaked`, 4,071 `stale`, 1 `missed_event`, 454 `late_event`, 1 `unrecovered`, 1 `crashed` |
+| d486b28 | `recoveries` | 301 | 2.4 | 27 `early_event`, 3 `late`, 6 `leaked`, 9 `stale` |
+| d486b28 | `orderly` | 301 | 1.7 | 25 `early_event`, 2,780 `late`, 1,847 `leaked`, 3,017 `stale`, 180 `refused`, 1,044 `missed_event`, 100 `late_event`, 1 `unrecovered` |
+| d486b28 | `tempest` | 301 | 2.3 | 98 `early_event`, 5 `late`, 3 `leaked`, 2 `stale` |
+| 232d229 | `calm` | 301 | 1.2 | 6 `early_event` |
+| 232d229 | `disks` | 301 | 1.7 | 124 `early_event` |
+| 232d229 | `planned` | 301 | 1.4 | 9 `lingered`, 3 `early_event` |
+
+## The probes
+
+These are small scripted clusters, with TLS, tokens and the default caps, for the promises that the load doesn't reach.
+
+| probe | what it tries |
+| --- | --- |
+| doors | Bad tokens, tickets and floors, each role's rights, malformed messages, limits, and strangers on the servers' ports. |
+| rights | The caps across servers, rights through attachments, hidden objects, the limits of groups, and budgets. |
+| operating | Bad and interrupted imports, health and status, a foreign folder, a failing write, and a forced recovery with its salvage. |
+| sundries, keys | Most promises from P110 on, public keys, and a cluster behind HAProxy. |
+| SDKs | The TypeScript SDK and the C library, which wraps the Rust one, write and view while servers are killed and paused. |
+| bystanders, overload | A viewer that needs nothing from a failed server, and a server that gets ever less CPU. |
+| upgrade | The new program opens a world that d486b28 wrote under load, after a SIGTERM, a kill or a forced recovery. |
+| forced recoveries | Writers, readers and viewers are recorded through recoveries that accept loss. After each, the missing servers return, or the directory is emptied or put back, or the survivors die. |
+
+| commit | held | failed |
+| --- | --- | --- |
+| d486b28 | rights, operating, SDKs, bystanders, sundries, upgrade (kill), keys | doors: a Watch with false parents, and one with a borrowed floor, were accepted. doors: the same, with a floor from far away. forced recoveries (seed 1, 3 servers): `recover --if-safe` undid acknowledged changes (L6). borrowed floor: accepted, though nothing hidden was sent |
+| 80d45f4 | operating, upgrade (term), upgrade (kill), upgrade (recovered) |  |
+| 232d229 | rights |  |
