@@ -1,6 +1,6 @@
 //! Taking a running server's health.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use meridian_directory::{Affected, Health, Owned};
 use meridian_node::{FrontCounters, HostCounters, ViewsCounters};
@@ -11,6 +11,10 @@ use meridian_world::{HashMap, RegionId, ServerId};
 
 use crate::recovery;
 
+/// A disk that takes this long over one write has hung. Its server still answers heartbeats, so
+/// nothing else would show that its copies are of no use.
+const DISK_STUCK_AFTER: Duration = Duration::from_secs(10);
+
 /// Examines one server again and again, and turns its counts into rates.
 pub struct Monitor {
     me: ServerId,
@@ -18,6 +22,7 @@ pub struct Monitor {
     /// For each region that it owned then, the work done for it so far.
     work: HashMap<RegionId, u64>,
     takes_clients: bool,
+    is_disk_stuck: bool,
 }
 
 /// All that one examination finds.
@@ -53,11 +58,25 @@ struct Condition {
 impl Monitor {
     /// A monitor of the server `me`.
     pub fn new(me: ServerId) -> Self {
-        Self { me, examined_at: Instant::now(), work: HashMap::default(), takes_clients: false }
+        Self {
+            me,
+            examined_at: Instant::now(),
+            work: HashMap::default(),
+            takes_clients: false,
+            is_disk_stuck: false,
+        }
     }
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
     pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Vitals> {
+        let is_disk_stuck = server.saving_for() >= DISK_STUCK_AFTER;
+        if is_disk_stuck && !self.is_disk_stuck {
+            tracing::error!("a write to the log has taken {DISK_STUCK_AFTER:?}; check the disk");
+        }
+        self.is_disk_stuck = is_disk_stuck;
+        if is_disk_stuck {
+            return None;
+        }
         let (replicas, work, counts, (conditions, kept, affected)) =
             server.probe().with_host(|host| {
                 let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
@@ -144,6 +163,9 @@ impl Monitor {
             Some(Owned {
                 region,
                 voters,
+                absent: (replica.voters.iter().copied())
+                    .filter(|it| !replica.working.contains(it))
+                    .collect(),
                 load,
                 epoch: condition.map(|it| it.epoch),
                 is_reconciling: condition.is_some_and(|it| it.is_reconciling),

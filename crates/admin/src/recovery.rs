@@ -14,6 +14,7 @@ pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
         replication::Risk::MinorityAbsent => Risk::MinorityAbsent,
         replication::Risk::MajorityAbsent => Risk::MajorityAbsent,
         replication::Risk::Outdated => Risk::Outdated,
+        replication::Risk::PassedOver => Risk::PassedOver,
         replication::Risk::NoCopy => Risk::NoCopy,
     };
     let missing = match &replica.obstacle {
@@ -25,6 +26,7 @@ pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
         last_entry: replica.last,
         missing: missing.into(),
         risk,
+        last_recovery: replica.last_recovery,
     })
 }
 

@@ -56,7 +56,8 @@ pub fn run(args: Args) -> Result<()> {
 
 fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
     console.give(&Order::Recover(plan.orders().into()))?;
-    wait_for(console, "some are still stopped; see their servers' logs", |status| {
+    let problem = "some are still stopped, and the order has lapsed; see their servers' logs, and run the command again";
+    wait_for(console, problem, |status| {
         !stopped_regions(status).any(|region| plan.covers(region))
     })?;
     let count = plan.orders().len();

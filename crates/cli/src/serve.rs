@@ -9,7 +9,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
-use meridian_directory::{Health, KeptCopy, Membership, Profile, lock_folder};
+use meridian_directory::{
+    Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile, lock_folder,
+};
 use meridian_inspector::Inspector;
 use meridian_placement::{Map, Standing};
 use meridian_server::{Config, Server, exit_on_failed_fsync};
@@ -105,7 +107,10 @@ pub fn run(args: Args) -> Result<()> {
 
     let incarnation = rand::random();
     let membership = Membership::join(directory, &args.data, profile, incarnation)?;
-    let (id, map) = wait_for_map(&membership)?;
+    let (id, map) = match wait_for_map(&membership) {
+        Err(Error::Overruled) => return stand_by(&StopRequest::listen()?),
+        first => first?,
+    };
     tracing::info!(%id, "serving {}", create::describe(&map).replace('\n', " "));
     let mut config = Config::new(id, incarnation, args.data, secret, peers, clients);
     config.routes = args.route.into_iter().collect();
@@ -131,15 +136,27 @@ fn exit_with_stdin() -> Result<()> {
     Ok(())
 }
 
-fn wait_for_map(membership: &Membership) -> Result<(ServerId, Arc<Map>)> {
+fn wait_for_map(membership: &Membership) -> Result<(ServerId, Arc<Map>), Error> {
     let mut wait = Duration::from_secs(2);
     loop {
         if let Some(first) = membership.next_map(wait)? {
             return Ok(first);
         }
-        tracing::info!("waiting to be admitted; if there is no world yet, run `meridian create`");
+        tracing::info!(
+            "waiting to be admitted; if there is no world yet, run `meridian create`, and \
+             otherwise see `meridian status`"
+        );
         wait = Duration::from_secs(60);
     }
+}
+
+/// An overruled server stays up, so that `meridian status` can say what is wrong with it.
+fn stand_by(stop: &StopRequest) -> Result<()> {
+    tracing::error!("{}", Error::Overruled);
+    while !stop.is_made() {
+        std::thread::sleep(PULSE);
+    }
+    Ok(())
 }
 
 struct Running {
@@ -155,17 +172,31 @@ struct Running {
 impl Running {
     fn serve(mut self) -> Result<()> {
         let stop = StopRequest::listen()?;
+        match self.work_until(&stop) {
+            Ok(()) => self.server.stop(),
+            Err(Error::Overruled) => self.server.stop().and_then(|()| stand_by(&stop)),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    fn work_until(&mut self, stop: &StopRequest) -> Result<(), Error> {
         while self.server.is_running() && !stop.is_made() {
             self.pulse()?;
         }
         if self.server.is_running() {
             self.hand_over()?;
         }
-        self.server.stop()
+        // That may be what has stopped it.
+        self.keep_heard_recoveries()
+    }
+
+    fn keep_heard_recoveries(&self) -> Result<(), Error> {
+        self.server.take_heard_recoveries().map_or(Ok(()), |heard| self.membership.hear(heard))
     }
 
     /// Carries the directory's word to the server, and the server's health to those who ask.
-    fn pulse(&mut self) -> Result<Option<Health>> {
+    fn pulse(&mut self) -> Result<Option<Health>, Error> {
+        self.keep_heard_recoveries()?;
         if let Some((_, map)) = self.membership.next_map(PULSE)? {
             self.server.set_map(map.clone());
             self.map = map;
@@ -183,12 +214,15 @@ impl Running {
     /// Does what `meridian recover` has asked of this server.
     fn follow_orders(&self) {
         let probe = self.server.probe();
-        let recoveries = self.membership.recoveries();
-        if !recoveries.is_empty() {
+        let began = Instant::now();
+        if let Some(Permit { number, regions }) = self.membership.claim_recoveries() {
             // All at once, so that the other regions hear of them together and take one census.
             probe.with_host(move |host| {
-                for (region, revision) in recoveries {
-                    let forced = host.force_recovery(region, revision);
+                if began.elapsed() >= ORDERS_LAPSE_AFTER {
+                    return tracing::warn!("an order to recover lapsed while this server was held up");
+                }
+                for region in regions {
+                    let forced = host.force_recovery(region, number.into());
                     tracing::warn!(%region, ?forced, "an operator has ordered recovery from this copy");
                 }
             });
@@ -201,7 +235,7 @@ impl Running {
     }
 
     /// Stopping without this costs the cluster a short pause, and no more.
-    fn hand_over(&mut self) -> Result<()> {
+    fn hand_over(&mut self) -> Result<(), Error> {
         tracing::info!("handing regions and clients over; a second signal stops at once");
         self.membership.leave();
         let deadline = Instant::now() + HANDOVER_PATIENCE;

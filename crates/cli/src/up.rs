@@ -5,7 +5,9 @@ use std::{path::PathBuf, thread, time::Duration};
 use anyhow::{Context, ensure};
 use meridian_access::{Grant, Role};
 use meridian_directory::{Ledger, Phase};
-use meridian_launcher::{ClusterPlan, DirectoryPlan, Keys, LocalCluster, LocalDirectory};
+use meridian_launcher::{
+    ClusterPlan, DirectoryPlan, Keys, LocalCluster, LocalDirectory, ServerPlan,
+};
 use meridian_world::World;
 
 use crate::{config, create, signals::StopRequest, token};
@@ -92,7 +94,8 @@ pub fn look_after(cluster: &mut LocalCluster) -> anyhow::Result<()> {
 /// Numbers the servers' ports from `first`, unless that is 0.
 pub fn use_ports(plan: &mut ClusterPlan, first: u16) {
     plan.directory = DirectoryPlan::Embedded { port: first.checked_sub(1) };
-    for (port, server) in (first..).zip(&mut plan.servers).filter(|_| first != 0) {
+    for (place, server) in (0..).zip(&mut plan.servers).filter(|_| first != 0) {
+        let port = first + server.number.unwrap_or(place);
         (server.client_port, server.admin_port) = (Some(port), Some(port + ADMIN_OFFSET));
     }
 }
@@ -103,18 +106,30 @@ impl Args {
         let stored = self.stored();
         let world = config.or_else(|| Some(stored.as_ref()?.world.clone()));
         let world = world.map_or_else(|| World::from_toml(DEFAULT_WORLD), Ok)?;
-        let last_needed = stored.and_then(|ledger| {
-            ledger.listings.values().rposition(|listing| listing.phase != Phase::Draining)
-        });
-        let servers = self.servers.map(usize::from).or(last_needed.map(|last| last + 1));
 
         let binary = std::env::current_exe().context("can't find this program's own file")?;
-        let mut plan =
-            ClusterPlan::new(binary, &self.data, world, servers.unwrap_or(DEFAULT_SERVERS));
+        let mut plan = ClusterPlan::new(binary, &self.data, world, 0);
+        let server = |number| ServerPlan { number: Some(number), ..ServerPlan::default() };
+        plan.servers = self.numbers(stored.as_ref()).into_iter().map(server).collect();
         use_ports(&mut plan, self.port);
         plan.is_secure = self.tls;
         plan.servers.iter_mut().for_each(|server| server.args.clone_from(&self.serve));
         Ok(plan)
+    }
+
+    /// Which servers to start. A drain leaves a gap in the numbers, and a folder that is of no more use.
+    fn numbers(&self, stored: Option<&Ledger>) -> Vec<u16> {
+        let name = |number: u16| ServerPlan::name_of(number.into());
+        let phase = |number| Some(stored?.listings[&stored?.id_of(&name(number))?].phase);
+        let (mut numbers, mut unused): (Vec<_>, Vec<_>) =
+            (0..ADMIN_OFFSET).partition(|&number| phase(number).is_some());
+        numbers.sort_by_key(|&number| phase(number) == Some(Phase::Draining));
+        unused.retain(|&number| stored.is_none() || !self.data.join(name(number)).exists());
+        let last_time = Some(numbers.len()).filter(|&count| count > 0);
+        numbers.extend(unused);
+        numbers.truncate(self.servers.map(usize::from).or(last_time).unwrap_or(DEFAULT_SERVERS));
+        numbers.sort_unstable();
+        numbers
     }
 
     /// What the last start left. Whatever fails here fails again in the start, which explains it.

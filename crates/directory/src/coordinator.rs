@@ -1,14 +1,19 @@
 //! Turns the servers' reports into edits of the ledger. It has no clock and does no I/O.
 
 mod balance;
+mod restarts;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use balance::Balance;
 use meridian_placement::Servers;
 use meridian_world::{Moment, ServerId};
+pub(crate) use restarts::Restarts;
 
 use crate::{Ledger, Phase, Report, store::Revision};
 
@@ -25,6 +30,9 @@ pub(crate) struct Coordinator {
     reviewed_at: Option<Moment>,
     pulses: BTreeMap<String, Pulse>,
     inherited: Silences,
+    restarts: Restarts,
+    /// The servers that were alive at the last review.
+    alive: BTreeSet<String>,
     balance: Balance,
 }
 
@@ -56,8 +64,18 @@ pub(crate) type Silences = BTreeMap<String, (Revision, Duration)>;
 
 impl Coordinator {
     /// Goes on from a predecessor's count, or a rolling restart could put a rebuild off for ever.
-    pub fn succeeding(inherited: Silences) -> Self {
-        Self { inherited, ..Self::default() }
+    pub fn succeeding(inherited: Silences, restarts: Restarts) -> Self {
+        Self { inherited, restarts, ..Self::default() }
+    }
+
+    /// What else a successor should know.
+    pub fn restarts(&self) -> Restarts {
+        self.restarts.clone()
+    }
+
+    /// Whether the last review found server `id` alive, or forgotten.
+    pub fn has_just_heard(&self, ledger: &Ledger, id: ServerId) -> bool {
+        ledger.listings.get(&id).is_none_or(|listing| self.alive.contains(&listing.profile.name))
     }
 
     /// What a successor should know.
@@ -75,8 +93,13 @@ impl Coordinator {
         ledger: &Ledger,
         reports: &[(Report, Revision)],
     ) -> Option<Ledger> {
+        let is_sign_of_life = |report: &Report| report.halted.is_none() && ledger.believes(report);
+        let reports = &Vec::from_iter(reports.iter().filter(|(report, _)| is_sign_of_life(report)));
+        let elapsed = self.reviewed_at.map(|last| now - last).filter(|it| *it < ALIVE_WITHIN);
         self.take_pulses(now, ledger, reports);
         let survey = self.survey(now, ledger, reports);
+        self.alive = survey.alive.keys().map(|&name| name.to_owned()).collect();
+        self.restarts.review(elapsed.unwrap_or_default(), ledger, &survey.alive);
         self.balance.measure(ledger, survey.alive.values().flat_map(|report| &report.health.owned));
 
         let mut next = ledger.clone();
@@ -102,7 +125,7 @@ impl Coordinator {
         pulses.filter(|(name, _)| is_litter(name)).collect()
     }
 
-    fn take_pulses(&mut self, now: Moment, ledger: &Ledger, reports: &[(Report, Revision)]) {
+    fn take_pulses(&mut self, now: Moment, ledger: &Ledger, reports: &[&(Report, Revision)]) {
         // While the directory was down no server could report, so that silence counts for nothing.
         let is_unbroken = self.reviewed_at.is_some_and(|last| now - last < ALIVE_WITHIN);
         self.reviewed_at = Some(now);
@@ -136,13 +159,12 @@ impl Coordinator {
         &self,
         now: Moment,
         ledger: &Ledger,
-        reports: &'a [(Report, Revision)],
+        reports: &[&'a (Report, Revision)],
     ) -> Survey<'a> {
         let mut survey = Survey { alive: BTreeMap::new(), voters: vec![None; ledger.plan().len()] };
         for (report, _) in reports {
             let name = report.profile.name.as_str();
-            let is_ours = report.belongs_to.is_none_or(|(cluster, _)| cluster == ledger.cluster);
-            if is_ours && self.pulses[name].has_beaten && self.silence(now, name) < ALIVE_WITHIN {
+            if self.pulses[name].has_beaten && self.silence(now, name) < ALIVE_WITHIN {
                 survey.alive.insert(name, report);
                 for owned in &report.health.owned {
                     if let Some(voters) = survey.voters.get_mut(owned.region.index()) {
@@ -154,19 +176,29 @@ impl Coordinator {
         survey
     }
 
-    /// Lists newcomers, and takes in new addresses.
+    /// Takes in what listed servers say of themselves, and lists the others.
     fn admit(ledger: &mut Ledger, survey: &Survey) {
-        for (name, Report { profile, belongs_to, .. }) in &survey.alive {
-            if let Some(id) = ledger.id_of(name) {
-                ledger.listings.entry(id).and_modify(|listing| listing.profile.clone_from(profile));
-            } else {
-                ledger.admit(profile.clone(), belongs_to.map(|(_, id)| id), Phase::Joining);
-            }
+        let mut unlisted = Vec::new();
+        for (name, report) in &survey.alive {
+            let Some(id) = ledger.id_of(name) else {
+                unlisted.push(report);
+                continue;
+            };
+            ledger.listings.entry(id).and_modify(|it| it.profile.clone_from(&report.profile));
+            ledger.tenures.entry(id).and_modify(|it| it.handle_health(&report.health));
+            ledger.given_up.remove(&id);
+        }
+        // Those that have an id go first, so that no newcomer is given it.
+        unlisted.sort_by_key(|report| report.belongs_to.is_none());
+        // Where every region runs, the servers that are silent can't have had a cluster of their own.
+        let is_current = ledger.is_vouched_for(|name| survey.alive.contains_key(name))
+            || survey.voters.iter().all(Option::is_some);
+        for report in unlisted.into_iter().filter(|it| is_current || it.belongs_to.is_some()) {
+            ledger.admit(report, Phase::Joining);
         }
     }
 
     fn advance_phases(&self, now: Moment, ledger: &mut Ledger, survey: &Survey) {
-        let is_overdue = |report: &Report| report.uptime_ms >= READY_WITHIN_MS;
         let listings = || ledger.listings.values();
         // Servers that start together get their shares in one plan.
         let awaits_others = listings()
@@ -177,15 +209,18 @@ impl Coordinator {
         let silent = listings()
             .filter(|listing| listing.phase == Phase::Serving)
             .filter(|listing| !survey.alive.contains_key(listing.profile.name.as_str()));
-        let trusts_silence = silent.count() < survey.alive.len();
+        let heard = survey.alive.keys().filter(|name| ledger.id_of(name).is_some());
+        let trusts_silence = silent.count() < heard.count();
 
         for listing in ledger.listings.values_mut() {
             let name = listing.profile.name.as_str();
             listing.phase = match (listing.phase, survey.alive.get(name)) {
                 (Phase::Draining, _) => Phase::Draining,
+                _ if trusts_silence && self.restarts.is_failing(name) => Phase::Lost,
                 (_, None) if trusts_silence && self.silence(now, name) >= LOST_AFTER => Phase::Lost,
                 (Phase::Serving, Some(report)) if report.is_leaving => Phase::Restarting,
                 (phase, Some(report)) if report.is_leaving => phase,
+                (Phase::Lost, Some(_)) if self.restarts.is_failing(name) => Phase::Lost,
                 (Phase::Lost, Some(_)) => Phase::Joining,
                 (_, Some(report)) if is_overdue(report) => Phase::Serving,
                 (Phase::Joining, Some(_)) if !awaits_others => Phase::Serving,
@@ -208,8 +243,12 @@ impl Coordinator {
             })
             .map(|(&id, _)| id)
             .collect();
-        ledger.listings.retain(|id, _| !gone.contains(id));
+        gone.into_iter().for_each(|id| ledger.forget(id));
     }
+}
+
+fn is_overdue(report: &Report) -> bool {
+    report.uptime_ms >= READY_WITHIN_MS
 }
 
 impl Survey<'_> {

@@ -1,13 +1,13 @@
 //! The directory's keys, and what operators do with them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use meridian_world::World;
+use meridian_world::{ServerId, World};
 
 use crate::{
     Error, EtcdTls, Ledger, Report, document,
@@ -18,6 +18,7 @@ use crate::{
 pub(crate) const LEDGER: &str = "ledger";
 pub(crate) const COORDINATOR: &str = "coordinator";
 const REPORTS: &str = "reports/";
+const UNHEARD: &str = "unheard";
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -136,9 +137,8 @@ impl Directory {
     pub(crate) fn read_ledger(&self) -> Result<Option<(Ledger, Revision)>, Error> {
         let Some(entry) = self.read_key(LEDGER)? else { return Ok(None) };
         let what = "the directory's ledger";
-        let ledger: Ledger = document::decode(what, &entry.value)?;
-        ledger.check(what)?;
-        Ok(Some((ledger, entry.revision)))
+        let (ledger, format) = document::decode_with_format::<Ledger>(what, &entry.value)?;
+        Ok(Some((ledger.take_over(what, format)?, entry.revision)))
     }
 
     /// Writes the ledger if it is as it was read, and the coordinator's key is still at `fence`.
@@ -148,8 +148,27 @@ impl Directory {
         read_at: Revision,
         fence: Option<Revision>,
     ) -> Result<bool, Error> {
-        let mut guards = vec![(LEDGER.to_owned(), read_at)];
-        guards.extend(fence.map(|fence| (COORDINATOR.to_owned(), fence)));
+        self.write_guarded(ledger, read_at, fence.map(|fence| (COORDINATOR.to_owned(), fence)))
+    }
+
+    /// Writes the ledger if it is as it was read, and the report of `name` is still at `silent_at`.
+    pub(crate) fn write_ledger_if_silent(
+        &self,
+        ledger: &Ledger,
+        read_at: Revision,
+        name: &str,
+        silent_at: Revision,
+    ) -> Result<bool, Error> {
+        self.write_guarded(ledger, read_at, Some((format!("{REPORTS}{name}"), silent_at)))
+    }
+
+    fn write_guarded(
+        &self,
+        ledger: &Ledger,
+        read_at: Revision,
+        guard: Option<(String, Revision)>,
+    ) -> Result<bool, Error> {
+        let guards = [(LEDGER.to_owned(), read_at)].into_iter().chain(guard).collect();
         let value = Some(document::encode(ledger));
         let commit = Commit { guards, key: LEDGER.to_owned(), value, is_durable: true };
         Ok(self.store.commit(commit)?.is_some())
@@ -162,9 +181,10 @@ impl Directory {
         Ok(self.store.read(REPORTS)?.into_iter().filter_map(decode).collect())
     }
 
-    pub(crate) fn read_report(&self, name: &str) -> Result<Option<Report>, Error> {
+    pub(crate) fn read_report(&self, name: &str) -> Result<(Option<Report>, Revision), Error> {
         let entry = self.read_key(&format!("{REPORTS}{name}"))?;
-        Ok(entry.and_then(|entry| document::decode("", &entry.value).ok()))
+        let report = entry.as_ref().and_then(|entry| document::decode("", &entry.value).ok());
+        Ok((report, entry.map_or(Revision::ABSENT, |entry| entry.revision)))
     }
 
     /// Writes or deletes a server's report, if it is at the revision `guard`.
@@ -172,11 +192,28 @@ impl Directory {
         &self,
         name: &str,
         report: Option<&Report>,
-        guard: Option<Revision>,
+        guard: Revision,
     ) -> Result<Option<Revision>, Error> {
         let key = format!("{REPORTS}{name}");
-        let guards = guard.map(|revision| (key.clone(), revision)).into_iter().collect();
-        let value = report.map(document::encode);
+        let (guards, value) = (vec![(key.clone(), guard)], report.map(document::encode));
         self.store.commit(Commit { guards, key, value, is_durable: false })
+    }
+
+    /// The servers that haven't reported since the directory was found to have lost something.
+    /// Any of them may know of a forced recovery that the ledger doesn't.
+    pub(crate) fn read_unheard(&self) -> Result<(BTreeSet<ServerId>, Revision), Error> {
+        let Some(entry) = self.read_key(UNHEARD)? else { return Ok(Default::default()) };
+        Ok((document::decode("the directory's key `unheard`", &entry.value)?, entry.revision))
+    }
+
+    /// Writes that list, if it is at the revision `guard` or there is no guard.
+    pub(crate) fn write_unheard(
+        &self,
+        servers: &BTreeSet<ServerId>,
+        guard: Option<Revision>,
+    ) -> Result<(), Error> {
+        let (key, value) = (UNHEARD.to_owned(), Some(document::encode(servers)));
+        let guards = Vec::from_iter(guard.map(|revision| (key.clone(), revision)));
+        self.store.commit(Commit { guards, key, value, is_durable: true }).map(drop)
     }
 }

@@ -1,28 +1,77 @@
-//! How the directory writes things down: JSON, which an operator can read, under a format number.
+//! How the directory writes things down: JSON, which an operator can read, under a format number
+//! and a checksum. Most flipped bits leave JSON well formed, so only the checksum can tell.
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned, de::IgnoredAny};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
 
 use crate::Error;
 
 /// Rises with any change that an older release would misread.
-const FORMAT: u32 = 1;
+const FORMAT: Format = Format(2);
+/// It had no checksum.
+const OLDEST_FORMAT: Format = Format(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Format(pub u32);
 
 #[derive(Serialize, Deserialize)]
-struct Document<T> {
-    format: u32,
-    body: T,
+struct Document<'a> {
+    format: Format,
+    /// The CRC-32 of the body's text.
+    checksum: Option<u32>,
+    #[serde(borrow)]
+    body: &'a RawValue,
 }
 
 pub(crate) fn encode(body: &impl Serialize) -> String {
-    serde_json::to_string(&Document { format: FORMAT, body }).expect("all keys are plain")
+    let body = &serde_json::value::to_raw_value(body).expect("all keys are plain");
+    let document = Document { format: FORMAT, checksum: Some(checksum(body)), body };
+    serde_json::to_string(&document).expect("it is JSON already")
 }
 
 /// Reads what [`encode`] wrote. `what` names it in an error.
 pub(crate) fn decode<T: DeserializeOwned>(what: &str, text: &str) -> Result<T, Error> {
-    let damaged =
-        |bad: serde_json::Error| Error::Damaged { what: what.to_owned(), problem: bad.to_string() };
-    match serde_json::from_str::<Document<IgnoredAny>>(text).map_err(damaged)?.format {
-        FORMAT => Ok(serde_json::from_str::<Document<T>>(text).map_err(damaged)?.body),
-        found => Err(Error::UnknownFormat { what: what.to_owned(), found, known: FORMAT }),
+    decode_with_format(what, text).map(|(body, _)| body)
+}
+
+pub(crate) fn decode_with_format<T: DeserializeOwned>(
+    what: &str,
+    text: &str,
+) -> Result<(T, Format), Error> {
+    let damaged = |problem: String| Error::Damaged { what: what.to_owned(), problem };
+    let Document { format, checksum: written, body } =
+        serde_json::from_str(text).map_err(|bad| damaged(bad.to_string()))?;
+    if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
+        let (what, found, known) = (what.to_owned(), format.0, FORMAT.0);
+        return Err(Error::UnknownFormat { what, found, known });
+    }
+    if written != (format > OLDEST_FORMAT).then(|| checksum(body)) {
+        return Err(damaged("its checksum is wrong".to_owned()));
+    }
+    Ok((serde_json::from_str(body.get()).map_err(|bad| damaged(bad.to_string()))?, format))
+}
+
+fn checksum(body: &RawValue) -> u32 {
+    crc32fast::hash(body.get().as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Ledger, Report,
+        coordinator::tests::{profile, town},
+    };
+
+    #[test]
+    fn no_flipped_bit_goes_unnoticed() {
+        let text = encode(&Ledger::found(7, town(), &[Report::new(profile(0), 0)]));
+        assert!(decode::<Ledger>("", &text).is_ok());
+        for bit in 0..8 * text.len() {
+            let mut bytes = text.clone().into_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let flipped = String::from_utf8_lossy(&bytes);
+            assert!(decode::<Ledger>("", &flipped).is_err(), "{flipped}");
+        }
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Directory, Error,
-    coordinator::{Coordinator, Silences},
+    coordinator::{Coordinator, Restarts, Silences},
     directory::COORDINATOR,
     document,
     store::{Commit, Revision},
@@ -21,11 +21,13 @@ const TAKEOVER_AFTER: Duration = Duration::from_secs(3);
 const TIDY_EVERY: Duration = Duration::from_secs(300);
 
 /// What the coordinator's key holds.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Notice {
     /// `None` once it has resigned.
     pub holder: Option<String>,
     silences: Silences,
+    #[serde(default)]
+    restarts: Restarts,
 }
 
 impl Notice {
@@ -33,8 +35,7 @@ impl Notice {
     pub fn read(directory: &Directory) -> Result<(Revision, Self), Error> {
         let entry = directory.read_key(COORDINATOR)?;
         let notice = entry.as_ref().and_then(|entry| document::decode("", &entry.value).ok());
-        let vacant = Self { holder: None, silences: Silences::new() };
-        Ok((entry.map_or(Revision::ABSENT, |entry| entry.revision), notice.unwrap_or(vacant)))
+        Ok((entry.map_or(Revision::ABSENT, |entry| entry.revision), notice.unwrap_or_default()))
     }
 }
 
@@ -75,7 +76,11 @@ impl Candidate {
             tracing::info!(next.revision, "{}", next.changes_since(&ledger));
         }
         for (name, revision) in coordinator.litter(now, &ledger) {
-            self.directory.write_report(name, None, Some(revision))?;
+            self.directory.write_report(name, None, revision)?;
+        }
+        let (mut unheard, read_at) = self.directory.read_unheard()?;
+        if unheard.extract_if(.., |&id| coordinator.has_just_heard(&ledger, id)).count() > 0 {
+            self.directory.write_unheard(&unheard, Some(read_at))?;
         }
         if now - self.tidied_at >= TIDY_EVERY {
             self.tidied_at = now;
@@ -86,7 +91,7 @@ impl Candidate {
 
     /// Takes or keeps the office if it may, and returns the fence for this round's edits.
     pub fn stand(&mut self, now: Moment) -> Result<Option<Revision>, Error> {
-        let (revision, Notice { holder, silences }) = Notice::read(&self.directory)?;
+        let (revision, Notice { holder, silences, restarts }) = Notice::read(&self.directory)?;
         if self.seen.0 != revision {
             self.seen = (revision, now);
         }
@@ -96,9 +101,11 @@ impl Candidate {
             return Ok(None);
         }
         let is_new = office.is_none();
-        let office =
-            self.office.insert(office.unwrap_or_else(|| Coordinator::succeeding(silences)));
-        let notice = Notice { holder: Some(self.name.clone()), silences: office.silences() };
+        let office = self
+            .office
+            .insert(office.unwrap_or_else(|| Coordinator::succeeding(silences, restarts)));
+        let (silences, restarts) = (office.silences(), office.restarts());
+        let notice = Notice { holder: Some(self.name.clone()), silences, restarts };
         let fence = self.write(revision, &notice)?;
         if is_new && fence.is_some() {
             tracing::info!("this server is now the coordinator");

@@ -42,8 +42,32 @@ pub enum Error {
          start it with that name, or with an empty folder"
     )]
     OtherServer { id: ServerId, name: String },
+    #[error(
+        "this data folder and the directory disagree about the config of the world {0}, so one of \
+         them is damaged; if other servers run well, delete membership.json from this folder, and \
+         otherwise empty the directory and start this server first"
+    )]
+    OtherConfig(String),
     #[error("a server named `{name}` is already running, as process {pid}; choose another name")]
     NameTaken { name: String, pid: u32 },
+    #[error(
+        "the name `{name}` or the id {id} has been given to another data folder, so this one is out \
+         of date; leave this server off, or start it with an empty folder and another name"
+    )]
+    Replaced { id: ServerId, name: String },
+    #[error(
+        "this data folder was replaced and is out of date, and so is the one that `{other}` runs on. \
+         Together they could undo acknowledged changes. Start the servers that replaced them, or \
+         wait until `{other}` is ready. To accept the risk, delete membership.json from this folder"
+    )]
+    SecondOutdatedFolder { other: String },
+    #[error(
+        "this server has been through a forced recovery that other servers knew nothing of when a \
+         later one was forced on them. The later one stands, so this server takes no part, and keeps \
+         all its copies. Move its data folder aside, since it may hold changes that no other does, \
+         and start it with an empty one"
+    )]
+    Overruled,
     #[error("no server has the name or id `{0}`; `meridian status` lists them")]
     UnknownServer(String),
     #[error(

@@ -8,7 +8,10 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Error, document};
+use crate::{
+    Error,
+    document::{self, Format},
+};
 
 /// Makes `folder` if need be, and keeps other processes out of it while the result lives.
 pub fn lock_folder(folder: &Path) -> Result<File, Error> {
@@ -21,11 +24,11 @@ pub fn lock_folder(folder: &Path) -> Result<File, Error> {
     }
 }
 
-pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
+pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<(T, Format)>, Error> {
     match fs::read(path) {
         Ok(bytes) => {
             let what = path.display().to_string();
-            document::decode(&what, &String::from_utf8_lossy(&bytes)).map(Some)
+            document::decode_with_format(&what, &String::from_utf8_lossy(&bytes)).map(Some)
         }
         Err(problem) if problem.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(problem) => Err(Error::file(path)(problem)),

@@ -20,7 +20,11 @@ fn report(name: &str) -> Report {
     report
 }
 
-/// etcd's values and the data folder's copy of the ledger have no checksum, and people edit them.
+/// In format 1, etcd's values and the data folder's copy of the ledger have no checksum.
+fn in_format_1(body: &impl serde::Serialize) -> String {
+    format!(r#"{{"format":1,"body":{}}}"#, serde_json::to_string(body).unwrap())
+}
+
 #[test]
 fn directory_documents() {
     let world = "name = 'town'\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02";
@@ -30,17 +34,16 @@ fn directory_documents() {
     let commit = Commit { guards, key: key.clone(), value, is_durable: true };
     let answer = Ok::<_, String>([Entry { key, value: "{}".to_owned(), revision }]);
     let valid = [
+        in_format_1(&ledger),
+        in_format_1(&report("a")),
+        in_format_1(&Request::Commit(commit)),
+        in_format_1(&answer),
         document::encode(&ledger),
-        document::encode(&report("a")),
-        document::encode(&Request::Commit(commit)),
-        document::encode(&answer),
     ];
     fuzz_decoder("directory documents", Grammar::Text, &valid, |input| {
         let text = &String::from_utf8_lossy(input);
-        if let Ok(mut ledger) = document::decode::<Ledger>("", text) {
-            if ledger.check("").is_err() {
-                return false;
-            }
+        if let Ok((ledger, format)) = document::decode_with_format::<Ledger>("", text) {
+            let Ok(mut ledger) = ledger.take_over("", format) else { return false };
             Status::new(&ledger, vec![report("a")], None);
             _ = ledger.drain("a");
             ledger.replan(&vec![1; ledger.world.land.region_count()]);

@@ -5,11 +5,17 @@ use std::{
     fmt,
 };
 
-use meridian_placement::{COPIES, Map, Member, Servers, Site, Standing};
+use meridian_placement::{
+    COPIES, Comparison, DataFolder, ForcedRecovery, Map, Member, Recoveries, Servers, Site,
+    Standing,
+};
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, KeptCopy, Profile, Recovery, Report};
+use crate::{Error, KeptCopy, Permit, Profile, Recovery, Report, document::Format, tenure::Tenure};
+
+/// More than any cluster has had, so that a damaged `next_id` can't use up the memory.
+const MAX_FORGOTTEN_IN_FORMAT_1: usize = 10_000;
 
 /// A world, its servers, and where its regions belong.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +29,23 @@ pub struct Ledger {
     /// Every server, running or not.
     #[serde(rename = "seats")] // Its name in format 1.
     pub listings: BTreeMap<ServerId, Listing>,
-    /// What an operator last ordered with `meridian recover`.
+    /// What an operator has ordered with `meridian recover`, and no server has taken up yet.
     pub recoveries: Vec<Recovery>,
+    /// Every recovery that was ever forced.
+    #[serde(default)]
+    pub forced: Recoveries,
+    /// Whether one was forced since the old copies were last dropped.
+    #[serde(default)]
+    pub(crate) has_recovered: bool,
+    /// The servers that a forced recovery went ahead without, and that haven't reported since.
+    #[serde(default)]
+    pub(crate) given_up: BTreeSet<ServerId>,
+    /// The data folder that has each server's name and id. Ledgers of format 1 didn't say.
+    #[serde(default)]
+    pub(crate) tenures: BTreeMap<ServerId, Tenure>,
+    /// The servers that were drained and then forgotten.
+    #[serde(default)]
+    forgotten: BTreeSet<ServerId>,
     /// The copies that were set aside, and that an operator has since ordered deleted.
     #[serde(default)]
     pub dropped_copies: Vec<(ServerId, KeptCopy)>,
@@ -77,27 +98,45 @@ impl Ledger {
     /// A new world, which these very processes start with empty regions.
     pub(crate) fn found(cluster: u64, world: World, founders: &[Report]) -> Self {
         let mut ledger = Self {
-            revision: 1,
+            revision: 0,
             cluster,
             world,
             listings: BTreeMap::new(),
             recoveries: Vec::new(),
+            forced: Recoveries::default(),
+            has_recovered: false,
+            given_up: BTreeSet::new(),
+            tenures: BTreeMap::new(),
+            forgotten: BTreeSet::new(),
             dropped_copies: Vec::new(),
             plan: Vec::new(),
             planned_for: BTreeMap::new(),
             founders: BTreeMap::new(),
             next_id: ServerId(0),
         };
-        let listing = |founder: &Report| {
-            (ledger.admit(founder.profile.clone(), None, Phase::Serving), founder.incarnation)
-        };
+        let listing =
+            |founder: &Report| (ledger.admit(founder, Phase::Serving), founder.incarnation);
         let founders = founders.iter().map(listing).collect();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
-        Self { founders, ..ledger }
+        Self { revision: 1, founders, ..ledger }
+    }
+
+    /// Checks one that was read in `format`, and fills in what that format lacked.
+    pub(crate) fn take_over(mut self, what: &str, format: Format) -> Result<Self, Error> {
+        self.check(what)?;
+        if format == Format(1) {
+            // Orders used to stay after they were carried out. Their processes have all ended.
+            let orders = std::mem::take(&mut self.recoveries);
+            self.has_recovered = !orders.is_empty();
+            self.given_up = orders.into_iter().flat_map(|order| order.stopped.missing).collect();
+            let ids = (0..self.next_id.0).rev().take(MAX_FORGOTTEN_IN_FORMAT_1).map(ServerId);
+            self.forgotten = ids.filter(|id| !self.listings.contains_key(id)).collect();
+        }
+        Ok(self)
     }
 
     /// Refuses one that no coordinator could have written. `what` names it in the error.
-    pub(crate) fn check(&self, what: &str) -> Result<(), Error> {
+    fn check(&self, what: &str) -> Result<(), Error> {
         let is_seated = |servers: &Servers| {
             let seated: BTreeSet<_> =
                 servers.iter().filter(|id| self.listings.contains_key(id)).collect();
@@ -140,7 +179,106 @@ impl Ledger {
             members: self.listings.iter().map(member).collect(),
             placement,
             founders,
+            folders: self.tenures.iter().map(|(&id, tenure)| (id, tenure.folder)).collect(),
+            recoveries: self.forced.clone(),
         }
+    }
+
+    /// What the directory should hold, if it holds `theirs` and a server holds this ledger.
+    ///
+    /// Either may be old, and an old one may have been edited since, so the higher revision isn't
+    /// sure to know all that the other does. What safety rests on is therefore taken from both.
+    pub(crate) fn reconcile(&self, theirs: &Self) -> Result<Self, Error> {
+        if self.cluster != theirs.cluster {
+            return Err(Error::OtherWorld { ours: self.title(), theirs: theirs.title() });
+        }
+        if self.world != theirs.world {
+            return Err(Error::OtherConfig(self.title()));
+        }
+        let (newer, older) = match self.forced.compare(&theirs.forced) {
+            Comparison::Overruled => return Err(Error::Overruled),
+            Comparison::Overruling => (self, theirs),
+            _ if self.revision > theirs.revision => (self, theirs),
+            _ => (theirs, self),
+        };
+        let mut both = newer.clone();
+        // An order counts only in the directory that it was given to.
+        both.recoveries.retain(|order| theirs.recoveries.contains(order));
+        both.learn_from(older);
+        if both != *theirs && (both != *self || both.revision <= theirs.revision) {
+            both.revision = self.revision.max(theirs.revision) + 1;
+        }
+        Ok(both)
+    }
+
+    /// Takes in the recoveries, the ids and the changes of folder that only `other` has.
+    fn learn_from(&mut self, other: &Self) {
+        if other.forced.compare(&self.forced) == Comparison::Longer {
+            (self.forced, self.has_recovered) = (other.forced.clone(), true);
+        }
+        self.next_id = self.next_id.max(other.next_id);
+        for (&id, tenure) in &other.tenures {
+            let name = |ledger: &Self| Some(ledger.listings.get(&id)?.profile.name.clone());
+            let is_later =
+                self.tenures.get(&id).is_none_or(|it| it.folder.since < tenure.folder.since);
+            if is_later && name(self).is_some() && name(self) == name(other) {
+                self.tenures.insert(id, *tenure);
+            }
+        }
+    }
+
+    /// The id of the data folder that server `id` runs on, if that is known.
+    pub(crate) fn folder_of(&self, id: ServerId) -> Option<u64> {
+        self.tenures.get(&id).map(|tenure| tenure.folder.id)
+    }
+
+    /// Whether `report` is from this world, and not from a folder that has lost its name.
+    pub(crate) fn believes(&self, report: &Report) -> bool {
+        let listed = self.id_of(&report.profile.name).and_then(|id| self.folder_of(id));
+        report.belongs_to.is_none_or(|(cluster, _)| cluster == self.cluster)
+            && listed.is_none_or(|folder| folder == report.folder)
+    }
+
+    /// Gives server `id`'s name to another `folder`, which may have had it before, as `former` says.
+    pub(crate) fn replace_folder(
+        &mut self,
+        id: ServerId,
+        folder: u64,
+        former: Option<Tenure>,
+    ) -> Result<(), Error> {
+        let folder = DataFolder { id: folder, since: self.revision + 1 };
+        let tenure =
+            self.tenures.get(&id).map_or(Tenure::first(folder), |it| it.pass_to(folder, former));
+        // A region masks one disk that has lost some of its past, and no more.
+        let is_outdated =
+            |other: &ServerId| self.tenures.get(other).is_some_and(|it| it.is_outdated);
+        let other = self.listings.iter().find(|(other, _)| **other != id && is_outdated(other));
+        if let (true, Some((_, other))) = (tenure.is_outdated, other) {
+            return Err(Error::SecondOutdatedFolder { other: other.profile.name.clone() });
+        }
+        self.tenures.insert(id, tenure);
+        Ok(())
+    }
+
+    /// Lists `orders` as carried out.
+    pub(crate) fn record_recovery(&mut self, orders: &[Recovery], id: u64, at_ms: u64) -> Permit {
+        let regions = Vec::from_iter(orders.iter().map(|order| order.stopped.region));
+        self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
+        self.given_up.extend(orders.iter().flat_map(|order| &order.stopped.missing));
+        self.has_recovered = true;
+        // Ledgers of format 1 have no list, so a copy may have been through more than this one knows.
+        let earlier = orders.iter().map(|order| order.stopped.last_recovery);
+        let number =
+            earlier.fold(self.revision.try_into().unwrap_or(u32::MAX), u32::max).saturating_add(1);
+        let number =
+            self.forced.push(ForcedRecovery { id, number, at_ms, regions: regions.clone() });
+        Permit { number, regions }
+    }
+
+    /// The next revision, if there are orders to recover that it can leave out.
+    pub(crate) fn without_orders(mut self) -> Self {
+        self.revision += u64::from(!self.recoveries.is_empty());
+        Self { recoveries: Vec::new(), ..self }
     }
 
     /// The server with this name.
@@ -181,17 +319,34 @@ impl Ledger {
         Ok(())
     }
 
-    /// Lists a server under the id that it had before, or under one that none ever had.
-    pub(crate) fn admit(
-        &mut self,
-        profile: Profile,
-        had: Option<ServerId>,
-        phase: Phase,
-    ) -> ServerId {
-        let id = had.unwrap_or(self.next_id);
+    /// Lists a server under the id that it had before, or under one that none ever had. One that
+    /// was drained comes back draining, since its operator may stop it for good at any moment.
+    pub(crate) fn admit(&mut self, report: &Report, phase: Phase) -> ServerId {
+        let id = report.belongs_to.map_or(self.next_id, |(_, id)| id);
         self.next_id = self.next_id.max(ServerId(id.0.saturating_add(1)));
-        self.listings.entry(id).or_insert(Listing { profile, phase });
+        if !self.listings.contains_key(&id) {
+            let phase = if self.forgotten.remove(&id) { Phase::Draining } else { phase };
+            let folder = DataFolder { id: report.folder, since: self.revision + 1 };
+            self.listings.insert(id, Listing { profile: report.profile.clone(), phase });
+            self.tenures.insert(id, Tenure::first(folder));
+        }
         id
+    }
+
+    /// Whether most of the servers that keep copies `report`. A server compares ledgers before it
+    /// reports, so only then can this one be trusted to know which ids are in use.
+    pub(crate) fn is_vouched_for(&self, reports: impl Fn(&str) -> bool) -> bool {
+        let expected = self.available().filter(|(id, _)| !self.given_up.contains(id));
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            expected.partition(|(id, _)| reports(&self.listings[id].profile.name));
+        heard.len() > silent.len() || silent.is_empty()
+    }
+
+    pub(crate) fn forget(&mut self, id: ServerId) {
+        self.listings.remove(&id);
+        self.tenures.remove(&id);
+        self.given_up.remove(&id);
+        self.forgotten.insert(id);
     }
 
     pub(crate) fn plan(&self) -> &[Servers] {

@@ -4,6 +4,7 @@
 //! them is elected coordinator, reads the reports, and edits the ledger when something has changed.
 //! Nothing on the way of a change asks the directory, so the world goes on while it is down.
 
+mod cache;
 mod coordinator;
 mod directory;
 mod document;
@@ -13,12 +14,15 @@ mod folder;
 #[cfg(test)]
 mod fuzz;
 mod ledger;
+mod member;
 mod membership;
 mod order;
 mod recovery;
 mod report;
+mod reporter;
 mod status;
 mod store;
+mod tenure;
 
 pub use directory::Directory;
 pub use error::Error;
@@ -26,7 +30,7 @@ pub use folder::lock_folder;
 pub use ledger::{Ledger, Listing, Phase};
 pub use membership::Membership;
 pub use order::Order;
-pub use recovery::{Affected, Ids, KeptCopy, Recovery, Risk, Stopped};
+pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery, Risk, Stopped};
 pub use report::{Health, Owned, Profile, Report};
 pub use status::{RegionStatus, Remainder, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls};

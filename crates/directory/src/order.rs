@@ -31,6 +31,7 @@ impl Directory {
             }
             Order::DropCopies(copies) => {
                 (ledger.recoveries, ledger.dropped_copies) = (Vec::new(), copies.clone());
+                ledger.has_recovered = false;
                 Ok(())
             }
         })

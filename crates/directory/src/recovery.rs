@@ -1,8 +1,14 @@
 //! What servers say, and are told, about forced recovery.
 
+use std::time::Duration;
+
 use meridian_placement::Servers;
-use meridian_world::{ObjectId, RegionId};
+use meridian_world::{Moment, ObjectId, RegionId};
 use serde::{Deserialize, Serialize};
+
+/// An order that hasn't been carried out so long after the report that it answers never is. By then
+/// the operator may have given up, and brought the region back in another way.
+pub const ORDERS_LAPSE_AFTER: Duration = Duration::from_secs(10);
 
 /// A region that can't go on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +22,9 @@ pub struct Stopped {
     /// What a restart from this server's copy could lose.
     #[serde(default)]
     pub risk: Risk,
+    /// The number of the region's last forced recovery, as far as this server knows, or 0.
+    #[serde(default)]
+    pub last_recovery: u32,
 }
 
 /// Whether a forced recovery can lose acknowledged changes, and why.
@@ -29,19 +38,41 @@ pub enum Risk {
     MajorityAbsent,
     /// A server remembers that more was acknowledged than the copy holds.
     Outdated,
+    /// An earlier forced recovery chose another copy, which may have acknowledged anything since.
+    PassedOver,
     /// There is no copy, so the region would start empty.
     NoCopy,
 }
 
 /// An order to restart a stopped region from one copy, and lose whatever only the others had.
 ///
-/// It holds only for the very process, and the very state, that the operator was shown.
+/// It holds only for the very process, and the very state, that the operator was shown. The
+/// survivor must take it out of the ledger before acting on it, so it is carried out once at most.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     /// The survivor's process.
     pub incarnation: u64,
+    /// How long that had run when it reported.
+    #[serde(default)]
+    pub uptime_ms: u64,
     /// What it reported.
     pub stopped: Stopped,
+}
+
+impl Recovery {
+    /// By the survivor's uptime.
+    pub(crate) fn lapses_at(&self) -> Moment {
+        Moment(self.uptime_ms.saturating_mul(1000).min(u64::MAX / 2)) + ORDERS_LAPSE_AFTER
+    }
+}
+
+/// Orders that the ledger now lists as carried out, and that this server must carry out at once.
+#[derive(Debug)]
+pub struct Permit {
+    /// The number of the recovery.
+    pub number: u32,
+    /// The regions to restart.
+    pub regions: Vec<RegionId>,
 }
 
 /// A copy of a region that a forced recovery didn't choose, and that its server has set aside.

@@ -28,12 +28,21 @@ pub struct Report {
     pub profile: Profile,
     /// The cluster that its data folder belongs to, and its id there.
     pub belongs_to: Option<(u64, ServerId)>,
+    /// Drawn at random when its data folder was empty.
+    #[serde(default)]
+    pub folder: u64,
     /// Drawn at random when the process started.
     pub incarnation: u64,
     /// For operators.
     pub pid: u32,
     /// How long the process has run.
     pub uptime_ms: u64,
+    /// For how long it has reported without a break.
+    #[serde(default)]
+    pub steady_ms: u64,
+    /// Why it takes no part in the cluster, though it runs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub halted: Option<String>,
     /// Whether it was asked to stop, and waits for others to take its work.
     pub is_leaving: bool,
     /// How it is doing.
@@ -45,9 +54,12 @@ impl Report {
         Self {
             profile,
             belongs_to: None,
+            folder: 0,
             incarnation,
             pid: std::process::id(),
             uptime_ms: 0,
+            steady_ms: 0,
+            halted: None,
             is_leaving: false,
             health: Health::default(),
         }
@@ -89,6 +101,9 @@ pub struct Owned {
     pub load: Option<u64>,
     /// The servers whose copies vote.
     pub voters: Servers,
+    /// Those of them that don't answer the owner, or have lost their votes in a restart.
+    #[serde(default, skip_serializing_if = "Servers::is_empty")]
+    pub absent: Servers,
     /// Rises with each forced recovery that the region hears of. `None` just after a change of owner.
     #[serde(default)]
     pub epoch: Option<u64>,

@@ -1,12 +1,15 @@
 //! The cluster at a glance: the ledger's wishes beside the servers' reports.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meridian_placement::{COPIES, Map, Servers};
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Error, Health, KeptCopy, Ledger, Phase, Profile, Report};
+use crate::{Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report};
 
 /// A server that hasn't reported for this long is shown as silent.
 const WAIT: Duration = Duration::from_millis(2500);
@@ -27,6 +30,9 @@ pub struct Status {
     pub has_recovered: bool,
     /// What needs an operator's eye. Empty when all is well.
     pub problems: Vec<String>,
+    /// Why no forced recovery can be called safe just now, whatever the copies say.
+    #[serde(default)]
+    pub doubts: Vec<String>,
     /// Every server in the ledger.
     pub servers: Vec<ServerStatus>,
     /// Every region, in order.
@@ -45,6 +51,12 @@ pub struct ServerStatus {
     pub phase: Phase,
     /// Its process's random number. `None` if it is silent.
     pub incarnation: Option<u64>,
+    /// How long that process has run.
+    #[serde(default)]
+    pub uptime_ms: u64,
+    /// Why it takes no part, if it runs and says so. It then counts as silent.
+    #[serde(default)]
+    pub halted: Option<String>,
     /// What it says of itself. `None` if it is silent.
     pub health: Option<Health>,
 }
@@ -58,7 +70,7 @@ pub struct RegionStatus {
     pub placement: Servers,
     /// The live server that owns it.
     pub owner: Option<ServerId>,
-    /// The live servers whose copies vote, as far as the owner knows.
+    /// The live servers whose copies vote, and answer the owner.
     pub voters: Servers,
     /// As in [`Owned`](crate::Owned).
     #[serde(default)]
@@ -94,28 +106,52 @@ impl Directory {
         let live = self.live_reports(WAIT, |live| {
             listings.values().all(|listing| live.contains_key(&listing.profile.name))
         })?;
-        Ok(Status::new(&self.ledger()?, live.into_values().collect(), self.coordinator()?))
+        self.status_by(live.into_values().collect())
+    }
+
+    pub(crate) fn status_by(&self, live: Vec<Report>) -> Result<Status, Error> {
+        let mut status = Status::new(&self.ledger()?, live, self.coordinator()?);
+        let (unheard, _) = self.read_unheard()?;
+        let silent =
+            status.servers.iter().filter(|it| it.health.is_none() && unheard.contains(&it.id));
+        status
+            .doubts
+            .extend(silent.map(|ServerStatus { profile: Profile { name, .. }, .. }| {
+            format!(
+                "{name} has been silent since the directory lost its ledger, and may have gone on \
+                 from a forced recovery that nobody else knows of"
+            )
+        }));
+        Ok(status)
     }
 }
 
 impl Status {
     /// The status by `reports`, which must come from processes that are alive.
     pub fn new(ledger: &Ledger, reports: Vec<Report>, coordinator: Option<String>) -> Self {
-        let mut live: BTreeMap<_, _> =
-            reports.into_iter().map(|it| (it.profile.name.clone(), it)).collect();
+        let mut live: BTreeMap<_, _> = reports
+            .into_iter()
+            .filter(|it| ledger.believes(it))
+            .map(|it| (it.profile.name.clone(), it))
+            .collect();
         let map = ledger.map();
         let servers: Vec<_> = (ledger.listings.iter())
-            .map(|(&id, listing)| ServerStatus {
-                id,
-                profile: listing.profile.clone(),
-                phase: listing.phase,
-                incarnation: live.get(&listing.profile.name).map(|report| report.incarnation),
-                health: live.remove(&listing.profile.name).map(|report| report.health),
+            .map(|(&id, listing)| {
+                ServerStatus::new(id, listing, live.remove(&listing.profile.name))
             })
             .collect();
+        let is_outdated = |id| ledger.tenures.get(id).is_some_and(|tenure| tenure.is_outdated);
+        let outdated = servers.iter().filter(|it| it.health.is_some() && is_outdated(&it.id));
+        let doubt = |it: &ServerStatus| {
+            format!(
+                "{} runs on a data folder that had been replaced, and is out of date",
+                it.profile.name
+            )
+        };
+        let doubts = outdated.map(doubt).collect();
         let regions = RegionStatus::survey(&map, &servers);
         let (copies, revision, problems) = (map.copies(), map.revision, Vec::new());
-        let has_recovered = !ledger.recoveries.is_empty();
+        let has_recovered = ledger.has_recovered;
         let mut status = Self {
             world: map.world,
             revision,
@@ -123,10 +159,20 @@ impl Status {
             coordinator,
             has_recovered,
             problems,
+            doubts,
             servers,
             regions,
         };
         status.problems = status.find_problems();
+        if status.regions.iter().any(|region| region.owner.is_none())
+            && !ledger.is_vouched_for(|name| {
+                status.servers.iter().any(|it| it.profile.name == name && it.health.is_some())
+            })
+        {
+            let waits =
+                |name| format!("{name} waits to be admitted, since most servers are silent");
+            status.problems.extend(live.into_keys().map(waits));
+        }
         status
     }
 
@@ -178,15 +224,23 @@ impl Status {
             let copies = self.copies;
             problems.push(format!("copies: {copies} of {COPIES}, for lack of failure domains"));
         }
-        for ServerStatus { profile: Profile { name, .. }, phase, health, .. } in &self.servers {
+        for ServerStatus { profile: Profile { name, .. }, phase, health, halted, .. } in
+            &self.servers
+        {
             problems.extend(match (health, phase) {
+                _ if halted.is_some() => {
+                    halted.as_ref().map(|why| format!("{name} has halted: {why}"))
+                }
                 (None, Phase::Draining) => None,
                 (None, Phase::Lost) => Some(format!("{name} is lost: start it, or drain it")),
                 (None, _) => Some(format!("{name} is silent")),
+                (Some(_), Phase::Lost) => {
+                    Some(format!("{name} is lost, though it runs: see its log"))
+                }
                 (Some(health), _) => (!health.is_ready).then(|| format!("{name} isn't ready")),
             });
         }
-        let mut list = |what: &str, is_so: fn(&RegionStatus) -> bool| {
+        let mut list = |what: &str, is_so: &dyn Fn(&RegionStatus) -> bool| {
             let found: Vec<_> =
                 self.regions.iter().filter(|r| is_so(r)).map(|r| r.region.0).collect();
             if !found.is_empty() {
@@ -199,13 +253,35 @@ impl Status {
                 problems.push(format!("regions {what}: {first:?}{more}"));
             }
         };
-        list("stopped, with no owner", |region| region.owner.is_none());
-        list("short of a copy", |r| r.owner.is_some() && r.voters.len() < r.placement.len());
-        list("waiting to hear from all others after a forced recovery", |r| r.is_reconciling);
-        list("that have met two records for one id, which their owners' logs show", |r| {
+        list("stopped, with no owner", &|region| region.owner.is_none());
+        list("short of a copy", &|r| r.owner.is_some() && r.voters.len() < r.placement.len());
+        list("whose copies share a failure domain", &|region| {
+            let voters = self.servers.iter().filter(|server| region.voters.contains(&server.id));
+            let domains = BTreeSet::from_iter(voters.map(|server| &server.profile.domain));
+            // In the middle of a move there is one copy to spare.
+            domains.len() < region.voters.len().min(region.placement.len())
+        });
+        list("waiting to hear from all others after a forced recovery", &|r| r.is_reconciling);
+        list("that have met two records for one id, which their owners' logs show", &|r| {
             r.duplicates > 0
         });
         problems
+    }
+}
+
+impl ServerStatus {
+    fn new(id: ServerId, listing: &Listing, report: Option<Report>) -> Self {
+        let halted = report.as_ref().and_then(|report| report.halted.clone());
+        let report = report.filter(|_| halted.is_none());
+        Self {
+            id,
+            profile: listing.profile.clone(),
+            phase: listing.phase,
+            incarnation: report.as_ref().map(|report| report.incarnation),
+            uptime_ms: report.as_ref().map_or(0, |report| report.uptime_ms),
+            halted,
+            health: report.map(|report| report.health),
+        }
     }
 }
 
@@ -233,7 +309,9 @@ impl RegionStatus {
                     (region.epoch, region.is_reconciling) = (owned.epoch, owned.is_reconciling);
                     region.duplicates = owned.duplicates;
                     region.voters = owned.voters.clone();
-                    region.voters.retain(|voter| live.contains_key(voter));
+                    region
+                        .voters
+                        .retain(|voter| live.contains_key(voter) && !owned.absent.contains(voter));
                 }
             }
         }
@@ -245,5 +323,46 @@ impl RegionStatus {
         self.owner.as_ref() == self.placement.first()
             && self.voters.len() == self.placement.len()
             && self.voters.iter().all(|voter| self.placement.contains(voter))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Owned,
+        coordinator::tests::{profile, town},
+    };
+
+    /// Servers are in these domains, and server 0 owns every region. Region 5 has these voters.
+    fn problems(domains: &str, voters: &[u32], absent: &[u32]) -> Vec<String> {
+        let report = |(n, domain): (usize, char)| {
+            let mut report = Report::new(Profile { domain: domain.into(), ..profile(n) }, 0);
+            report.health.is_ready = true;
+            report
+        };
+        let mut reports = Vec::from_iter(domains.chars().enumerate().map(report));
+        let ledger = Ledger::found(7, town(), &reports);
+        let ids = |ids: &[u32]| ids.iter().copied().map(ServerId).collect();
+        let owned = |region| Owned { region, voters: ids(&[0, 1, 2]), ..Owned::default() };
+        let all = &mut reports[0].health.owned;
+        all.extend(ledger.world.land.regions().map(owned));
+        (all[5].voters, all[5].absent) = (ids(voters), ids(absent));
+        Status::new(&ledger, reports, None).problems
+    }
+
+    #[test]
+    fn a_voter_that_runs_and_does_not_answer_is_no_copy() {
+        assert_eq!(problems("abc", &[0, 1, 2], &[]), [""; 0]);
+        assert_eq!(problems("abc", &[0, 1, 2], &[2]), ["regions short of a copy: [5]"]);
+    }
+
+    #[test]
+    fn copies_that_share_a_domain_are_named_unless_one_is_spare() {
+        assert_eq!(problems("abca", &[0, 1, 2, 3], &[]), [""; 0]);
+        for (voters, absent) in [(&[0, 1, 3][..], &[][..]), (&[0, 1, 2, 3], &[2])] {
+            let said = problems("abca", voters, absent);
+            assert_eq!(said, ["regions whose copies share a failure domain: [5]"]);
+        }
     }
 }

@@ -41,6 +41,9 @@ struct Feed {
     began: Stamp,
     /// The lineage of the last snapshot.
     lineage: u64,
+    /// The highest lineage that any owner has claimed. Those below it are dead ends, however high
+    /// their stamps go.
+    newest_lineage: u64,
     /// Whether the owner's pages don't follow from what the mirror has, and so are ignored.
     needs_snapshot: bool,
     /// When the owner was last asked something, unless it has spoken since.
@@ -201,6 +204,16 @@ impl<K: Copy> Mirror<K> {
         let passed = self.merge.passed(page.region);
         let revision = self.told.get(&page.region).copied().or(feed.revision);
         let newest = passed.max(feed.began);
+        if let PageKind::Snapshot { lineage } | PageKind::Continued(Takeover { lineage, .. }) =
+            page.kind
+        {
+            if lineage < feed.newest_lineage {
+                return true;
+            }
+            if lineage > std::mem::replace(&mut feed.newest_lineage, lineage) {
+                feed.owner = None;
+            }
+        }
         let is_followed = feed.owner == Some(sender) && !feed.needs_snapshot;
         match page.kind {
             // Each owner commits a stamp before its first page, so a deposed one is behind.

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
-use meridian_placement::Map;
+use meridian_placement::{Map, Recoveries};
 use meridian_region::Region;
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
@@ -197,7 +197,15 @@ impl Host {
         for region in map.world.land.regions() {
             self.replicas.set_placement(region, map.servers_of(region));
         }
+        self.handle_recoveries(&map.recoveries);
         self.map = map;
+    }
+
+    /// The map, or another server, tells of these forced recoveries.
+    pub fn handle_recoveries(&mut self, recoveries: &Recoveries) {
+        for (region, number) in recoveries.numbers() {
+            self.replicas.set_last_recovery(region, number);
+        }
     }
 
     /// A packet has come from another server.
@@ -325,10 +333,10 @@ impl Host {
     }
 
     /// Restarts a stopped region from this server's copy, or empty if there is none, and loses
-    /// whatever was committed without it. `revision` is the map's, as of the operator's order.
-    pub fn force_recovery(&mut self, region: RegionId, revision: u64) -> Result<(), ForceError> {
+    /// whatever was committed without it. `number` is the recovery's.
+    pub fn force_recovery(&mut self, region: RegionId, number: u64) -> Result<(), ForceError> {
         let genesis = Region::new(region, self.map.world.land).snapshot().into();
-        self.replicas.force_recovery(region, revision.try_into().unwrap_or(u32::MAX), genesis)
+        self.replicas.force_recovery(region, number.try_into().unwrap_or(u32::MAX), genesis)
     }
 
     /// Deletes a copy that was set aside because a forced recovery chose another.

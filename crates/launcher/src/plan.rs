@@ -24,6 +24,8 @@ pub struct ClusterPlan {
 /// How one server differs from the default, which is free ports and a domain of its own.
 #[derive(Clone, Debug, Default)]
 pub struct ServerPlan {
+    /// The number in its name and its folder's, if that isn't its place in the plan.
+    pub number: Option<u16>,
     /// Where clients connect.
     pub client_port: Option<u16>,
     /// Where operators connect.
@@ -53,6 +55,13 @@ pub enum DirectoryPlan {
         /// How many.
         members: usize,
     },
+}
+
+impl ServerPlan {
+    /// The name of the server with this number, which is also that of its folder.
+    pub fn name_of(number: usize) -> String {
+        format!("server-{number}")
+    }
 }
 
 impl ClusterPlan {

@@ -28,7 +28,7 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn new(folder: &Path, index: usize, plan: ServerPlan) -> anyhow::Result<Self> {
-        let name = format!("server-{index}");
+        let name = ServerPlan::name_of(plan.number.map_or(index, usize::from));
         Ok(Self {
             data: folder.join(&name),
             log: folder.join(format!("{name}.log")),

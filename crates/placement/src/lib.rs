@@ -9,6 +9,8 @@ mod blocks;
 mod copies;
 mod map;
 mod planner;
+mod recoveries;
 
-pub use map::{Map, Member, Servers, Standing};
+pub use map::{DataFolder, Map, Member, Servers, Standing};
 pub use planner::{COPIES, Site, plan};
+pub use recoveries::{Comparison, ForcedRecovery, Recoveries};

@@ -6,7 +6,7 @@ use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Site, plan};
+use crate::{Recoveries, Site, plan};
 
 /// The servers of one region's replicas. The first should be its owner.
 pub type Servers = SmallVec<[ServerId; 3]>;
@@ -30,6 +30,21 @@ pub struct Map {
     /// The very processes, by their random incarnation, that start the world with empty regions.
     /// Any later process with an empty disk has lost its data, and must not do so.
     pub founders: BTreeMap<ServerId, u64>,
+    /// The data folder that each server runs on, as far as is known.
+    #[serde(default)]
+    pub folders: BTreeMap<ServerId, DataFolder>,
+    /// Every recovery that was ever forced.
+    #[serde(default)]
+    pub recoveries: Recoveries,
+}
+
+/// Tells a server's data folder from those that had its name before, or have it afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataFolder {
+    /// Drawn at random when the folder was empty.
+    pub id: u64,
+    /// The revision at which it was given the name, which is higher for each successor.
+    pub since: u64,
 }
 
 /// One server, as the others know it.
@@ -67,7 +82,8 @@ impl Map {
             .map(|(&id, member)| Site { id, domain: &member.domain, is_available: true })
             .collect();
         let placement = plan(world.land, &sites, &vec![1; world.land.region_count()], &[]);
-        Self { revision: 1, cluster, world, members, placement, founders }
+        let (folders, recoveries) = Default::default();
+        Self { revision: 1, cluster, world, members, placement, founders, folders, recoveries }
     }
 
     /// Where `region`'s replicas belong.

@@ -1,6 +1,10 @@
 //! What all of a server's replicas share: the time, the dice, and the queues they fill.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -35,6 +39,8 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     pub writes: Writes,
     pub kept: KeptCopies,
+    /// The number of the last forced recovery of each region that has had one.
+    pub last_recoveries: BTreeMap<RegionId, u32>,
 }
 
 impl Context {
@@ -54,6 +60,7 @@ impl Context {
             events: VecDeque::new(),
             writes: Writes::default(),
             kept: KeptCopies::default(),
+            last_recoveries: BTreeMap::new(),
             config,
         }
     }

@@ -163,7 +163,7 @@ impl Replicas {
     /// without it. [`Status::obstacle`] says who is missing. If they return, their copies are
     /// set aside. Of the servers that can hear each other, only the best placed accepts.
     ///
-    /// `order` must be higher than that of any earlier forced recovery in the cluster. If there is
+    /// `order` must be higher than that of any earlier forced recovery of the region. If there is
     /// no copy here, the region starts from `genesis`.
     pub fn force_recovery(
         &mut self,
@@ -173,6 +173,18 @@ impl Replicas {
     ) -> Result<(), ForceError> {
         let (replica, context) = self.replica_or_blank(region);
         replica.force_recovery(context, order, genesis)
+    }
+
+    /// Says that a recovery of the region has been forced, or is about to be, by the `order` with
+    /// this number. A copy from before it takes no more part, unless recovery is forced on it again.
+    pub fn set_last_recovery(&mut self, region: RegionId, order: u32) {
+        let last = self.context.last_recoveries.entry(region).or_default();
+        if order > *last {
+            *last = order;
+            if let Some(replica) = self.replicas.get_mut(&region) {
+                replica.stop_if_passed_over(&mut self.context);
+            }
+        }
     }
 
     /// The copies on this disk that forced recoveries have passed over.

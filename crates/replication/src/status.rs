@@ -14,6 +14,8 @@ pub struct Status {
     pub leader: Option<ServerId>,
     /// The servers of the voters, as last committed here.
     pub voters: Vec<ServerId>,
+    /// Those of them that answer and still have their votes. Only the leader knows.
+    pub working: Vec<ServerId>,
     /// Raft's term.
     pub term: u64,
     /// The last entry known to be committed.
@@ -27,6 +29,8 @@ pub struct Status {
     pub obstacle: Option<Obstacle>,
     /// What forcing recovery here could lose. `None` if it can't be forced here.
     pub risk: Option<Risk>,
+    /// The number of the last forced recovery that `risk` allows for, or 0.
+    pub last_recovery: u32,
 }
 
 /// Whether restarting a stopped region from one copy can lose committed entries, and why.
@@ -39,6 +43,8 @@ pub enum Risk {
     MajorityAbsent,
     /// Some server remembers that more was committed than any copy that answers holds.
     Outdated,
+    /// An earlier forced recovery chose another copy, which may have committed anything since.
+    PassedOver,
     /// No server that answers has a copy, so the region would start empty.
     NoCopy,
 }
@@ -69,6 +75,12 @@ pub enum Obstacle {
          or force recovery and lose all that came later"
     )]
     Outdated,
+    /// The region has gone on from another copy.
+    #[error(
+        "a recovery was forced on another copy; start the servers that held the region after that, \
+         or force recovery again and lose all that they acknowledged"
+    )]
+    PassedOver,
     /// Their disks may hold committed entries that no other does.
     #[error(
         "waiting for servers {}; start them, or force recovery and lose what only they hold",
@@ -90,6 +102,9 @@ pub enum ForceError {
     /// The region runs, or is about to by itself.
     #[error("the region isn't stopped, so there is nothing to force")]
     NotStopped,
+    /// It has been carried out, or would undo a recovery that was ordered after it.
+    #[error("the order is no newer than the region's last forced recovery")]
+    Overtaken,
     /// It would lose more than it must.
     #[error("recovery can't be forced here: {0}")]
     WrongServer(Obstacle),

@@ -60,6 +60,8 @@ pub(crate) struct Survey<'a> {
     pub servers: &'a [ServerId],
     /// Nothing was ever proposed, so an empty disk is just a founder that died before it wrote.
     pub is_unused: bool,
+    /// A recovery was forced on another copy, so the members of this log no longer speak for the region.
+    pub is_passed_over: bool,
 }
 
 impl Survey<'_> {
@@ -113,6 +115,9 @@ impl Survey<'_> {
         }
         if self.own.position == Position::NONE {
             return Some(Obstacle::NoCopy);
+        }
+        if self.is_passed_over {
+            return Some(Obstacle::PassedOver);
         }
         if !self.own.has_copy || self.others.iter().any(|other| other.position > self.own.position)
         {

@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_placement::Map;
+use meridian_placement::{Comparison, DataFolder, Map, Recoveries};
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
 use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
@@ -62,11 +62,17 @@ pub struct Peers {
     unsent: Vec<ServerId>,
     buffer: Buffer,
     next_sweep: Moment,
+    map_revision: u64,
+    is_replaced: bool,
+    /// Forced recoveries that a peer has told of, and that this server had not heard of.
+    news: Option<Recoveries>,
 }
 
 #[derive(Default)]
 struct Peer {
     address: Address,
+    /// The last data folder to have been given its name, by the map or by its own word.
+    folder: Option<DataFolder>,
     /// Its open links, oldest first.
     links: Vec<usize>,
     batch: Batch,
@@ -98,6 +104,8 @@ impl Peers {
             world: map.world.clone(),
             from: me,
             lane: Lane::Hosts,
+            folders: BTreeMap::new(),
+            recoveries: Recoveries::default(),
         };
         let tls = Authority::derive(secret, "peers")?.mutual()?;
         Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
@@ -133,6 +141,9 @@ impl Peers {
             unsent: Vec::new(),
             buffer: Buffer::default(),
             next_sweep: Moment(0),
+            map_revision: 0,
+            is_replaced: false,
+            news: None,
         };
         peers.handle_map(map);
         Ok(peers)
@@ -144,6 +155,30 @@ impl Peers {
             let address = self.routes.get(&id).unwrap_or(&member.peer_address);
             self.peers.entry(id).or_default().address.set(address);
         }
+        self.greeting.folders.clone_from(&map.folders);
+        self.map_revision = map.revision;
+        for (&id, &folder) in &map.folders {
+            let known = self.peers.get(&id).and_then(|peer| peer.folder);
+            if known.is_none_or(|known| known.since <= map.revision) {
+                self.set_folder(id, folder);
+            }
+        }
+        if matches!(
+            map.recoveries.compare(&self.greeting.recoveries),
+            Comparison::Longer | Comparison::Overruling
+        ) {
+            self.spread_recoveries(map.recoveries.clone());
+        }
+    }
+
+    /// A peer's list of forced recoveries, if it is longer than this server's or overrules it.
+    pub fn poll_recoveries(&mut self) -> Option<Recoveries> {
+        self.news.take()
+    }
+
+    /// Whether a peer has said that this server's name has passed to another data folder.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced
     }
 
     /// Takes an event, which need not be of a link.
@@ -314,18 +349,86 @@ impl Peers {
             self.unread.push(key);
         }
         while let Some(packet) = packets.next() {
-            match self.links[key].stage {
+            let link = &mut self.links[key];
+            match link.stage {
+                Stage::Open(id) if mem::take(&mut link.expects_greeting) => {
+                    self.take_greeting(key, &packet, Some(id))?;
+                }
+                Stage::Open(_) if packet.is_empty() => link.expects_greeting = true,
                 Stage::Open(id) => deliver(id, packet),
-                Stage::Opening { dialled, .. } => match self.greeting.check(&packet, dialled)? {
-                    (id, Lane::Fronts) if dialled.is_none() => {
-                        self.hand_over(key, id, packets.collect());
-                        break;
+                Stage::Opening { dialled, .. } => {
+                    match self.take_greeting(key, &packet, dialled)? {
+                        (id, Lane::Fronts) if dialled.is_none() => {
+                            self.hand_over(key, id, packets.collect());
+                            break;
+                        }
+                        (id, _) => self.open(key, id),
                     }
-                    (id, _) => self.open(key, id),
-                },
+                }
             }
         }
         Ok(())
+    }
+
+    /// Returns who the peer is and its lane, unless something old is speaking.
+    fn take_greeting(
+        &mut self,
+        key: usize,
+        packet: &[u8],
+        expected: Option<ServerId>,
+    ) -> Result<(ServerId, Lane), Mismatch> {
+        let Greeting { from, lane, folders, recoveries, .. } =
+            self.greeting.check(packet, expected)?;
+        let me = &self.greeting.from;
+        if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me)) {
+            self.is_replaced |= own.id != listed.id && own.since < listed.since;
+        }
+        let folder = folders.get(&from).copied();
+        let known = self.peers.get(&from).and_then(|peer| peer.folder);
+        // This server's map may be the old one, so a folder that is too new for it is believed.
+        if let (Some(folder), Some(known)) = (folder, known)
+            && folder.id != known.id
+            && folder.since <= known.since.max(self.map_revision)
+        {
+            return Err(Mismatch::Replaced);
+        }
+        match recoveries.compare(&self.greeting.recoveries) {
+            Comparison::NothingNew => {}
+            Comparison::Longer => {
+                self.news = Some(recoveries.clone());
+                self.spread_recoveries(recoveries);
+            }
+            Comparison::Overruling => {
+                self.news = Some(recoveries);
+                return Err(Mismatch::Recoveries);
+            }
+            Comparison::Overruled => return Err(Mismatch::Recoveries),
+        }
+        self.links[key].folder = folder;
+        if let Some(folder) = folder.filter(|it| known.is_none_or(|known| known.since < it.since)) {
+            self.set_folder(from, folder);
+        }
+        Ok((from, lane))
+    }
+
+    /// Ends the links of any process that runs under this id on another folder.
+    fn set_folder(&mut self, id: ServerId, folder: DataFolder) {
+        let peer = self.peers.entry(id).or_default();
+        peer.folder = Some(folder);
+        let is_replaced =
+            |key: &mut usize| self.links[*key].folder.is_some_and(|it| it.id != folder.id);
+        for key in Vec::from_iter(peer.links.extract_if(.., is_replaced)) {
+            self.links.remove(key);
+        }
+    }
+
+    /// A server that was paused keeps its links, and may have no way to the directory when it wakes.
+    fn spread_recoveries(&mut self, recoveries: Recoveries) {
+        self.greeting.recoveries = recoveries;
+        if self.greeting.lane == Lane::Hosts {
+            let greeting = self.greeting.encode();
+            self.links.iter_mut().for_each(|(_, link)| link.greet_again(&greeting));
+        }
     }
 
     fn open(&mut self, key: usize, id: ServerId) {

@@ -8,7 +8,8 @@ use super::{name, stopped_regions};
 const NOTHING_CAN_BE_LOST: &str = "\
 Nothing can be lost, as long as none of the running servers has had its disk put back to an
 earlier state. Every acknowledged change was saved on a majority of its region's copies, so one
-that is left has it, and the most complete of those is chosen.";
+that is left has it, and the most complete of those is chosen. If the directory was put back too,
+it may have forgotten a recovery that was forced on the missing servers, and nobody here can tell.";
 
 const WHAT_MAY_BE_LOST: &str = "\
 If the missing servers can be started with their disks, do that instead: then nothing is lost.
@@ -26,6 +27,7 @@ restored objects leap. The other copies are set aside, and kept until you drop t
 pub struct Plan {
     orders: Vec<Recovery>,
     leaves_some_stopped: bool,
+    is_in_doubt: bool,
 }
 
 impl Plan {
@@ -47,7 +49,9 @@ impl Plan {
                 ),
             }
         }
-        Self { leaves_some_stopped: orders.len() < stopped_regions(status).count(), orders }
+        status.doubts.iter().for_each(|doubt| println!("! {doubt}."));
+        let leaves_some_stopped = orders.len() < stopped_regions(status).count();
+        Self { orders, leaves_some_stopped, is_in_doubt: !status.doubts.is_empty() }
     }
 
     pub fn print_verdict(&self) {
@@ -68,7 +72,8 @@ impl Plan {
     }
 
     pub fn is_safe(&self) -> bool {
-        self.orders.iter().all(|order| order.stopped.risk == Risk::MinorityAbsent)
+        !self.is_in_doubt
+            && self.orders.iter().all(|order| order.stopped.risk == Risk::MinorityAbsent)
     }
 
     pub fn leaves_some_stopped(&self) -> bool {
@@ -79,13 +84,17 @@ impl Plan {
 fn best_copy(status: &Status, region: RegionId) -> Option<(ServerId, Recovery)> {
     let copy_on = |server: &ServerStatus| {
         let stopped = server.health.as_ref()?.stopped.iter().find(|copy| copy.region == region)?;
-        Some((server.id, Recovery { incarnation: server.incarnation?, stopped: stopped.clone() }))
+        let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
+        Some((server.id, Recovery { incarnation, uptime_ms, stopped: stopped.clone() }))
     };
     status.servers.iter().filter_map(copy_on).max_by_key(|(_, it)| it.stopped.last_entry)
 }
 
 fn describe(status: &Status, survivor: ServerId, stopped: &Stopped) -> String {
     let verdict = match stopped.risk {
+        Risk::MinorityAbsent if !status.doubts.is_empty() => {
+            "It CAN LOSE acknowledged changes, but only for the reason given below."
+        }
         Risk::MinorityAbsent => {
             "It loses nothing: too few copies are missing to have acknowledged a change by themselves."
         }
@@ -94,6 +103,9 @@ fn describe(status: &Status, survivor: ServerId, stopped: &Stopped) -> String {
         }
         Risk::Outdated => {
             "It WILL LOSE the end of its log: a running server remembers that the log went further."
+        }
+        Risk::PassedOver => {
+            "It CAN LOSE acknowledged changes: an earlier forced recovery chose another copy, and all that was saved there since would go."
         }
         Risk::NoCopy => {
             return "no running server has a copy. It WILL LOSE all its objects.".into();

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use crate::stage::{Stage, Traffic, assert_says, eventually, output_of};
 
 const TRIGGER: &str = "fail-now";
+const STALL: &str = "stall-now";
 
 #[derive(Clone, Copy)]
 enum Failure {
@@ -25,8 +26,12 @@ impl Failure {
             let (library, trigger) = (path("failing_fsync.so"), path(TRIGGER));
             output_of(Command::new("cc").args(["-shared", "-fPIC", source, "-o", &library]))
                 .unwrap();
-            stage.cluster.plan_mut(0).env =
-                vec![("LD_PRELOAD".into(), library), ("FAILURE_TRIGGER".into(), trigger)];
+            let env = [
+                ("LD_PRELOAD", library),
+                ("FAILURE_TRIGGER", trigger),
+                ("STALL_TRIGGER", path(STALL)),
+            ];
+            stage.cluster.plan_mut(0).env = env.map(|(name, value)| (name.into(), value)).into();
             stage.cluster.restart(0).unwrap();
             stage.settle();
         }
@@ -107,4 +112,21 @@ fn a_cluster_goes_on_without_a_server_that_cannot_write_and_takes_it_back() {
 #[test]
 fn a_cluster_goes_on_without_a_server_whose_fsync_fails_and_takes_it_back() {
     check_cluster(Failure::Fsync);
+}
+
+#[test]
+fn a_server_whose_fsync_never_returns_says_that_it_is_stuck_and_counts_as_no_copy() {
+    let mut stage = Failure::Fsync.stage(3);
+    let traffic = Traffic::start(&stage);
+    let stall = stage.folder.path().join(STALL);
+    fs::write(&stall, "").unwrap();
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let health = format!("{}/health", stage.cluster.admin_url(0));
+    eventually("its health to fail", || agent.get(&health).call().is_err());
+    eventually("the status to say so", || {
+        stage.run("status").is_ok_and(|said| said.contains("regions short of a copy: [0, 1, 2,"))
+    });
+    fs::remove_file(stall).unwrap();
+    stage.settle();
+    traffic.stop(&stage);
 }

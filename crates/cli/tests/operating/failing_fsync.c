@@ -1,6 +1,7 @@
 // Preloaded into a server, to make its disk fail as Linux's do. While the file FAILURE_TRIGGER
 // exists, writes to the log succeed and are lost. The next fsync says so, once, and all later ones
 // succeed. So a server that ignored the error, or tried again, would acknowledge what is not there.
+// While the file STALL_TRIGGER exists, no fsync returns.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -27,6 +28,10 @@ ssize_t pwrite(int fd, const void *bytes, size_t count, off_t offset) {
 }
 
 int fdatasync(int fd) {
+    const char *stall = getenv("STALL_TRIGGER");
+    while (stall && access(stall, F_OK) == 0) {
+        usleep(50000);
+    }
     if (fd != lost_fd) {
         return syscall(SYS_fdatasync, fd);
     }

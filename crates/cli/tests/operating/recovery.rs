@@ -160,6 +160,25 @@ fn after_a_power_cut_that_one_server_never_returns_from_the_rest_are_ready_and_n
 }
 
 #[test]
+fn a_recovery_that_would_undo_an_earlier_one_is_not_called_safe() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    (1..3).for_each(|server| stage.cluster.kill(server));
+    preview(&mut stage);
+    stage.run("recover --accept-loss").unwrap();
+    let (client, id) = (stage.connect(), ObjectId(7));
+    answer(&stage, client.create(id, Traffic::pose(id, Version(1)), b"")).unwrap();
+
+    stage.cluster.kill(0);
+    (1..3).for_each(|server| stage.cluster.restart(server).unwrap());
+    assert_says(&preview(&mut stage), "an earlier forced recovery chose another copy");
+    assert_says(&stage.run("recover --if-safe").unwrap_err(), "nothing was changed");
+    stage.cluster.restart(0).unwrap();
+    stage.settle();
+    answer(&stage, stage.connect().read(id)).unwrap();
+}
+
+#[test]
 fn a_recovery_that_says_that_nothing_can_be_lost_leaves_the_wheels_on_moving_cars() {
     let mut stage = Stage::new(5);
     stage.settle();

@@ -82,6 +82,24 @@ fn the_world_outlives_the_cluster_and_no_server_outlives_its_parent() {
 }
 
 #[test]
+fn a_world_whose_first_server_was_drained_and_forgotten_starts_on_the_others() {
+    let folder = TempDir::new().unwrap();
+    let up = Up::start(folder.path(), "--servers 4");
+    let directory = up.said.lines().find_map(|line| line.trim().strip_prefix("directory")).unwrap();
+    let run = |words: &[&str]| {
+        output_of(Command::new(MERIDIAN).args(words).env("MERIDIAN_DIRECTORY", directory.trim()))
+    };
+    run(&["drain", "server-0"]).unwrap();
+    signal("TERM", up.server_pids()[0]);
+    eventually("it to be forgotten", || run(&["status"]).is_ok_and(|it| !it.contains("server-0 ")));
+    up.end("INT");
+
+    let up = Up::start(folder.path(), "");
+    assert_says(&up.said, "server-3");
+    assert!(!up.said.contains("server-0"), "{}", up.said);
+}
+
+#[test]
 fn mistakes_are_explained() {
     let folder = TempDir::new().unwrap();
     let refusal = |config: &str, words: &str| {

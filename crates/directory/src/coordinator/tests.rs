@@ -121,7 +121,8 @@ fn changes_of_coordinator_do_not_put_a_rebuild_off() {
     cluster.stopped.push(2);
     for _ in 0..4 {
         cluster.run(9);
-        cluster.coordinator = Coordinator::succeeding(cluster.coordinator.silences());
+        cluster.coordinator =
+            Coordinator::succeeding(cluster.coordinator.silences(), Restarts::default());
     }
     assert_eq!(cluster.share(2), (0, 0));
 }

@@ -33,7 +33,7 @@ struct Durable {
 impl Embedded {
     pub fn open(folder: &Path) -> Result<Self, Error> {
         let path = folder.join("directory.json");
-        let mut durable: Durable = folder::load(&path)?.unwrap_or_default();
+        let mut durable: Durable = folder::load(&path)?.map(|(it, _)| it).unwrap_or_default();
         durable.starts += 1;
         folder::save(&path, &durable)?;
 

@@ -339,3 +339,24 @@ fn a_region_whose_owner_has_resigned_has_none() {
     stage.tell(0, page(0, 1, Resigned, &[]));
     assert_eq!(stage.mirror.owner(RegionId(0)), None);
 }
+
+#[test]
+fn a_copy_that_a_forced_recovery_passed_over_is_not_followed_however_new_its_stamps() {
+    let mut stage = Stage::new();
+    stage.tell(1, page(0, 9, PageKind::Snapshot { lineage: 1 << 32 }, &[present(7, 1)]));
+    for kind in [SNAPSHOT, takeover(1, 20), Changes, Resigned] {
+        stage.tell(0, page(0, 20, kind, &[present(8, 1)]));
+    }
+    stage.tell(1, page(0, 10, Changes, &[present(7, 2)]));
+    assert_eq!(stage.shown.list(), [(7, 2)]);
+    assert_eq!(stage.mirror.owner(RegionId(0)), Some(ServerId(1)));
+}
+
+#[test]
+fn and_one_that_was_followed_is_left_as_soon_as_the_chosen_copy_is_heard() {
+    let mut stage = Stage::new();
+    stage.tell(0, page(0, 20, Changes, &[]));
+    stage.tell(1, page(0, 9, PageKind::Snapshot { lineage: 1 << 32 }, &[]));
+    stage.tell(0, page(0, 21, Changes, &[present(8, 1)]));
+    assert_eq!((stage.shown.list(), stage.questions_at(1)), (vec![], vec![(0, 21)]));
+}

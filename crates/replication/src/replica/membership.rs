@@ -169,6 +169,13 @@ impl Replica {
         is_majority(present, self.voters().len() - 1)
     }
 
+    /// The voters that answer, if this is the leader.
+    pub(super) fn working_voters(&self, cx: &Context) -> Vec<ServerId> {
+        let is_working =
+            |voter: &&ReplicaId| self.leader_state.is_some() && self.is_present(cx, **voter);
+        self.voters().iter().filter(is_working).map(|voter| voter.server()).collect()
+    }
+
     fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
         let mut peers = self.leader_state.iter().flat_map(|leader_state| &leader_state.peers);
         id == self.id()

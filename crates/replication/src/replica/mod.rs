@@ -92,7 +92,7 @@ impl Replica {
     }
 
     pub fn found(&mut self, cx: &mut Context, servers: &[ServerId], genesis: Bytes) {
-        if self.header != Header::default() {
+        if self.header != Header::default() || self.is_passed_over(cx) {
             return;
         }
         let voters = servers.iter().copied().map(ReplicaId::founder).collect();
@@ -129,6 +129,7 @@ impl Replica {
         match body {
             Body::Ask(report) => self.handle_ask(cx, report),
             Body::Answer(report) => self.handle_report(cx, report),
+            _ if self.is_passed_over(cx) => {}
             Body::Fence(fence) => self.handle_fence(cx, from, to, fence),
             _ if to != self.id() => {}
             Body::Raft(raft) => {
@@ -164,13 +165,38 @@ impl Replica {
             role,
             leader: self.leader(cx).map(ReplicaId::server),
             voters: self.voters().iter().map(|voter| voter.server()).collect(),
+            working: self.working_voters(cx),
             term: self.raft.term,
             committed: self.committed(),
             last: self.log().last().index,
             is_settled: self.is_settled(cx),
             obstacle: self.obstacle(cx),
             risk: self.risk(cx),
+            last_recovery: self.last_recovery(cx).max(self.lineage_number()),
         })
+    }
+
+    /// Gives up its vote, its lead and any bid, if it has just learned that it was passed over.
+    pub fn stop_if_passed_over(&mut self, cx: &mut Context) {
+        if self.is_passed_over(cx) && !self.log().is_blank() {
+            self.retire(cx, self.raft.term);
+            self.advance(cx);
+        }
+    }
+
+    /// Whether a recovery was forced on another copy, of which this one has had nothing. Whatever it
+    /// helped to commit would be thrown away when that copy is heard of.
+    fn is_passed_over(&self, cx: &Context) -> bool {
+        self.lineage_number() < self.last_recovery(cx)
+    }
+
+    /// The number of the last forced recovery that this copy has been through.
+    fn lineage_number(&self) -> u32 {
+        (self.header.lineage >> 32) as u32
+    }
+
+    fn last_recovery(&self, cx: &Context) -> u32 {
+        cx.last_recoveries.get(&self.region).copied().unwrap_or(0)
     }
 
     fn handle_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {

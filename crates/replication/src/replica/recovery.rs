@@ -215,6 +215,7 @@ impl Replica {
             Obstacle::BetterCopy(_) => None,
             _ if self.log().is_blank() => Some(Risk::NoCopy),
             Obstacle::Outdated | Obstacle::NoCopy => Some(Risk::Outdated),
+            Obstacle::PassedOver => Some(Risk::PassedOver),
             Obstacle::Unheard(_) | Obstacle::Emptied(_) => Some(self.survey(cx).risk()),
         }
     }
@@ -225,6 +226,9 @@ impl Replica {
         order: u32,
         genesis: Bytes,
     ) -> Result<(), ForceError> {
+        if order < self.last_recovery(cx) || order <= self.lineage_number() {
+            return Err(ForceError::Overtaken);
+        }
         let obstacle = self.obstacle(cx).ok_or(ForceError::NotStopped)?;
         if self.risk(cx).ok_or(ForceError::WrongServer(obstacle))? == Risk::NoCopy {
             self.start_empty(cx, genesis);
@@ -233,8 +237,7 @@ impl Replica {
         // This disk may have missed an earlier forced recovery, so only the order's number can put
         // this lineage above that one. The rest is random, so that survivors forced apart from each
         // other don't pass for one lineage.
-        let order = u64::from(order).max((self.header.lineage >> 32) + 1);
-        self.header.lineage = order << 32 | cx.rng.random_range(0..1 << 31);
+        self.header.lineage = u64::from(order) << 32 | cx.rng.random_range(0..1 << 31);
         self.header.horizon = Position::NONE;
         self.bid(cx, self.raft.term, Voters::new());
         Ok(())
@@ -292,6 +295,7 @@ impl Replica {
             placement: &self.placement,
             servers: &cx.servers,
             is_unused: self.log().is_unused(),
+            is_passed_over: self.is_passed_over(cx),
         }
     }
 }

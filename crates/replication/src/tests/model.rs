@@ -165,6 +165,7 @@ impl Rejoining {
             placement: &[],
             servers: &[],
             is_unused: false,
+            is_passed_over: false,
         };
         require(survey.obstacle().is_none())?;
         let (mut surveyed, mut promised) = (Lives::default(), Lives::default());

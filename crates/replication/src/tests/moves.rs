@@ -167,6 +167,7 @@ impl Moving {
             placement: &[],
             servers: &servers,
             is_unused: false,
+            is_passed_over: false,
         };
         survey.obstacle().is_none()
     }

@@ -298,6 +298,45 @@ fn a_later_order_overrules_an_earlier_one_that_its_survivor_never_heard_of() {
     }
 }
 
+/// Recovery was forced on server 0 by order 5, and that server is now off like the others.
+fn forced_and_off() -> Cluster {
+    let mut cluster = running(&[0, 1, 2]);
+    (cluster.checks_disks, cluster.load) = (false, 0.0);
+    cluster.run(500);
+    (1..3).for_each(|server| cluster.kill(server));
+    cluster.run(2_000);
+    cluster.force(0, 5).unwrap();
+    cluster.run(1_000);
+    assert_eq!(cluster.force(0, 5), Err(ForceError::Overtaken));
+    cluster.kill(0);
+    cluster
+}
+
+#[test]
+fn copies_that_an_earlier_recovery_passed_over_are_never_called_safe() {
+    let mut cluster = forced_and_off();
+    for server in 1..3 {
+        cluster.start(server);
+        cluster.replicas(server).set_last_recovery(REGION, 5);
+    }
+    cluster.run(2_000);
+    assert_eq!(cluster.risks(), [Risk::PassedOver]);
+    assert_eq!(cluster.force(2, 4), Err(ForceError::Overtaken));
+    cluster.start(0);
+    cluster.converge(5_000);
+}
+
+#[test]
+fn copies_that_hear_that_they_were_passed_over_stop_and_stay_stopped_until_forced() {
+    let mut cluster = running(&[0, 1, 2]);
+    (0..3).for_each(|server| cluster.replicas(server).set_last_recovery(REGION, 5));
+    cluster.assert_stopped();
+    assert_eq!(cluster.obstacle(0), Some(Obstacle::PassedOver));
+    cluster.checks_disks = false;
+    cluster.force(0, 6).unwrap();
+    cluster.converge(3_000);
+}
+
 #[test]
 fn a_copy_that_was_passed_over_is_kept_whole_through_restarts_until_it_is_dropped() {
     let mut cluster = running(&[0, 1, 2]);

@@ -1,4 +1,5 @@
 use meridian_fuzz::{Grammar, fuzz_decoder};
+use meridian_placement::{DataFolder, Recoveries};
 use meridian_world::{ServerId, World};
 
 use super::{
@@ -15,6 +16,8 @@ fn links_and_greetings() {
         world: World::from_toml(world).unwrap(),
         from: ServerId(0),
         lane: Lane::Hosts,
+        folders: [(ServerId(1), DataFolder { id: 9, since: 1 })].into(),
+        recoveries: Recoveries::default(),
     };
     let mut batch = Batch::default();
     batch.push(Greeting { from: ServerId(1), ..ours.clone() }.encode().into());

@@ -1,12 +1,15 @@
-//! The first packet each way on a link.
+//! The first packet each way on a link. It is sent again when the list of forced recoveries grows.
 
+use std::collections::BTreeMap;
+
+use meridian_placement::{DataFolder, Recoveries};
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
 use super::inlet::Lane;
 
 /// The version of everything that servers say to each other. Raise it when a message changes.
-const FORMAT: u32 = 12;
+const FORMAT: u32 = 13;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Greeting {
@@ -15,6 +18,10 @@ pub struct Greeting {
     pub from: ServerId,
     /// What the link is for. Only the word of the end that dialled counts.
     pub lane: Lane,
+    /// The data folder that each server runs on, by its map. That includes its own.
+    pub folders: BTreeMap<ServerId, DataFolder>,
+    /// All the forced recoveries that it has heard of.
+    pub recoveries: Recoveries,
 }
 
 /// Why a server that holds the cluster's secret is turned away all the same.
@@ -30,6 +37,10 @@ pub enum Mismatch {
     World,
     #[error("it says that it is server {0}; give each server its own id and address")]
     Server(ServerId),
+    #[error("it runs on a data folder that has been replaced by another; stop it")]
+    Replaced,
+    #[error("it has been through other forced recoveries than this server; see `meridian status`")]
+    Recoveries,
 }
 
 impl Greeting {
@@ -37,12 +48,8 @@ impl Greeting {
         postcard::to_stdvec(&(FORMAT, self)).expect("a greeting is plain data")
     }
 
-    /// Compares a peer's greeting with this one, and returns who the peer is and its lane.
-    pub fn check(
-        &self,
-        packet: &[u8],
-        dialled: Option<ServerId>,
-    ) -> Result<(ServerId, Lane), Mismatch> {
+    /// Compares a peer's greeting with this one, and returns it if it is of the same cluster.
+    pub fn check(&self, packet: &[u8], dialled: Option<ServerId>) -> Result<Self, Mismatch> {
         let (format, rest) = postcard::take_from_bytes(packet).map_err(|_| Mismatch::Garbled)?;
         if format != FORMAT {
             return Err(Mismatch::Format(format));
@@ -55,7 +62,7 @@ impl Greeting {
         } else if theirs.from == self.from || dialled.is_some_and(|id| id != theirs.from) {
             Err(Mismatch::Server(theirs.from))
         } else {
-            Ok((theirs.from, theirs.lane))
+            Ok(theirs)
         }
     }
 }

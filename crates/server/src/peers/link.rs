@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice};
 
 use bytes::Bytes;
+use meridian_placement::DataFolder;
 use meridian_socket::{Buffer, Ended, Stream};
 use meridian_world::{Moment, ServerId, timing};
 use mio::net::TcpStream;
@@ -21,6 +22,10 @@ pub struct Link {
     pub stage: Stage,
     /// Whether the other machine has answered at all.
     pub is_connected: bool,
+    /// The data folder that the other end runs on, once it has said.
+    pub folder: Option<DataFolder>,
+    /// Whether the last packet was empty, which announces another greeting.
+    pub expects_greeting: bool,
     /// The start of a packet whose end has yet to arrive.
     partial: Vec<u8>,
 }
@@ -47,7 +52,15 @@ impl Link {
         let mut first = Batch::default();
         first.push(Bytes::copy_from_slice(greeting));
         stream.send(&first.parts());
-        Ok(Self { stream, stage, is_connected: false, partial: Vec::new() })
+        let (folder, partial) = (None, Vec::new());
+        Ok(Self { stream, stage, is_connected: false, folder, expects_greeting: false, partial })
+    }
+
+    pub fn greet_again(&mut self, greeting: &[u8]) {
+        let mut batch = Batch::default();
+        batch.push(Bytes::new());
+        batch.push(Bytes::copy_from_slice(greeting));
+        self.stream.send(&batch.parts());
     }
 
     pub fn is_dial_to(&self, id: ServerId) -> bool {

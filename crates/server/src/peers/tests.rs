@@ -1,6 +1,6 @@
 use std::thread;
 
-use meridian_placement::{Member, Standing};
+use meridian_placement::{ForcedRecovery, Member, Standing};
 use meridian_world::World;
 use mio::{Events, Poll};
 
@@ -33,6 +33,8 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
             members,
             placement: Vec::new(),
             founders: BTreeMap::new(),
+            folders: BTreeMap::new(),
+            recoveries: Recoveries::default(),
         },
     )
 }
@@ -193,7 +195,9 @@ fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything(
 
 #[test]
 fn a_greeting_that_differs_is_refused_with_the_difference() {
-    let ours = Greeting { cluster: 7, world: world(), from: ServerId(0), lane: Lane::Hosts };
+    let (folders, recoveries) = Default::default();
+    let (from, lane) = (ServerId(0), Lane::Hosts);
+    let ours = Greeting { cluster: 7, world: world(), from, lane, folders, recoveries };
     let theirs = Greeting { from: ServerId(1), ..ours.clone() };
     let other_world = World { avatar_grace_ms: 1234, ..world() };
     for (packet, dialled, outcome) in [
@@ -210,6 +214,79 @@ fn a_greeting_that_differs_is_refused_with_the_difference() {
         (vec![99], None, Err(Mismatch::Format(99))),
         (vec![], None, Err(Mismatch::Garbled)),
     ] {
-        assert_eq!(ours.check(&packet, dialled), outcome);
+        assert_eq!(ours.check(&packet, dialled).map(|it| (it.from, it.lane)), outcome);
     }
+}
+
+/// The same map at a later revision, at which server 1's name passed to another folder.
+fn with_replacement(map: &mut Map) -> Map {
+    let folder = |id, since| DataFolder { id, since };
+    map.folders = [(ServerId(0), folder(10, 1)), (ServerId(1), folder(11, 1))].into();
+    let mut later = Map { revision: 2, ..map.clone() };
+    later.folders.insert(ServerId(1), folder(12, 2));
+    later
+}
+
+#[test]
+fn a_server_whose_folder_was_replaced_loses_its_links_and_is_told_why() {
+    let (listeners, mut map) = cluster("127.0.0.1");
+    let later = with_replacement(&mut map);
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    exchange(&mut a, &mut b, b"before");
+    a.peers.handle_map(&later);
+    run(&mut a, &mut b, |_, b| {
+        b.send(b"after");
+        b.peers.is_replaced()
+    });
+    a.turn();
+    assert!(!a.received.contains(&"after".into()) && !a.peers.is_replaced());
+}
+
+#[test]
+fn its_replacement_is_linked_even_by_a_server_that_has_not_heard_of_it() {
+    let (listeners, mut map) = cluster("127.0.0.1");
+    let later = with_replacement(&mut map);
+    let [mut a, mut b] =
+        [(0, &map), (1, &later)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
+    exchange(&mut a, &mut b, b"hello");
+    assert!(!a.peers.is_replaced() && !b.peers.is_replaced());
+}
+
+fn with_recovery(map: &Map, at_ms: u64) -> Map {
+    let mut map = map.clone();
+    map.recoveries.push(ForcedRecovery { id: at_ms, number: 2, at_ms, regions: Vec::new() });
+    map
+}
+
+#[test]
+fn a_forced_recovery_is_told_on_links_that_are_open_already() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    exchange(&mut a, &mut b, b"before");
+    let later = with_recovery(&map, 1);
+    a.peers.handle_map(&later);
+    exchange(&mut a, &mut b, b"after");
+    assert_eq!(
+        [a.peers.poll_recoveries(), b.peers.poll_recoveries()],
+        [None, Some(later.recoveries)]
+    );
+    assert!(b.received.iter().all(|packet| packet == "before" || packet == "after"));
+}
+
+#[test]
+fn servers_that_went_through_different_recoveries_are_not_linked_and_the_earlier_is_told() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let maps = [1, 2].map(|at_ms| with_recovery(&map, at_ms));
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
+    run(&mut a, &mut b, |a, b| {
+        [a, b].map(|end| {
+            end.send(b"follow me");
+            end.peers.peers[&end.other].next_dial - end.clock.now() > SLOWEST_REDIAL
+        }) == [true; 2]
+    });
+    assert!(a.received.is_empty() && b.received.is_empty());
+    assert_eq!(
+        [a.peers.poll_recoveries(), b.peers.poll_recoveries()],
+        [Some(maps[1].recoveries.clone()), None]
+    );
 }

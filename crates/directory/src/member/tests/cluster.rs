@@ -1,0 +1,252 @@
+//! Machines that each run a real [`Member`] on a real folder, around a server that does as it is told.
+
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
+
+use meridian_placement::Map;
+use meridian_world::{Moment, RegionId, ServerId};
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use tempfile::TempDir;
+
+use super::store::Memory;
+use crate::{
+    Directory, Error, Health, Ledger, Order, Permit, Recovery, Report, Risk, Status, Stopped,
+    coordinator::tests::{profile, town},
+    directory::LEDGER,
+    election::Candidate,
+    member::Member,
+    reporter::Reporter,
+    store::{Entry, Revision, Store},
+};
+
+const STEP: Duration = Duration::from_millis(500);
+pub const REGION: RegionId = RegionId(0);
+
+pub struct Cluster {
+    pub now: Moment,
+    pub store: Arc<Memory>,
+    pub directory: Directory,
+    /// By machine. Each has one data folder.
+    pub processes: BTreeMap<usize, Process>,
+    /// Why processes have ended by themselves, by machine.
+    pub exits: BTreeMap<usize, Error>,
+    /// Every recovery that a machine has been let carry out.
+    pub permits: Vec<(usize, Permit)>,
+    pub rng: SmallRng,
+    folder: TempDir,
+}
+
+pub struct Process {
+    pub member: Member,
+    /// The number in its name.
+    pub server: usize,
+    pub map: Option<(ServerId, Arc<Map>)>,
+    pub is_paused: bool,
+    /// What it says of itself once it has a map.
+    pub health: Health,
+    started: Moment,
+    reporter: Reporter,
+    candidate: Candidate,
+    ledger_seen: Revision,
+}
+
+impl Cluster {
+    /// A new world, in which machine `n` runs server `n`.
+    pub fn found(seed: u64, servers: usize) -> Self {
+        let store = Arc::new(Memory::default());
+        let mut cluster = Self {
+            now: Moment(0),
+            directory: Directory { store: store.clone() },
+            store,
+            processes: BTreeMap::new(),
+            exits: BTreeMap::new(),
+            permits: Vec::new(),
+            rng: SmallRng::seed_from_u64(seed),
+            // Every new ledger is synced to every folder, which is quicker in memory.
+            folder: TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap(),
+        };
+        (0..servers).for_each(|server| cluster.start(server));
+        cluster.run(1);
+        let ledger = Ledger::found(7, town(), &cluster.directory.last_reports().unwrap());
+        cluster.directory.write_ledger(&ledger, Revision::ABSENT, None).unwrap();
+        cluster.run(5);
+        cluster
+    }
+
+    pub fn data(&self, machine: usize) -> PathBuf {
+        self.folder.path().join(machine.to_string())
+    }
+
+    pub fn cache_file(&self, machine: usize) -> PathBuf {
+        self.data(machine).join("membership.json")
+    }
+
+    pub fn start(&mut self, machine: usize) {
+        self.start_as(machine, machine);
+    }
+
+    /// Starts a process under the name of `server`, in place of any that runs on the machine.
+    pub fn start_as(&mut self, machine: usize, server: usize) {
+        self.processes.remove(&machine);
+        self.exits.remove(&machine);
+        fs::create_dir_all(self.data(machine)).unwrap();
+        let (directory, (incarnation, folder)) = (self.directory.clone(), self.rng.random());
+        let data = self.data(machine);
+        match Member::join(directory.clone(), &data, profile(server), incarnation, folder) {
+            Err(refusal) => _ = self.exits.insert(machine, refusal),
+            Ok(member) => {
+                let process = Process {
+                    member,
+                    server,
+                    map: None,
+                    is_paused: false,
+                    health: Health { is_ready: true, copies: 1, ..Health::default() },
+                    started: self.now,
+                    reporter: Reporter::new(directory.clone()),
+                    candidate: Candidate::new(directory, profile(server).name),
+                    ledger_seen: Revision::ABSENT,
+                };
+                self.processes.insert(machine, process);
+            }
+        }
+    }
+
+    pub fn kill(&mut self, machines: &[usize]) {
+        self.processes.retain(|machine, _| !machines.contains(machine));
+    }
+
+    pub fn process(&mut self, machine: usize) -> &mut Process {
+        let exit = self.exits.get(&machine);
+        self.processes.get_mut(&machine).unwrap_or_else(|| panic!("{machine} ended: {exit:?}"))
+    }
+
+    pub fn id_on(&mut self, machine: usize) -> Option<u32> {
+        self.process(machine).map.as_ref().map(|(id, _)| id.0)
+    }
+
+    pub fn set_directory_down(&self, is_down: bool) {
+        self.store.0.lock().is_down = is_down;
+    }
+
+    pub fn back_directory_up(&self) -> BTreeMap<String, Entry> {
+        self.store.0.lock().entries.clone()
+    }
+
+    pub fn restore_directory(&self, backup: BTreeMap<String, Entry>) {
+        self.store.0.lock().entries = backup;
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        self.directory.ledger().unwrap()
+    }
+
+    /// Lets time pass. In each step the processes take their turns in another order.
+    pub fn run(&mut self, seconds: u64) {
+        for _ in 0..2 * seconds {
+            self.now = self.now + STEP;
+            let awake = self.processes.iter().filter(|(_, process)| !process.is_paused);
+            let mut machines = Vec::from_iter(awake.map(|(&machine, _)| machine));
+            machines.shuffle(&mut self.rng);
+            for machine in machines {
+                let process = self.processes.get_mut(&machine).unwrap();
+                match process.take_turn(self.now, &*self.store, &mut self.rng) {
+                    Ok(permit) => self.permits.extend(permit.map(|permit| (machine, permit))),
+                    Err(refusal) => {
+                        self.processes.remove(&machine);
+                        self.exits.insert(machine, refusal);
+                    }
+                }
+            }
+        }
+    }
+
+    /// What `meridian status` would show, which takes a second.
+    pub fn status(&mut self) -> Result<Status, Error> {
+        let before = self.directory.read_reports()?;
+        self.run(1);
+        let is_new = |(_, revision): &(Report, _)| before.iter().all(|(_, old)| old != revision);
+        let live = self.directory.read_reports()?.into_iter().filter(is_new);
+        self.directory.status_by(live.map(|(report, _)| report).collect())
+    }
+
+    /// Has the machine's server offer its copy of [`REGION`], and returns the order that accepts that.
+    pub fn offer(&mut self, machine: usize, missing: &[u32]) -> Option<Order> {
+        let process = self.processes.get_mut(&machine)?;
+        let (id, map) = process.map.clone()?;
+        let stopped = Stopped {
+            region: REGION,
+            last_entry: 5,
+            missing: missing.iter().copied().map(ServerId).collect(),
+            risk: Risk::MajorityAbsent,
+            last_recovery: map.recoveries.last_of(REGION),
+        };
+        process.health.stopped = vec![stopped.clone()];
+        let server = self.status().ok()?.servers.into_iter().find(|server| server.id == id)?;
+        let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
+        Some(Order::Recover(vec![Recovery { incarnation, uptime_ms, stopped }]))
+    }
+
+    pub fn force_recovery(&mut self, machine: usize, missing: &[u32]) {
+        let (order, before) = (self.offer(machine, missing).unwrap(), self.permits.len());
+        self.directory.give(&order).unwrap();
+        self.run(2);
+        assert_eq!(self.permits.len(), before + 1);
+    }
+}
+
+impl Process {
+    /// One round of each of its threads.
+    fn take_turn(
+        &mut self,
+        now: Moment,
+        store: &dyn Store,
+        rng: &mut SmallRng,
+    ) -> Result<Option<Permit>, Error> {
+        let uptime = Moment(0) + (now - self.started);
+        let mut threads = [Thread::Report, Thread::Watch, Thread::Coordinate, Thread::Serve];
+        threads.shuffle(rng);
+        let mut permit = None;
+        for thread in threads {
+            match thread {
+                Thread::Report => self.member.report(uptime, &mut self.reporter),
+                Thread::Watch if store.wait(LEDGER, self.ledger_seen).unwrap_or(false) => {
+                    match self.member.level() {
+                        Ok(found) => self.ledger_seen = found.map_or(Revision::ABSENT, |it| it.1),
+                        Err(error) => _ = self.member.refuse_if_fatal(error),
+                    }
+                }
+                Thread::Watch => {}
+                Thread::Coordinate => _ = self.candidate.take_turn(uptime),
+                Thread::Serve => {
+                    self.serve(uptime)?;
+                    permit = self.member.claim_recoveries(uptime, rng.random(), now.0 / 1000);
+                }
+            }
+        }
+        Ok(permit)
+    }
+
+    fn serve(&mut self, uptime: Moment) -> Result<(), Error> {
+        match self.member.next_map(Duration::ZERO) {
+            Err(Error::Overruled) => self.map = None,
+            news if !self.member.is_halted() => self.map = news?.or(self.map.take()),
+            _ => {}
+        }
+        if self.map.is_some() {
+            self.member.set_health(uptime, self.health.clone());
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Thread {
+    Report,
+    Watch,
+    Coordinate,
+    Serve,
+}
+
+/// Plays `story` on three servers, with their threads in many different orders.
+pub fn in_any_order(story: impl Fn(&mut Cluster)) {
+    (0..20).for_each(|seed| story(&mut Cluster::found(seed, 3)));
+}

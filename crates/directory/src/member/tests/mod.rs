@@ -1,0 +1,7 @@
+//! Servers and their directory in virtual time, with old ledgers, woken processes and repeated orders.
+
+mod cluster;
+mod faults;
+mod names;
+mod orders;
+mod store;

@@ -1,0 +1,242 @@
+//! Who has each name and id, and what a server makes of its own folder.
+
+use std::fs;
+
+use meridian_placement::Standing;
+use meridian_world::ServerId;
+
+use super::cluster::{Cluster, in_any_order};
+use crate::{Error, Health, Order, Phase, document, store::Store};
+
+/// Starts `server` afresh on another `machine`, while its own hangs.
+fn replace_hung(cluster: &mut Cluster, server: usize, machine: usize) {
+    cluster.process(server).is_paused = true;
+    cluster.start_as(machine, server);
+    cluster.run(10);
+    assert_eq!(cluster.id_on(machine), Some(server as u32));
+}
+
+fn phase(cluster: &Cluster, server: u32) -> Phase {
+    cluster.ledger().listings[&ServerId(server)].phase
+}
+
+#[test]
+fn a_hung_server_that_wakes_gives_way_to_its_replacement() {
+    in_any_order(|cluster| {
+        replace_hung(cluster, 1, 11);
+        cluster.process(1).is_paused = false;
+        cluster.run(10);
+        assert!(matches!(cluster.exits[&1], Error::Replaced { .. }));
+        cluster.start(1);
+        cluster.run(10);
+        assert!(matches!(cluster.exits[&1], Error::NameTaken { .. }));
+        assert_eq!(cluster.id_on(11), Some(1));
+    });
+}
+
+#[test]
+fn so_it_does_if_the_directory_has_forgotten_the_replacement() {
+    in_any_order(|cluster| {
+        replace_hung(cluster, 1, 11);
+        cluster.restore_directory(Default::default());
+        cluster.process(1).is_paused = false;
+        cluster.run(10);
+        assert!(matches!(cluster.exits[&1], Error::Replaced { .. }));
+        assert_eq!(cluster.id_on(11), Some(1));
+    });
+}
+
+#[test]
+fn or_if_the_replacement_runs_on_a_copy_of_its_folder() {
+    in_any_order(|cluster| {
+        fs::create_dir(cluster.data(11)).unwrap();
+        fs::copy(cluster.cache_file(1), cluster.cache_file(11)).unwrap();
+        replace_hung(cluster, 1, 11);
+        cluster.process(1).is_paused = false;
+        cluster.run(10);
+        assert!(matches!(cluster.exits[&1], Error::NameTaken { .. }));
+        // Nor can it get back in by starting again.
+        cluster.start(1);
+        cluster.run(10);
+        assert!(matches!(cluster.exits[&1], Error::NameTaken { .. }));
+        assert_eq!(cluster.id_on(11), Some(1));
+    });
+}
+
+#[test]
+fn only_one_replaced_folder_at_a_time_takes_its_name_back() {
+    in_any_order(|cluster| {
+        replace_hung(cluster, 1, 11);
+        replace_hung(cluster, 2, 12);
+        cluster.kill(&[1, 2, 11, 12]);
+        cluster.start(1);
+        cluster.process(1).health.is_ready = false;
+        cluster.run(5);
+        cluster.start(2);
+        cluster.run(5);
+        assert!(matches!(cluster.exits[&2], Error::SecondOutdatedFolder { .. }));
+        assert!(cluster.status().unwrap().doubts[0].contains("s1 runs on a data folder"));
+
+        cluster.process(1).health.is_ready = true;
+        cluster.run(5);
+        cluster.start(2);
+        cluster.run(5);
+        assert_eq!([1, 2].map(|machine| cluster.id_on(machine)), [Some(1), Some(2)]);
+    });
+}
+
+#[test]
+fn folders_that_were_only_left_unmounted_all_take_their_names_back() {
+    in_any_order(|cluster| {
+        for (machines, copies) in [([10, 11, 12], 0), ([0, 1, 2], 1)] {
+            cluster.processes.clear();
+            for (server, machine) in machines.into_iter().enumerate() {
+                cluster.start_as(machine, server);
+                cluster.process(machine).health = Health { copies, ..Health::default() };
+            }
+            cluster.run(10);
+            assert_eq!(machines.map(|machine| cluster.id_on(machine)), [0, 1, 2].map(Some));
+        }
+    });
+}
+
+#[test]
+fn a_dead_predecessors_late_report_turns_nobody_out() {
+    for delay in 0..3 {
+        in_any_order(|cluster| {
+            cluster.set_directory_down(true);
+            cluster.run(10);
+            let late = std::mem::take(&mut cluster.store.0.lock().held_up);
+            (0..3).for_each(|server| cluster.start(server));
+            cluster.set_directory_down(false);
+            cluster.run(delay);
+            late.into_iter().for_each(|commit| drop(cluster.store.commit(commit)));
+            cluster.run(10);
+            assert!(cluster.exits.is_empty(), "{:?}", cluster.exits);
+        });
+    }
+}
+
+#[test]
+fn an_old_ledger_gives_no_newcomer_the_id_of_a_server_that_is_off() {
+    for is_restored in [false, true] {
+        in_any_order(|cluster| {
+            let backup = is_restored.then(|| cluster.back_directory_up());
+            cluster.kill(&[2]);
+            cluster.start(3);
+            cluster.run(10);
+            cluster.processes.clear();
+            cluster.restore_directory(backup.unwrap_or_default());
+            [2, 4].into_iter().for_each(|server| cluster.start(server));
+            cluster.run(20);
+            let problems = cluster.status().unwrap().problems;
+            assert!(problems.iter().any(|it| it.starts_with("s4 waits to be admitted")));
+            cluster.start(0);
+            cluster.run(10);
+            [1, 3].into_iter().for_each(|server| cluster.start(server));
+            cluster.run(10);
+            assert_eq!([3, 4].map(|machine| cluster.id_on(machine)), [Some(3), Some(4)]);
+        });
+    }
+}
+
+#[test]
+fn a_drained_server_that_was_forgotten_comes_back_draining() {
+    let mut cluster = Cluster::found(1, 4);
+    cluster.directory.give(&Order::Drain(vec!["s3".into()])).unwrap();
+    let voters = [0, 1, 2].map(ServerId);
+    let owned = |region| crate::Owned { region, voters: voters.into(), ..Default::default() };
+    cluster.process(0).health.owned = cluster.ledger().world.land.regions().map(owned).collect();
+    for is_restarted in [false, true] {
+        cluster.process(3).is_paused = true;
+        cluster.run(40);
+        assert_eq!(cluster.ledger().id_of("s3"), None);
+        cluster.process(3).is_paused = false;
+        if is_restarted {
+            cluster.start(3);
+            // Its own copy of the ledger may be of any age.
+            assert!(cluster.process(3).member.next_map(Default::default()).unwrap().is_none());
+        }
+        cluster.run(20);
+        assert_eq!((phase(&cluster, 3), cluster.id_on(3)), (Phase::Draining, Some(3)));
+    }
+}
+
+#[test]
+fn servers_that_were_stopped_in_order_take_work_with_the_directory_down() {
+    in_any_order(|cluster| {
+        (0..3).for_each(|server| cluster.process(server).member.leave());
+        cluster.run(2);
+        assert_eq!(phase(cluster, 0), Phase::Restarting);
+        cluster.set_directory_down(true);
+        (0..3).for_each(|server| cluster.start(server));
+        cluster.run(1);
+        for process in cluster.processes.values() {
+            let (_, map) = process.map.as_ref().unwrap();
+            assert!(map.members.values().all(|member| member.standing == Standing::Serving));
+        }
+    });
+}
+
+#[test]
+fn a_server_that_keeps_starting_and_never_works_is_lost_until_it_stays_up() {
+    let mut cluster = Cluster::found(1, 4);
+    let mut edits = Vec::new();
+    for _ in 0..30 {
+        cluster.start(3);
+        cluster.process(3).health.is_ready = phase(&cluster, 3) == Phase::Lost;
+        cluster.run(1);
+        cluster.kill(&[3]);
+        cluster.run(2);
+        edits.push(cluster.ledger().revision);
+    }
+    assert_eq!((phase(&cluster, 3), edits[15]), (Phase::Lost, edits[29]));
+    cluster.start(3);
+    cluster.run(20);
+    assert_eq!(phase(&cluster, 3), Phase::Serving);
+}
+
+#[test]
+fn a_flipped_bit_in_one_servers_ledger_changes_nobodys_world() {
+    in_any_order(|cluster| {
+        let world = cluster.ledger().world;
+        cluster.processes.clear();
+        cluster.restore_directory(Default::default());
+        let text = fs::read_to_string(cluster.cache_file(0)).unwrap();
+        fs::write(cluster.cache_file(0), text.replace("\"0.02\"", "\"0.03\"")).unwrap();
+        (0..3).for_each(|server| cluster.start(server));
+        cluster.run(10);
+        assert!(cluster.processes.values().all(|it| it.map.as_ref().unwrap().1.world == world));
+    });
+}
+
+#[test]
+fn nor_is_a_ledger_with_a_good_checksum_and_another_config_adopted() {
+    let mut cluster = Cluster::found(1, 3);
+    let (mut ledger, world) = (cluster.ledger(), cluster.ledger().world);
+    (ledger.world.avatar_grace_ms, ledger.revision) = (1234, 99);
+    let mut entries = cluster.back_directory_up();
+    entries.get_mut("ledger").unwrap().value = document::encode(&ledger);
+    entries.get_mut("ledger").unwrap().revision.0 += 1000;
+    cluster.restore_directory(entries);
+    cluster.start(0);
+    cluster.run(5);
+    assert!(matches!(cluster.exits[&0], Error::OtherConfig(_)));
+    assert_eq!(cluster.process(1).map.as_ref().unwrap().1.world, world);
+}
+
+#[test]
+fn newcomers_do_not_make_up_the_majority_that_would_admit_them() {
+    let mut cluster = Cluster::found(1, 3);
+    cluster.kill(&[0, 1]);
+    cluster.run(5);
+    (3..6).for_each(|server| cluster.start(server));
+    cluster.run(60);
+    assert_eq!(cluster.ledger().listings.len(), 3);
+
+    // A world that runs is proof enough, as when its largest domain has died.
+    let owned = |region| crate::Owned { region, ..Default::default() };
+    cluster.process(2).health.owned = cluster.ledger().world.land.regions().map(owned).collect();
+    cluster.run(5);
+    assert_eq!(cluster.ledger().listings.len(), 6);
+}

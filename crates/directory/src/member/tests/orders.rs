@@ -1,0 +1,163 @@
+//! Orders to recover, and the list of those that were carried out.
+
+use meridian_placement::Recoveries;
+
+use super::cluster::{Cluster, REGION, in_any_order};
+use crate::{Error, Owned};
+
+#[test]
+fn an_order_is_carried_out_once_however_often_it_comes() {
+    in_any_order(|cluster| {
+        cluster.kill(&[1, 2]);
+        let order = cluster.offer(0, &[1, 2]).unwrap();
+        cluster.directory.give(&order).unwrap();
+        let backup = cluster.back_directory_up();
+        cluster.run(2);
+        cluster.directory.give(&order).unwrap();
+        cluster.run(2);
+        cluster.restore_directory(backup);
+        cluster.run(60);
+        assert_eq!(cluster.permits.len(), 1);
+        assert_eq!(cluster.ledger().forced.last_of(REGION), cluster.permits[0].1.number);
+    });
+}
+
+/// Server 0 hangs for so long, just as it is ordered to recover. `meanwhile` comes at the start of that.
+fn check_that_it_never_is(seconds: u64, meanwhile: fn(&mut Cluster)) {
+    in_any_order(|cluster| {
+        cluster.kill(&[1]);
+        let order = cluster.offer(0, &[1]).unwrap();
+        cluster.process(0).is_paused = true;
+        cluster.directory.give(&order).unwrap();
+        meanwhile(cluster);
+        cluster.run(seconds);
+        cluster.process(0).is_paused = false;
+        cluster.run(10);
+        assert!(cluster.permits.is_empty());
+        // So the region's copies are as good as before.
+        assert_eq!(cluster.ledger().forced, Recoveries::default());
+    });
+}
+
+#[test]
+fn an_order_lapses() {
+    check_that_it_never_is(10, |_| ());
+}
+
+#[test]
+fn an_order_ends_when_a_missing_server_comes_back() {
+    check_that_it_never_is(1, |cluster| cluster.start(1));
+}
+
+#[test]
+fn an_order_ends_when_the_region_is_found_running() {
+    check_that_it_never_is(2, |cluster| {
+        cluster.process(2).health.owned = vec![Owned { region: REGION, ..Owned::default() }];
+    });
+}
+
+#[test]
+fn of_two_orders_that_answer_one_status_only_the_first_is_carried_out() {
+    in_any_order(|cluster| {
+        for order in [0, 1].map(|machine| cluster.offer(machine, &[2]).unwrap()) {
+            cluster.directory.give(&order).unwrap();
+            cluster.run(2);
+        }
+        assert_eq!(cluster.permits.len(), 1);
+    });
+}
+
+#[test]
+fn a_recovery_stays_in_the_map_after_its_old_copies_are_dropped() {
+    in_any_order(|cluster| {
+        cluster.kill(&[1, 2]);
+        cluster.force_recovery(0, &[1, 2]);
+        cluster.directory.give(&crate::Order::DropCopies(Vec::new())).unwrap();
+        cluster.kill(&[0]);
+        cluster.start(1);
+        cluster.run(1);
+        let number = cluster.permits[0].1.number;
+        assert_eq!(cluster.process(1).map.as_ref().unwrap().1.recoveries.last_of(REGION), number);
+    });
+}
+
+#[test]
+fn a_recovery_that_is_heard_of_from_another_server_is_kept_and_told_to_the_directory() {
+    in_any_order(|cluster| {
+        let backup = cluster.back_directory_up();
+        cluster.kill(&[1, 2]);
+        cluster.force_recovery(0, &[1, 2]);
+        let forced = cluster.ledger().forced;
+        cluster.set_directory_down(true);
+        cluster.start(1);
+        cluster.process(1).member.hear(forced.clone()).unwrap();
+        cluster.kill(&[0, 1]);
+        cluster.restore_directory(backup);
+        cluster.set_directory_down(false);
+        cluster.start(1);
+        assert_eq!(cluster.ledger().forced, forced);
+    });
+}
+
+/// Recovery is forced on server 0. That and the directory are then lost, and it is forced on server 1.
+fn force_twice(cluster: &mut Cluster) {
+    cluster.kill(&[1, 2]);
+    cluster.force_recovery(0, &[1, 2]);
+    cluster.kill(&[0]);
+    cluster.restore_directory(Default::default());
+    [1, 2].into_iter().for_each(|server| cluster.start(server));
+    cluster.run(5);
+    let doubts = cluster.status().unwrap().doubts;
+    assert!(doubts.len() == 1 && doubts[0].starts_with("s0 has been silent since"), "{doubts:?}");
+    cluster.force_recovery(1, &[0]);
+}
+
+#[test]
+fn of_two_recoveries_that_knew_nothing_of_each_other_the_later_stands() {
+    for is_directory_lost_again in [false, true] {
+        in_any_order(|cluster| {
+            force_twice(cluster);
+            let later = cluster.ledger().forced;
+            if is_directory_lost_again {
+                cluster.restore_directory(Default::default());
+            }
+            cluster.start(0);
+            cluster.run(5);
+            assert_eq!([0, 1, 2].map(|machine| cluster.id_on(machine)), [None, Some(1), Some(2)]);
+            assert_eq!(cluster.ledger().forced, later);
+            assert!(cluster.status().unwrap().problems[0].starts_with("s0 has halted"));
+        });
+    }
+}
+
+#[test]
+fn with_the_directory_down_the_earlier_side_halts_on_another_servers_word() {
+    let cluster = &mut Cluster::found(1, 3);
+    force_twice(cluster);
+    let later = cluster.ledger().forced;
+    cluster.set_directory_down(true);
+    cluster.start(0);
+    assert!(matches!(cluster.process(0).member.hear(later), Err(Error::Overruled)));
+}
+
+#[test]
+fn a_lost_directory_is_in_doubt_only_until_every_server_has_reported() {
+    in_any_order(|cluster| {
+        cluster.restore_directory(Default::default());
+        cluster.run(5);
+        cluster.kill(&[0]);
+        assert_eq!(cluster.status().unwrap().doubts, [""; 0]);
+    });
+}
+
+#[test]
+fn new_servers_are_admitted_after_a_recovery_on_a_minority() {
+    in_any_order(|cluster| {
+        cluster.kill(&[1, 2]);
+        cluster.run(5);
+        cluster.force_recovery(0, &[1, 2]);
+        cluster.start(3);
+        cluster.run(10);
+        assert_eq!(cluster.id_on(3), Some(3));
+    });
+}

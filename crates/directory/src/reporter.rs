@@ -1,0 +1,117 @@
+//! Writing one process's reports, under a name that another process may want too.
+//!
+//! Every write is guarded, so a process notices when another has written under its name, and no
+//! write that was held up can land on top of a later one. Nobody is turned out by a report that
+//! merely lies there: only a rival that keeps reporting is alive.
+
+use std::time::Duration;
+
+use meridian_world::Moment;
+
+use crate::{Directory, Error, Report, store::Revision};
+
+/// A process that hasn't reported for this long has lost its right to the name.
+const SILENT_AFTER: Duration = Duration::from_secs(3);
+/// A dead process's last write may still be on its way, so one new report proves nothing.
+const SIGNS_OF_LIFE: u32 = 2;
+
+pub(crate) struct Reporter {
+    directory: Directory,
+    /// The revision of this process's last report, unless something has gone wrong since.
+    guard: Option<Revision>,
+    /// When the present run of reports began, and when the last of them was written.
+    run: Option<(Moment, Moment)>,
+    rival: Option<Rival>,
+}
+
+/// What has been seen of another process's reports.
+struct Rival {
+    revision: Revision,
+    changed_at: Moment,
+    seen_at: Moment,
+    signs_of_life: u32,
+}
+
+impl Reporter {
+    pub fn new(directory: Directory) -> Self {
+        Self { directory, guard: None, run: None, rival: None }
+    }
+
+    /// Writes `report` if the last one still lies there, and says whether it did.
+    pub fn renew(&mut self, now: Moment, report: &Report) -> Result<bool, Error> {
+        self.guard.take().map_or(Ok(false), |guard| self.write(now, report, guard))
+    }
+
+    /// Writes `report` unless another process has a better right to the name, and fails if that one
+    /// proves to be alive. `is_listed` says whether the ledger gives the name to this one's folder.
+    pub fn take_name(
+        &mut self,
+        now: Moment,
+        report: &Report,
+        is_listed: bool,
+    ) -> Result<(), Error> {
+        let (found, revision) = self.read(report)?;
+        let steady = self.steady_for(now);
+        let has_the_right = |other: &Report| match other.folder == report.folder {
+            false if is_listed => true,
+            // Unless someone has copied the folder, that is this process's dead predecessor.
+            true if self.run.is_none() => true,
+            _ => steady > Duration::from_millis(other.steady_ms),
+        };
+        if found.as_ref().is_none_or(has_the_right) || self.is_silent(now, found, revision)? {
+            self.write(now, report, revision)?;
+        }
+        Ok(())
+    }
+
+    /// Watches the folder that has the name. Returns the revision of its report once that has
+    /// stood still for long enough, and fails if it is alive.
+    pub fn await_silence(&mut self, now: Moment, own: &Report) -> Result<Option<Revision>, Error> {
+        let (found, revision) = self.read(own)?;
+        Ok(self.is_silent(now, found, revision)?.then_some(revision))
+    }
+
+    /// Any other process's report under this one's name.
+    fn read(&mut self, own: &Report) -> Result<(Option<Report>, Revision), Error> {
+        // While the directory is down the rival can't report, so that silence counts for nothing.
+        let read = self.directory.read_report(&own.profile.name);
+        let (found, revision) = read.inspect_err(|_| self.rival = None)?;
+        Ok((found.filter(|it| it.incarnation != own.incarnation), revision))
+    }
+
+    fn is_silent(
+        &mut self,
+        now: Moment,
+        found: Option<Report>,
+        revision: Revision,
+    ) -> Result<bool, Error> {
+        self.rival.take_if(|rival| now - rival.seen_at >= SILENT_AFTER);
+        let first_seen = Rival { revision, changed_at: now, seen_at: now, signs_of_life: 0 };
+        let rival = self.rival.get_or_insert(first_seen);
+        rival.seen_at = now;
+        if rival.revision != revision {
+            (rival.revision, rival.changed_at) = (revision, now);
+            rival.signs_of_life += u32::from(found.is_some());
+        }
+        match found.filter(|_| rival.signs_of_life >= SIGNS_OF_LIFE) {
+            Some(other) => Err(Error::NameTaken { name: other.profile.name, pid: other.pid }),
+            None => Ok(now - rival.changed_at >= SILENT_AFTER),
+        }
+    }
+
+    fn steady_for(&self, now: Moment) -> Duration {
+        let unbroken = self.run.filter(|&(_, last)| now - last < SILENT_AFTER);
+        unbroken.map_or(Duration::ZERO, |(began, _)| now - began)
+    }
+
+    fn write(&mut self, now: Moment, report: &Report, guard: Revision) -> Result<bool, Error> {
+        let steady = self.steady_for(now);
+        let report = Report { steady_ms: steady.as_millis() as u64, ..report.clone() };
+        self.guard = self.directory.write_report(&report.profile.name, Some(&report), guard)?;
+        if self.guard.is_some() {
+            let began = self.run.filter(|_| !steady.is_zero()).map_or(now, |(began, _)| began);
+            (self.run, self.rival) = (Some((began, now)), None);
+        }
+        Ok(self.guard.is_some())
+    }
+}
