@@ -16,12 +16,12 @@ use meridian_protocol::{
 use meridian_socket::{Ended, ServerTls, Socket};
 use meridian_world::{Moment, limits};
 use mio::{Events, Poll, Registry, Token, event::Event, net::TcpStream};
-use rustix::process::{Resource, getrlimit};
 use slab::Slab;
 
 use crate::{
     clock::wait,
     listener::{Listener, give_up_after},
+    open_files::OpenFiles,
     pool::Pool,
     sockets::{MAX_MESSAGE_BYTES, Outbox, Read, Reads, Sockets},
 };
@@ -39,7 +39,6 @@ const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 /// Bounds the handshakes by which a step can be late.
 const PROMPT_BATCH: usize = 32;
-const MIN_SPARE_FILES: usize = 256;
 const READS_A_TURN: usize = 8;
 const LOOKAHEAD: usize = 16;
 
@@ -99,7 +98,6 @@ pub struct Clients {
 impl Clients {
     pub fn new(listener: TcpListener, tls: Option<ServerTls>) -> io::Result<Self> {
         let prompt = Poll::new()?;
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         Ok(Self {
             listener: Listener::new(listener, prompt.registry(), LISTENER)?,
             prompt,
@@ -108,7 +106,7 @@ impl Clients {
             batched_events: Events::with_capacity(1 << 16),
             tls,
             slots: Slab::new(),
-            max_slots: files - (files / 10).max(MIN_SPARE_FILES).min(files / 2),
+            max_slots: OpenFiles::of_this_process().for_clients(),
             sockets: Sockets::default(),
             doorway: BTreeSet::new(),
             unread: Vec::new(),

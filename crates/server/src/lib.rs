@@ -17,6 +17,7 @@ mod folder;
 mod front_thread;
 mod listener;
 mod memory;
+mod open_files;
 mod peers;
 mod pool;
 mod probe;

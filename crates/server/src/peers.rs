@@ -30,7 +30,7 @@ use self::{
     inlet::{Inlet, Lane},
     link::{Batch, Link, MAX_PACKET_BYTES, Stage},
 };
-use crate::listener::Listener;
+use crate::{listener::Listener, open_files::OpenFiles};
 
 /// Links take the tokens from here up, so that a front can wait for them together with its clients.
 const FIRST_TOKEN: usize = usize::MAX / 2;
@@ -44,8 +44,9 @@ const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(3);
 const OPENING_TIME: Duration = Duration::from_secs(5);
 const SWEEP_PERIOD: Duration = Duration::from_millis(250);
-/// Bounds what strangers can tie up.
-const MAX_OPENING_LINKS: usize = 1024;
+/// What a connection gets to prove who it is, while others wait for its place.
+const CROWDED_OPENING_TIME: Duration = Duration::from_millis(250);
+const MAX_QUEUED_HANDOVERS: usize = 1024;
 const MAX_LINKS_A_PEER: usize = 2;
 
 pub struct Peers {
@@ -56,6 +57,8 @@ pub struct Peers {
     routes: BTreeMap<ServerId, String>,
     peers: HashMap<ServerId, Peer>,
     links: Slab<Link>,
+    /// How many accepted links may have yet to say who they are.
+    max_strangers: usize,
     /// Links with bytes to read.
     unread: Vec<usize>,
     /// Peers with packets to send.
@@ -113,7 +116,7 @@ impl Peers {
 
     /// The links between this server's front and the others', which `registry` is to watch.
     pub fn open_front_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
-        let (to_front, from_host) = sync_channel(MAX_OPENING_LINKS);
+        let (to_front, from_host) = sync_channel(MAX_QUEUED_HANDOVERS);
         if let Inlet::Listener(_, way) = &mut self.inlet {
             *way = Some(to_front);
         }
@@ -137,6 +140,7 @@ impl Peers {
             routes,
             peers: HashMap::default(),
             links: Slab::new(),
+            max_strangers: OpenFiles::of_this_process().for_strangers(),
             unread: Vec::new(),
             unsent: Vec::new(),
             buffer: Buffer::default(),
@@ -280,7 +284,9 @@ impl Peers {
         now: Moment,
         deliver: &mut impl FnMut(ServerId, Bytes),
     ) -> Option<io::Result<()>> {
+        let has_room = self.make_room(now);
         match &mut self.inlet {
+            Inlet::Listener(..) if !has_room => None,
             Inlet::Listener(listener, _) => listener.accept().map(|tcp| self.accept(now, tcp)),
             Inlet::Handed(from_host) => from_host.try_recv().ok().map(|(link, id, packets)| {
                 packets.into_iter().for_each(|packet| deliver(id, packet));
@@ -289,10 +295,25 @@ impl Peers {
         }
     }
 
-    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
-        if self.links.len() >= MAX_OPENING_LINKS + MAX_LINKS_A_PEER * self.peers.len() {
-            return Err(io::Error::other("too many connections have yet to say who they are"));
+    /// Whether another connection can be accepted. If the oldest stranger never had to go, idle
+    /// connections could keep real peers out. Newcomers wait in the kernel meanwhile.
+    fn make_room(&mut self, now: Moment) -> bool {
+        if self.links.len() < self.max_strangers {
+            return true;
         }
+        let strangers = self.links.iter().filter_map(|(key, link)| match link.stage {
+            Stage::Opening { dialled: None, deadline } => Some((deadline, key)),
+            _ => None,
+        });
+        let strangers = Vec::from_iter(strangers);
+        match strangers.iter().min().filter(|_| strangers.len() >= self.max_strangers) {
+            None => true,
+            Some(&(deadline, _)) if deadline - now > OPENING_TIME - CROWDED_OPENING_TIME => false,
+            Some(&(_, oldest)) => self.links.try_remove(oldest).is_some(),
+        }
+    }
+
+    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         self.add(now, tcp, self.tls.0.accept()?.into(), None)
     }
 

@@ -3,6 +3,7 @@
 use std::{
     io::{self, Read, Write},
     net::TcpStream,
+    time::Instant,
 };
 
 use meridian_socket::{Authority, ClientTls, ServerTls};
@@ -27,6 +28,26 @@ impl Channel {
     pub fn accepted(tcp: TcpStream, tls: Option<&ServerTls>) -> io::Result<Self> {
         let Some(tls) = tls else { return Ok(Self::Plain(tcp)) };
         Ok(Self::Accepted(StreamOwned::new(tls.accept()?, tcp).into()))
+    }
+
+    /// Finishes any TLS handshake by `deadline`, however slowly the other end trickles it.
+    pub fn shake_hands(&mut self, deadline: Instant) -> io::Result<()> {
+        let Self::Accepted(tls) = self else { return Ok(()) };
+        let StreamOwned { conn, sock } = &mut **tls;
+        while conn.is_handshaking() {
+            // No time left is an error too.
+            sock.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
+            if conn.read_tls(sock)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let outcome = conn.process_new_packets();
+            // Even after a failure, since an alert tells the other end why.
+            while conn.wants_write() {
+                conn.write_tls(sock)?;
+            }
+            outcome.map_err(io::Error::other)?;
+        }
+        Ok(())
     }
 
     pub fn dialled(tcp: TcpStream, tls: Option<&ClientTls>) -> io::Result<Self> {

@@ -10,6 +10,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread::{self, JoinHandle},
+    time::{Duration, Instant},
 };
 
 use meridian_socket::{ClientTls, ServerTls};
@@ -25,6 +26,9 @@ use crate::{Error, document, lock_folder};
 const MAX_LINE_BYTES: u64 = 16 << 20;
 /// A server keeps three open.
 const MAX_CONNECTIONS: usize = 4096;
+/// How many of those may have yet to show that they hold the secret, and for how long.
+const MAX_STRANGERS: usize = 256;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -102,20 +106,50 @@ fn accept(
     store: &Arc<Embedded>,
     is_stopping: &AtomicBool,
 ) {
-    let mut open: Vec<(TcpStream, JoinHandle<_>)> = Vec::new();
+    let mut open: Vec<Caller> = Vec::new();
     for stream in listener.incoming().take_while(|_| !is_stopping.load(Ordering::SeqCst)) {
-        open.retain(|(_, thread)| !thread.is_finished());
-        if let Ok(stream) = stream
-            && open.len() < MAX_CONNECTIONS
-            && let Ok(handle) = stream.try_clone()
-            && let Ok(channel) = Channel::accepted(stream, tls)
-        {
-            let store = store.clone();
-            open.push((handle, thread::spawn(move || answer(channel, &store))));
+        open.retain(|caller| !caller.thread.is_finished());
+        // If the newest were turned away instead, strangers could keep everyone out.
+        let is_stranger = |caller: &Caller| !caller.is_known.load(Ordering::SeqCst);
+        if open.iter().filter(|caller| is_stranger(caller)).count() >= MAX_STRANGERS {
+            drop(open.iter().position(is_stranger).map(|oldest| open.remove(oldest)));
+        }
+        if open.len() < MAX_CONNECTIONS {
+            open.extend(stream.and_then(|stream| Caller::serve(stream, tls, store.clone())));
         }
     }
-    for (stream, _) in open {
-        let _ = stream.shutdown(Shutdown::Both);
+}
+
+/// An accepted connection and its thread. Dropping it ends both.
+struct Caller {
+    tcp: TcpStream,
+    /// Whether it has shown that it holds the secret, or none is asked for.
+    is_known: Arc<AtomicBool>,
+    thread: JoinHandle<()>,
+}
+
+impl Caller {
+    fn serve(tcp: TcpStream, tls: Option<&ServerTls>, store: Arc<Embedded>) -> io::Result<Self> {
+        let mut channel = Channel::accepted(tcp.try_clone()?, tls)?;
+        let is_known = Arc::new(AtomicBool::new(tls.is_none()));
+        let thread = thread::Builder::new().spawn({
+            let is_known = is_known.clone();
+            move || {
+                _ = channel.tcp().set_nodelay(true);
+                if channel.shake_hands(Instant::now() + HANDSHAKE_TIME).is_err() {
+                    return drop(channel.tcp().shutdown(Shutdown::Both));
+                }
+                is_known.store(true, Ordering::SeqCst);
+                _ = answer(channel, &store);
+            }
+        })?;
+        Ok(Self { tcp, is_known, thread })
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        _ = self.tcp.shutdown(Shutdown::Both);
     }
 }
 
@@ -123,7 +157,6 @@ fn answer(channel: Channel, store: &Embedded) -> io::Result<()> {
     fn told<T>(result: Result<T, Error>) -> Result<T, String> {
         result.map_err(|error| error.to_string())
     }
-    channel.tcp().set_nodelay(true)?;
     // A machine that loses power closes nothing.
     channel.tcp().set_read_timeout(Some(12 * WAIT))?;
     let mut connection = Connection(BufReader::new(channel));
@@ -191,5 +224,33 @@ impl Store for Remote {
 
     fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error> {
         self.ask(&Request::Wait(key.to_owned(), seen))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    const SECRET: [u8; 32] = [1; 32];
+
+    #[test]
+    fn strangers_in_mid_handshake_keep_nobody_out_and_are_dropped_however_they_trickle() {
+        let folder = tempfile::tempdir().unwrap();
+        let anywhere = "127.0.0.1:0".parse().unwrap();
+        let service = EmbeddedService::start(folder.path(), anywhere, Some(&SECRET)).unwrap();
+        let begin_handshake = |_| {
+            let mut tcp = TcpStream::connect(service.address()).unwrap();
+            tcp.write_all(b"\x16\x03\x01\x3f\xff").map(|()| tcp).unwrap()
+        };
+        let mut strangers = Vec::from_iter((0..MAX_STRANGERS + 10).map(begin_handshake));
+        let member = Remote::new(&service.address().to_string(), Some(&SECRET));
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !strangers.is_empty() || member.read("").is_err() {
+            assert!(Instant::now() < deadline, "{} strangers are left", strangers.len());
+            strangers.retain_mut(|tcp| tcp.write_all(&[0]).is_ok());
+            thread::sleep(Duration::from_millis(200));
+        }
     }
 }

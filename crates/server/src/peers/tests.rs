@@ -290,3 +290,18 @@ fn servers_that_went_through_different_recoveries_are_not_linked_and_the_earlier
         [Some(maps[1].recoveries.clone()), None]
     );
 }
+
+#[test]
+fn idle_strangers_get_few_files_and_keep_no_peer_out() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    let files = OpenFiles(320);
+    a.peers.max_strangers = files.for_strangers();
+    let connect = |_| std::net::TcpStream::connect(listeners[0].local_addr().unwrap()).unwrap();
+    let _strangers = Vec::from_iter((0..200).map(connect));
+    run(&mut a, &mut b, |a, b| {
+        assert!(files.for_clients() + a.peers.links.len() < files.0 - 100);
+        b.send(b"hello");
+        !a.received.is_empty()
+    });
+}
