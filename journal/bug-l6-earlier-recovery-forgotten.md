@@ -1,0 +1,36 @@
+# L6. An earlier forced recovery is forgotten
+
+State: fixed.
+
+## How it showed
+
+1. Recovery was forced on one server of three, which then took changes and failed. The other two were repaired. `recover --if-safe` said that nothing could be lost, and undid those changes.
+2. With the directory emptied in between, the second recovery got no higher a number than the first. When the first server returned, it overruled the second.
+3. A region was started empty, and its old servers returned while the directory was down. They restarted their own copy and acknowledged changes. Some mirrors followed that copy, and never went back.
+
+## Cause
+
+Only the copies that had been through a recovery knew of it. And a mirror chose between owners by their stamps alone.
+
+## Fix
+
+The ledger lists every forced recovery for good (`placement/src/recoveries.rs`). The list is in every map and every greeting, and a greeting is sent again when the list grows.
+A server saves what it hears, and gives it to a directory that lacks it.
+
+- A copy whose lineage is below its region's last recovery is *passed over*. It gives up its vote and its lead, follows nobody of its own lineage, and never restarts the region unasked. `recover` says that it can lose changes.
+- If neither of two lists extends the other, the one whose last recovery is later by the wall clock stands. Servers with the other list get no links. They halt with all their copies, and the status says what to do.
+  Merging the two was rejected: both sides have acknowledged changes, and each region's census has taken in its own side's lineages.
+- A server that puts the ledger back notes that nobody has been heard since. While any of those servers is silent, `--if-safe` refuses, since that server may know of a recovery.
+- A mirror ignores an owner whose lineage is below one that it has heard of, and leaves its owner when it hears of a higher one.
+
+## Tests
+
+`a_recovery_that_would_undo_an_earlier_one_is_not_called_safe` on real processes. `orders.rs` in the directory, two stories of copies that were passed over in replication,
+two tests of greetings in `server/src/peers/tests.rs`, and the last two tests of the mirror.
+
+## Costs and limits
+
+- The directory's records are in format 2, and the links in format 13.
+- After a power cut that takes a server *and* the directory's disk, recovery needs `--accept-loss`, though nothing is lost unless one was forced before.
+- If the directory is put back from a backup, and every server that knew of a recovery is unreachable, nobody can allow for it. `--if-safe` says so.
+- A recovery that an earlier release carried out is not in the list. Its lineage still overrules older copies when they meet, as before.

@@ -1,0 +1,16 @@
+# W2. An old or stale directory gives two servers one id
+
+State: fixed.
+
+After a power cut the directory came back from a backup, or was filled by a server that had been off for a while. A new server started before the others, and was given the id of one that this ledger didn't know.
+Both ran under that id for good, and regions stayed stopped.
+
+The coordinator trusted whatever ledger it found to know the next free id.
+
+Now a server compares its ledger with the directory's before it reports, and the higher next id always survives that. A new name is admitted only while most of the servers that keep copies report, or every region has an owner.
+Servers that a forced recovery went ahead without are left out of the count, and newcomers don't count towards the majority that declares servers lost.
+If two folders get one id all the same, as when a whole one-server world is put back, the one that the ledger doesn't name exits. [L4](bug-l4-woken-server-evicts-replacement.md) has that part.
+
+The tests are `an_old_ledger_gives_no_newcomer_the_id_of_a_server_that_is_off`, and the random faults in `directory/src/member/tests`.
+
+The cost is that a new name waits while most servers are silent and some region is stopped. The status says so. A server under a dead one's name doesn't wait.
