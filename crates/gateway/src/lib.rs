@@ -9,6 +9,7 @@ mod gateway;
 #[cfg(test)]
 mod tests;
 mod track;
+mod window;
 mod writers;
 
 pub use connection_id::ConnectionId;

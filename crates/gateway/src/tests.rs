@@ -3,7 +3,7 @@
 use meridian_region::{Answer, Batch, Command, Operation, Pace, Player, Submission, WriterId};
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, Version,
-    timing,
+    limits, timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
@@ -211,4 +211,30 @@ fn a_refused_creation_is_not_forgotten_when_an_earlier_one_is_answered() {
     stage.answer(&retry, made.into());
     stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front);
     assert_eq!(stage.front.replies, [(3, false), (1, true), (2, true), (4, false)]);
+}
+
+#[test]
+fn a_backlog_of_large_changes_goes_a_window_at_a_time_and_holds_no_other_writer_up() {
+    let mut stage = Stage::new(None);
+    let home = LAND.home_of(PARENT);
+    let mut ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home);
+    let create = || Edit::Create(Pose::default(), Data::from(&[0; 1000][..]));
+    (2..5000).for_each(|number| stage.submit(number, ids.next().unwrap(), create()));
+    let [mut batch] = stage.flush();
+    let [] = stage.flush();
+
+    stage.connection = ConnectionId::new(2, 0);
+    stage.gateway.open(stage.connection, WriterId(3));
+    stage.submit(1, ids.next().unwrap(), create());
+    let [light] = stage.flush();
+    assert_eq!(light.requests.len(), 1);
+    loop {
+        assert!(1000 * batch.requests.len() < limits::CHANGE_WINDOW_BYTES + 3000);
+        let made = Answer::Changed(Ok(Version(1)), home);
+        stage.answer(&batch, vec![made; batch.requests.len()]);
+        if stage.front.replies.len() == 4999 {
+            break;
+        }
+        [batch] = stage.flush();
+    }
 }

@@ -77,6 +77,11 @@ impl Pending {
         self.replaced.as_ref().map_or(self.number, |replaced| replaced.first())
     }
 
+    /// How much it carries besides its few fixed fields.
+    pub(crate) fn carried_bytes(&self) -> usize {
+        if let Operation::Change(it) = &self.operation { it.change.edit.carried_bytes() } else { 0 }
+    }
+
     pub(crate) fn is_creation(&self) -> bool {
         let Operation::Change(it) = &self.operation else { return false };
         matches!(it.change.edit, Edit::Create(..) | Edit::Login(..))

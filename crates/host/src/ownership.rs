@@ -28,6 +28,8 @@ pub(crate) struct Ownership {
     pub lineage: u64,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
+    /// The commands for the entries after that, if it is full.
+    pub later_slots: VecDeque<Vec<u8>>,
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
@@ -54,6 +56,7 @@ impl Ownership {
             is_open: false,
             lineage: 0,
             slot: Some(Vec::new()),
+            later_slots: VecDeque::new(),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
             work: 0,
@@ -70,14 +73,17 @@ impl Ownership {
         self.slot = Some(Command::Recover { lineage }.encode());
     }
 
-    /// Adds an encoded command to the next entry, if there is room.
+    /// Adds an encoded command to the first entry that isn't full, unless too many are.
     pub fn enqueue(&mut self, command: &[u8]) -> bool {
-        let slot = self.slot.get_or_insert_default();
-        let has_room = slot.len() < limits::MAX_WAITING_COMMAND_BYTES;
-        if has_room {
-            slot.extend_from_slice(command);
+        let waiting_bytes: usize = self.slot.iter().chain(&self.later_slots).map(Vec::len).sum();
+        if waiting_bytes >= limits::MAX_WAITING_COMMAND_BYTES {
+            return false;
         }
-        has_room
+        match self.later_slots.back_mut().unwrap_or(self.slot.get_or_insert_default()) {
+            last if last.len() < limits::FULL_ENTRY_BYTES => last.extend_from_slice(command),
+            _ => self.later_slots.push_back(command.to_vec()),
+        }
+        true
     }
 
     /// Counts what it took to give `answers`.

@@ -45,7 +45,7 @@ impl Config {
             heartbeat: timing::HEARTBEAT,
             election_timeout: timing::ELECTION_TIMEOUT,
             min_log_bytes: 32 << 10,
-            max_uncommitted_bytes: 32 << 20,
+            max_uncommitted_bytes: 4 << 20,
             max_unsaved_bytes: 256 << 20,
             bug: None,
         }

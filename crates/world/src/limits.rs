@@ -15,9 +15,14 @@ pub const BACKLOG_REQUESTS: usize = 1 << 17;
 pub const MAX_WAITING_REQUESTS: usize = 2 * BACKLOG_REQUESTS;
 /// The most requests in one batch for a region.
 pub const MAX_BATCH_REQUESTS: usize = 8192;
+/// So much of heavy writers' data may be on its way from one gateway to one owner. The same goes for
+/// objects on their way from one region to another. It takes a tenth of a second at 100 Mbit/s.
+pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
+/// An entry takes no more commands once it has this much. They wait for the next.
+pub const FULL_ENTRY_BYTES: usize = 2 << 20;
 /// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
 pub const MAX_REPEATED_OPERATIONS: usize = 8192;
-/// Commands beyond this, for one region's next entry, are dropped. Their senders try again later.
+/// Commands beyond this, for one region's next entries, are dropped. Their senders try again later.
 pub const MAX_WAITING_COMMAND_BYTES: usize = 32 << 20;
 /// The same for a region that is between two owners.
 pub const MAX_KEPT_COMMAND_BYTES: usize = 4 << 20;
@@ -52,7 +57,7 @@ const _: () = {
     assert!(MAX_STEPS_OF_INTAKE * CHANGES_PER_STEP < BACKLOG_REQUESTS);
     // Repeats stop long before the queues are full.
     assert!(MAX_REPEATED_OPERATIONS < BACKLOG_REQUESTS);
-    // Whatever was kept for a new owner fits in its first entry, and any entry fits on a link.
+    // Whatever was kept for a new owner fits in its first entries, and any entry fits on a link.
     assert!(2 * MAX_KEPT_COMMAND_BYTES < MAX_WAITING_COMMAND_BYTES);
     assert!(MAX_WAITING_COMMAND_BYTES <= MAX_PEER_BACKLOG_BYTES);
 };
