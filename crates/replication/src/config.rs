@@ -53,7 +53,7 @@ impl Config {
             election_timeout: timing::ELECTION_TIMEOUT,
             first_restart_after: Duration::ZERO,
             min_log_bytes: 32 << 10,
-            max_uncommitted_bytes: 32 << 20,
+            max_uncommitted_bytes: 4 << 20,
             max_unsaved_bytes: 256 << 20,
             part_bytes: 128 << 10,
             max_write_bytes: 64 << 20,

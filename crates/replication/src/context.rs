@@ -1,6 +1,9 @@
 //! What all of a server's replicas share: the time, the dice, and the queues they fill.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -36,6 +39,8 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     pub writes: Writes,
     pub kept: KeptCopies,
+    /// The number of the last forced recovery of each region that has had one.
+    pub last_recoveries: BTreeMap<RegionId, u32>,
 }
 
 impl Context {
@@ -57,6 +62,7 @@ impl Context {
             events: VecDeque::new(),
             writes: Writes::new(config.max_write_bytes),
             kept: KeptCopies::default(),
+            last_recoveries: BTreeMap::new(),
             config,
         }
     }

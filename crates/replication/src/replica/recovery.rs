@@ -261,6 +261,7 @@ impl Replica {
             Obstacle::BetterCopy(_) => None,
             _ if self.log().is_blank() => Some(Risk::NoCopy),
             Obstacle::Outdated | Obstacle::NoCopy => Some(Risk::Outdated),
+            Obstacle::PassedOver => Some(Risk::PassedOver),
             Obstacle::RolledBack(_) => Some(Risk::MajorityAbsent),
             Obstacle::Unheard(_) | Obstacle::Emptied(_) => Some(self.survey(cx).risk()),
         }
@@ -272,14 +273,16 @@ impl Replica {
         order: u32,
         genesis: Bytes,
     ) -> Result<(), ForceError> {
+        if order < self.last_recovery(cx) || order <= self.lineage_number() {
+            return Err(ForceError::Overtaken);
+        }
         let obstacle = self.obstacle(cx).ok_or(ForceError::NotStopped)?;
         let risk = self.risk(cx).ok_or(ForceError::WrongServer(obstacle))?;
         cx.counters.recoveries_forced += 1;
         // This disk may have missed an earlier forced recovery, so only the order's number can put
         // this lineage above that one. The rest is random, so that survivors forced apart from each
         // other don't pass for one lineage.
-        let order = u64::from(order).max((self.header.lineage >> 32) + 1);
-        self.header.lineage = order << 32 | cx.rng.random_range(0..1 << 31);
+        self.header.lineage = u64::from(order) << 32 | cx.rng.random_range(0..1 << 31);
         (self.header.horizon, self.header.alone_since) = (Position::NONE, None);
         if risk == Risk::NoCopy {
             self.start_empty(cx, genesis);
@@ -364,6 +367,7 @@ impl Replica {
                 .began
                 .is_some_and(|at| cx.now - at > cx.config.election_timeout),
             is_unused: self.log().is_unused(),
+            is_passed_over: self.is_passed_over(cx),
         }
     }
 }
