@@ -3,9 +3,15 @@
 //! The checker can't tell, since a history doesn't say which regions each server could reach. This
 //! judges the plain case: a service's change to a loose object that stayed in one region throughout.
 
+use std::time::Duration;
+
 use meridian_world::{Change, HashMap, Moment, ObjectId, RegionId};
 
 use super::Simulation;
+
+/// A region that runs again may hand an object off before every server has heard that it does.
+/// The promises allow 5 s for that.
+const NEWS_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Outages {
@@ -47,7 +53,10 @@ impl Simulation<'_> {
             last_seen.is_some_and(|&at| at + super::contacts::GLANCE >= submitted)
         };
         let home = self.scenario.world.land.home_of(id);
-        if since < submitted && !was_out(region) && !was_out(home) && self.operator.forced.is_none()
+        if since + NEWS_TIME < submitted
+            && !was_out(region)
+            && !was_out(home)
+            && self.operator.forced.is_none()
         {
             self.complaints.push(format!(
                 "change {sequence} of client {client} was refused as unavailable, though {id} was in \
