@@ -9,7 +9,7 @@ State: partly fixed.
 **Fix.** The host wakes the front when an answer comes, and the gateway sends the next request at once (`Gateway::follow_up`). Such a request, and a handoff that carries an attachment, close their region's slot early. A parent that its writer has only just created is not searched for.
 A view that ends because its avatar has teleported again is reopened without a pause.
 
-**Tests.** `proof/simulator/src/simulation/stories/attachments.rs`. Of the 1,467 seeds that had ever been listed as late, 45 still were after this fix and [D2](bug-d2-mutual-attachments.md)'s.
+**Tests.** `proof/simulator/src/simulation/stories/attachments.rs`. Of 1,467 seeds that had been listed as late, 45 still were after this fix and [D2](bug-d2-mutual-attachments.md)'s.
 
 **Cost.** The links' format rose to 13. Fronts wake more often. An earlier trial of the same change took about a tenth more CPU in `churn`.
 

@@ -6,12 +6,12 @@ State: partly fixed.
 
 **Cause.** Almost any change to the servers alters what a seed does. The test then failed, and `simulate --refresh-known-failures` put another seed in the place of each.
 
-**Fix.** That flag is gone. [late-seeds.txt](../proof/simulator/tests/late-seeds.txt) has all 1,467 seeds that either list ever held, including those that had been swapped out, and a test runs them all.
+**Fix.** That flag is gone. [late-seeds.txt](../proof/simulator/tests/late-seeds.txt) has all 2,108 seeds that either list ever held, including those that had been swapped out, and a test runs them all.
 Each must keep every promise, unless [known-failures.txt](../proof/simulator/tests/known-failures.txt) names the deadlines that it misses and the open bug behind them. No line can excuse anything graver than a missed deadline.
 The test also fails when a listed seed passes, so no excuse outlives its use. Whether a bug is gone is decided by that bug's own scripted test, which is marked as expected to fail.
 
 **Tests.** `every_seed_that_was_late_passes_or_fails_as_it_is_known_to` and `every_known_failure_is_run_and_is_tied_to_a_known_issue`, in `proof/simulator/tests/seeds.rs`.
 
-**Cost.** The tests take about 20 minutes more of one core.
+**Cost.** The tests take about 30 minutes more of one core.
 
 **What is left.** The remaining seeds are tied to bugs by their faults and by the first miss that each reports. Not every one has been traced step by step.

@@ -56,6 +56,7 @@ fn every_known_failure_is_run_and_is_tied_to_a_known_issue() {
     let (issues, late) = (from_issues.split("\n#").next().unwrap(), late_seeds());
     for KnownFailure { failure, bug } in known_failures() {
         assert!(late.contains(&failure.recipe), "add {} to late-seeds.txt", failure.recipe);
+        assert!(!failure.symptoms.contains("refused"), "no refusal may be listed: {failure}");
         assert!(issues.contains(&format!("[{bug}](")), "the README has no known issue {bug}");
     }
 }
