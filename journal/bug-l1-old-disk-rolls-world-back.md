@@ -13,6 +13,7 @@ A restart raises the term by a thousand, so the old log then outranked the true 
 - A lone voter's restart is *provisional*. The voter saves the position that it restarted from. It follows no leader, and teaches no other server until every server in its map has answered, as well as the newest server that any of those knows of.
 - A lone voter sends only what it has saved. So a server that holds anything beyond that position proves the disk old. The voter then sets its copy aside, where `meridian salvage` can read it, and its other provisional regions stop until they have asked every server.
 - Heartbeats carry the map's revision. When a server that isn't in the map has a newer one, provisional regions stop, and the server turns clients away until it has a new map. No region restarts in a process's first second, so that such heartbeats come first.
+- A provisional region also stops when a new map names a server that is already at work, and that it never saw join. It goes on once that server has answered. The first draft lacked this, and went on acknowledging changes for as long as the others were down.
 - Until a server that is new in the map has answered, the host exchanges only replication's messages with it. So no handoff, feed or answer from a false history reaches it.
 - Only the lone voter itself restarts from a log that names it alone. Before, a former learner could, and so get around all of the above.
 

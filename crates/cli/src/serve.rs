@@ -30,7 +30,7 @@ const PULSE: Duration = Duration::from_millis(250);
 /// Shorter than the time after which a silent server is replaced, or systemd loses patience.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
 /// Time enough for an election, and for the new leader to find a voter silent.
-const VOTERS_PATIENCE: Duration = Duration::from_secs(4);
+const VOTERS_PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -266,6 +266,7 @@ impl Replicas {
             replica.handle_message(&mut self.context, message);
             if self.context.counters.old_disks_found > old_disks_found {
                 // The other regions on this disk are just as old.
+                self.replicas.values_mut().for_each(Replica::forget_witnesses);
                 self.suspend_provisional_leaders();
             }
         } else if matches!(message.body, Body::Ask(_) | Body::Fence(_)) {

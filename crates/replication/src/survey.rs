@@ -72,6 +72,8 @@ pub(crate) struct Survey<'a> {
     pub placement: &'a [ServerId],
     /// Every server in the cluster.
     pub servers: &'a [ServerId],
+    /// Those that a lone voter has already heard, for an earlier provisional restart in this process.
+    pub witnesses: Vec<ServerId>,
     /// A server that has joined the cluster since that list was made.
     pub unlisted: Option<ServerId>,
     pub domains: &'a Domains,
@@ -198,13 +200,14 @@ impl Survey<'_> {
     }
 
     /// A promise shows that a report is still true. From any other server, only an answer does.
+    pub fn has_heard(&self, server: ServerId) -> bool {
+        self.report_of(server).is_some()
+            && (!self.unprompted.contains(&server) || self.must_promise().contains(&server))
+    }
+
     fn unheard(&self) -> Vec<ServerId> {
-        let promisers = self.must_promise();
-        let is_heard = |server: &ServerId| {
-            self.report_of(*server).is_some()
-                && (promisers.contains(server) || !self.unprompted.contains(server))
-        };
-        self.must_hear().into_iter().filter(|server| !is_heard(server)).collect()
+        let is_unheard = |server: &_| !self.has_heard(*server) && !self.witnesses.contains(server);
+        self.must_hear().into_iter().filter(is_unheard).collect()
     }
 
     /// A lone voter has saved all that it ever sent, so no other copy can add to its own.

@@ -18,10 +18,16 @@ impl Host {
     /// Such a region could not go on when this server is back, until that one is too.
     pub fn is_ready_to_stop(&self) -> bool {
         let is_silent = |id: &&ServerId| **id != self.settings.me && !self.reachable.contains(id);
-        let would_wait = |it: Status| {
-            it.role != Role::Learner
-                && it.voters.len() > 2
-                && it.voters.iter().filter(is_silent).count() == 1
+        let would_wait = |it: Status| match (it.role, it.voters.len()) {
+            (Role::Learner, _) | (_, 0 | 1) => false,
+            // A third that is back would let the region go on without this server, once it votes.
+            (_, 2) => {
+                let placed = self.map.servers_of(it.region);
+                let is_back =
+                    |id: &ServerId| !it.voters.contains(id) && self.reachable.contains(id);
+                it.leader.is_some() && placed.len() > 2 && placed.iter().any(is_back)
+            }
+            _ => it.voters.iter().filter(is_silent).count() == 1,
         };
         // A server that died just before this one was asked to stop still seems to be in reach.
         let has_listened = |since| self.now - since > timing::PEER_SILENCE + 2 * timing::HEARTBEAT;
@@ -160,7 +166,9 @@ mod tests {
     #[test]
     fn such_a_server_tells_a_newcomer_nothing_until_the_newcomer_has_had_nothing_against_it() {
         let (mut old, mut new) = old_and_new();
-        old.host.handle_map(old.now, map(2));
+        let mut joining = Map::clone(&map(2));
+        joining.members.entry(ServerId(1)).and_modify(|it| it.standing = Standing::Draining);
+        old.host.handle_map(old.now, joining.into());
         (0..100).for_each(|_| old.step(Some(&mut new)));
         assert!(!new.has_had_mail());
         new.step(Some(&mut old));

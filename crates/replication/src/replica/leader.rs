@@ -64,7 +64,7 @@ impl Peer {
         }
     }
 
-    pub fn is_gone(&self, cx: &Context) -> bool {
+    fn is_gone(&self, cx: &Context) -> bool {
         cx.now - self.heard_at >= cx.config.patience()
     }
 }

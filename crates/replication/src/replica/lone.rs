@@ -8,7 +8,7 @@
 //! **It waits for a second voter** after any restart, forced or not, if the region is meant to have
 //! more copies and another failure domain can take one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_world::{Moment, ServerId};
 
@@ -21,9 +21,19 @@ use crate::{
     voters::{ReplicaId, lone_server},
 };
 
-/// The servers that have had nothing against a provisional restart.
 #[derive(Default)]
-pub(super) struct Witnesses(BTreeMap<ServerId, Testimony>);
+pub(super) struct Witnesses {
+    /// The servers that have had nothing against a provisional restart, during this process.
+    heard: BTreeMap<ServerId, Testimony>,
+    /// The servers that were seen to join the cluster, with no work yet, since then.
+    joiners: BTreeSet<ServerId>,
+}
+
+impl Witnesses {
+    pub fn heard(&self) -> impl Iterator<Item = ServerId> {
+        self.heard.keys().copied()
+    }
+}
 
 struct Testimony {
     at: Moment,
@@ -46,13 +56,16 @@ impl Replica {
         [self.lone_voter(), lone_server(self.voters())].contains(&Some(cx.config.me))
     }
 
-    /// Begins a restart for which every server in the map has just been surveyed. If the region is
-    /// to be shared at once, that survey is all the checking that there can be.
-    pub(super) fn restart_alone(&mut self, cx: &Context) {
-        let since = self.header.alone_since.unwrap_or(self.log().last());
-        self.header.alone_since = (!self.is_wanted_elsewhere(cx)).then_some(since);
-        let testimony = |server| (server, Testimony { at: cx.now, newest_server: server });
-        self.witnesses = Witnesses(cx.servers.iter().copied().map(testimony).collect());
+    /// Begins a restart for which these servers have just been `surveyed`. If that is all of them and
+    /// the region is to be shared at once, there is no more checking to do.
+    pub(super) fn restart_alone(&mut self, cx: &Context, surveyed: &[ServerId]) {
+        if self.is_wanted_elsewhere(cx) && cx.servers.iter().all(|it| surveyed.contains(it)) {
+            (self.header.alone_since, self.witnesses) = Default::default();
+        } else {
+            self.header.alone_since.get_or_insert(self.log().last());
+            let testimony = |&server| (server, Testimony { at: cx.now, newest_server: server });
+            self.witnesses.heard.extend(surveyed.iter().map(testimony));
+        }
     }
 
     /// Sets this copy aside if `report` shows that it was restarted from an old disk.
@@ -70,7 +83,24 @@ impl Replica {
         }
     }
 
-    /// Stops a provisional leader, which must then hear from every server before it goes on.
+    /// Makes a provisional leader hear from every server again, before it goes on.
+    pub fn forget_witnesses(&mut self) {
+        self.witnesses = Witnesses::default();
+    }
+
+    /// Stops a provisional leader whose map has come to name a server that it never saw join. That
+    /// server joined in a past that this disk knows nothing of, and may hold the true log.
+    pub(super) fn suspend_if_growth_was_missed(&mut self, cx: &mut Context) {
+        let is_joining =
+            |id: &ServerId| cx.roster.off_duty.contains(id) && !self.placement.contains(id);
+        let (joining, at_work): (Vec<_>, Vec<_>) = self.unconsulted(cx).partition(is_joining);
+        self.witnesses.joiners.extend(joining);
+        if at_work.iter().any(|server| !self.witnesses.joiners.contains(server)) {
+            self.suspend_if_provisional(cx);
+        }
+    }
+
+    /// Stops a provisional leader, until it has heard from each server that is no witness yet.
     pub fn suspend_if_provisional(&mut self, cx: &mut Context) {
         if self.is_provisional() && (self.leader_state.is_some() || self.search.is_bidding()) {
             self.retire(cx, self.raft.term);
@@ -80,7 +110,7 @@ impl Replica {
     /// The servers that a provisional leader has yet to hear from.
     pub fn unconsulted<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = ServerId> {
         let servers = if self.is_provisional() { &cx.servers[..] } else { &[] };
-        servers.iter().copied().filter(|server| !self.witnesses.0.contains_key(server))
+        servers.iter().copied().filter(|server| !self.witnesses.heard.contains_key(server))
     }
 
     /// Asks the servers that are new in the map, and all of them before the log is shared.
@@ -99,9 +129,9 @@ impl Replica {
     /// Takes an answer that didn't refute this provisional leader.
     pub(super) fn hear_witness(&mut self, cx: &mut Context, report: Report) {
         let (server, newest_server) = (report.replica.server(), report.newest_server);
-        self.witnesses.0.insert(server, Testimony { at: cx.now, newest_server });
+        self.witnesses.heard.insert(server, Testimony { at: cx.now, newest_server });
         if self.is_wanted_elsewhere(cx) && self.has_all_witnesses(cx) {
-            self.header.alone_since = None;
+            (self.header.alone_since, self.witnesses) = Default::default();
             // No learner is sent anything until this is saved.
             self.save_header(cx);
         }
@@ -109,7 +139,7 @@ impl Replica {
 
     fn has_all_witnesses(&self, cx: &Context) -> bool {
         let fresh = |server| {
-            let testimony = self.witnesses.0.get(&server);
+            let testimony = self.witnesses.heard.get(&server);
             testimony.filter(|testimony| cx.now - testimony.at < cx.config.patience())
         };
         let is_heard = |server| server == cx.config.me || fresh(server).is_some();

@@ -154,6 +154,9 @@ impl Replica {
     }
 
     pub fn handle_timeout(&mut self, cx: &mut Context) {
+        if self.is_provisional() && self.leader_state.is_some() {
+            self.suspend_if_growth_was_missed(cx);
+        }
         if self.leader_state.is_some() {
             self.keep_leading(cx);
         } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
@@ -262,6 +265,7 @@ impl Replica {
             cx.events.push_back(Event::Removed { region });
         }
         self.compaction = Compaction::default();
+        self.forget_witnesses();
         self.header = header;
         self.begin_life(cx, Log::default(), header);
         self.save(cx, Base::Nothing, Vec::new());

@@ -16,6 +16,8 @@ use crate::{
 const MAX_VOTERS: usize = 4;
 /// The fewest voters that outlast the loss of one.
 const FULL_STRENGTH: usize = 3;
+/// A voter is never dropped for a silence of fewer election timeouts than this.
+const TIMEOUTS_TO_DROP: u32 = 5;
 
 #[derive(Clone, Copy)]
 enum Change {
@@ -129,7 +131,8 @@ impl Group<'_> {
     fn silent_voter(&self) -> Option<ReplicaId> {
         let Context { roster, .. } = self.cx;
         let is_stopping = |id: &ReplicaId| self.is_present(*id) && roster.is_stopping(id.server());
-        let silent = self.leader.voters().find(|peer| peer.is_gone(self.cx))?.id;
+        let silence = self.cx.config.election_timeout * TIMEOUTS_TO_DROP;
+        let silent = self.leader.voters().find(|peer| self.cx.now - peer.heard_at >= silence)?.id;
         let is_due = roster.own.is_stopping
             || self.voters.iter().any(is_stopping)
             || (roster.off_duty.contains(&silent.server()) && !roster.is_map_old());

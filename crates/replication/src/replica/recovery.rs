@@ -284,6 +284,7 @@ impl Replica {
         // other don't pass for one lineage.
         self.header.lineage = u64::from(order) << 32 | cx.rng.random_range(0..1 << 31);
         (self.header.horizon, self.header.alone_since) = (Position::NONE, None);
+        self.forget_witnesses();
         if risk == Risk::NoCopy {
             self.start_empty(cx, genesis);
         }
@@ -326,7 +327,9 @@ impl Replica {
             let awaited: Voters = surveyed.map(|report| report.replica).collect();
             let highest_term = survey.highest_term();
             if awaited.is_empty() {
-                self.restart_alone(cx);
+                let heard =
+                    Vec::from_iter(cx.servers.iter().copied().filter(|it| survey.has_heard(*it)));
+                self.restart_alone(cx, &heard);
             }
             self.bid(cx, highest_term, awaited);
         }
@@ -360,6 +363,7 @@ impl Replica {
             voter_sets: [self.voters().into()].into_iter().chain(later).collect(),
             placement: &self.placement,
             servers: &cx.servers,
+            witnesses: self.witnesses.heard().collect(),
             unlisted: cx.roster.unlisted_newcomer(),
             domains: &cx.roster.domains,
             has_waited: self

@@ -158,7 +158,7 @@ fn with_one_server_dead_another_may_be_restarted_on_any_disk() {
                 [None, Some(cluster.servers[restarted].disk.clone()), Some(MemoryDisk::default())];
             cluster.run(1_000);
             cluster.kill(dead);
-            cluster.run(3_000);
+            cluster.run(4_000);
             restart_in_order(&mut cluster, restarted, disks[disk].clone());
             assert!(cluster.commits_within(2_000), "{dead} is dead, {restarted} has disk {disk}");
             cluster.start(dead);
@@ -173,7 +173,7 @@ fn and_may_even_crash_once_the_dead_one_is_declared_lost() {
     cluster.kill(2);
     cluster.map.off_duty = ids(&[2]);
     cluster.move_to(&[0, 1, 2]);
-    cluster.run(2_000);
+    cluster.run(4_000);
     cluster.restart(0);
     assert!(cluster.commits_within(2_000));
 }

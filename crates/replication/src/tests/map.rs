@@ -12,6 +12,8 @@ pub struct Map {
     pub domains: String,
     pub off_duty: Vec<ServerId>,
     pub placement: Vec<Vec<ServerId>>,
+    /// The number of the last forced recovery of the first region.
+    pub last_recovery: u32,
 }
 
 impl Map {
@@ -26,6 +28,7 @@ impl Map {
     pub fn give_to(&self, replicas: &mut Replicas) {
         let named = |id: &ServerId| Some((*id, self.domain_of(id.0 as usize)?));
         replicas.set_map_revision(self.revision);
+        replicas.set_last_recovery(RegionId(0), self.last_recovery);
         replicas.set_servers(self.servers.iter().copied());
         replicas.set_domains(self.servers.iter().filter_map(named));
         replicas.set_off_duty(self.off_duty.iter().copied());

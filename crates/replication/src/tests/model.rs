@@ -167,6 +167,7 @@ impl Rejoining {
             placement: &[],
             servers: &[],
             unprompted: Vec::new(),
+            witnesses: Vec::new(),
             unlisted: None,
             domains: &Domains::default(),
             has_waited: true,

@@ -169,6 +169,7 @@ impl Moving {
             placement: &[],
             servers: &servers,
             unprompted: Vec::new(),
+            witnesses: Vec::new(),
             unlisted: None,
             domains: &Domains::default(),
             has_waited: true,

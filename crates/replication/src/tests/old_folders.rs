@@ -1,7 +1,7 @@
 //! One server comes back with an old data folder: an old log, and the map that went with it.
 
 use bytes::Bytes;
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{Moment, RegionId, ServerId};
 
 use super::{
     cluster::{AS_A_SERVER, Cluster, Tune, USUAL, ids},
@@ -91,18 +91,61 @@ fn and_never_begins_if_the_others_can_reach_it_at_its_start() {
 }
 
 #[test]
-fn it_teaches_no_new_server_while_those_that_know_better_are_down() {
+fn it_stops_when_the_directory_names_servers_that_it_never_saw_join() {
+    let (mut cluster, folder) = grown(USUAL);
+    cluster.lead_astray(folder);
+    cluster.tell_placement(0);
+    cluster.run(20);
+    assert_ne!(cluster.role(0), Role::Leader);
+    cluster.run(3_000);
+    assert_eq!(cluster.status(0, 0).unwrap().obstacle, Some(Obstacle::Unheard(ids(&[1, 2]))));
+}
+
+#[test]
+fn but_a_server_that_joins_and_cannot_be_reached_stops_nothing() {
+    let mut cluster = Cluster::on_domains("ab", 1, &[0], USUAL);
+    cluster.restart(0);
+    cluster.converge(100);
+    (cluster.map.servers, cluster.map.off_duty) = (ids(&[0, 1]), ids(&[1]));
+    cluster.move_to(&[0]);
+    cluster.run(500);
+    cluster.map.off_duty.clear();
+    cluster.move_to(&[1, 0]);
+    assert!(!cluster.run_until(5_000, |cluster| cluster.role(0) != Role::Leader));
+}
+
+#[test]
+fn nor_does_one_that_speaks_too_soon_while_another_is_dead() {
+    let mut cluster = Cluster::on_domains("aaa", 2, &[0], USUAL);
+    cluster.restart(0);
+    cluster.converge(100);
+    cluster.kill(1);
+    (cluster.map.servers, cluster.map.revision) = (ids(&[0, 1, 2]), 2);
+    cluster.start(2);
+    cluster.run(1_000);
+    cluster.tell_placement(0);
+    cluster.converge(500);
+}
+
+#[test]
+fn an_old_disk_teaches_no_new_server_while_those_that_know_better_are_down() {
     let (mut cluster, folder) = grown(USUAL);
     cluster.lead_astray(folder);
     (1..3).for_each(|server| cluster.kill(server));
     cluster.network.cuts.clear();
-    cluster.map.servers.push(ServerId(3));
-    cluster.move_to(&[0, 3, 1]);
+    // They are being drained, so their names alone don't stop it.
+    (cluster.map.servers, cluster.map.off_duty) = (ids(&[0, 1, 2, 3]), ids(&[1, 2, 3]));
+    cluster.move_to(&[0]);
+    cluster.run(100);
+    cluster.map.off_duty = ids(&[1, 2]);
+    cluster.move_to(&[0, 3]);
     cluster.start(3);
     cluster.run(3_000);
     assert_eq!(cluster.status(3, 0).unwrap().last, 0);
     assert_eq!(Vec::from_iter(cluster.replicas(0).unconsulted_servers()), ids(&[1, 2]));
     (1..3).for_each(|server| cluster.start(server));
+    cluster.map.off_duty.clear();
+    cluster.move_to(&[0, 3, 1]);
     cluster.converge(5_000);
 }
 
@@ -121,6 +164,22 @@ fn of_two_that_have_restarted_alone_the_later_disk_wins() {
     cluster.tell_placement(0);
     cluster.converge(3_000);
     assert_eq!([0, 1].map(|server| cluster.replicas(server).kept_copies().count()), [1, 0]);
+}
+
+#[test]
+fn word_that_set_out_before_the_disk_was_put_back_does_not_vouch_for_it() {
+    let mut cluster = Cluster::on_domains("ab", 1, &[0], USUAL);
+    let (old_disk, _) = cluster.folder(0);
+    cluster.grow_to(2, &[0, 1]);
+    cluster.replicas(1).handle_timeout(Moment(0));
+    let (_, nothing_here) = cluster.replicas(1).poll_message().unwrap();
+    cluster.converge(2_000);
+    cluster.isolate(0);
+    cluster.restart_with(0, old_disk);
+    cluster.replicas(0).handle_message(Moment(0), ServerId(1), nothing_here);
+    cluster.run(2_000);
+    assert_eq!(cluster.status(0, 0).unwrap().obstacle, Some(Obstacle::Unheard(ids(&[1]))));
+    assert_eq!(cluster.replicas(0).counters().recoveries_begun, 0);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //! operator forces recoveries that may be repeated or given up.
 //!
 //! No committed entry may be lost or forked. Once a region has had copies in two domains, no entry
-//! may be committed in one. Healing must end in convergence, with no operator.
+//! may be committed in one. Healing must end in convergence, with no operator, unless
+//! the last recovery that was ordered never reached a disk.
 //! `SEEDS=5000..9000 cargo test -p meridian-replication changing_cluster` runs other seeds.
 
 use std::{collections::BTreeMap, mem};
@@ -21,13 +22,13 @@ use super::{
     ledger::Chain,
     map::Map,
 };
-use crate::{MemoryDisk, Risk, Role, entry::Payload};
+use crate::{ForceError, MemoryDisk, Risk, Role, entry::Payload};
 
 const FAULTS_A_RUN: usize = 70;
 /// Each server's failure domain. Servers join in this order.
 const LAYOUTS: [&str; 8] = ["abc", "abcd", "abcde", "abca", "abcab", "abcabc", "aabc", "abab"];
 /// Seeds outside the usual range that have failed before.
-const REGRESSIONS: &[u64] = &[4447, 5779, 9476, 31_565];
+const REGRESSIONS: &[u64] = &[4447, 5779, 9476, 31_565, 128_643];
 
 struct Trial {
     cluster: Cluster,
@@ -39,8 +40,6 @@ struct Trial {
     liar: Option<usize>,
     /// A process of that server which hung and was replaced, or the replacement while it has woken.
     double: Option<Server>,
-    /// How many recoveries have been ordered.
-    orders: u32,
     /// Whether no recovery has been forced since all servers were last up and in agreement.
     is_one_lineage: bool,
     reached: BTreeMap<&'static str, u64>,
@@ -71,7 +70,6 @@ impl Trial {
             old_maps: vec![vec![]; layout.len()],
             liar: None,
             double: None,
-            orders: 0,
             is_one_lineage: true,
             reached: BTreeMap::new(),
         };
@@ -89,8 +87,7 @@ impl Trial {
             self.admit();
         }
         self.heal();
-        // A copy that a recovery passed over may commit a little more, before it hears of that.
-        assert!(self.cluster.run_until(10_000, Cluster::has_one_lineage), "lineages differ");
+        self.finish_last_recovery();
         self.cluster.converge(30_000);
         self.cluster.totals().into_iter().chain(self.reached).collect()
     }
@@ -109,7 +106,8 @@ impl Trial {
                     it.map.as_ref().is_some_and(|it| it.revision == cluster.map.revision);
                 !cluster.map.lists(server) || (it.process.is_some() && is_current)
             });
-        let is_head_current = cluster.lineages().all(|it| it == cluster.ledgers[0].head().lineage);
+        let is_head_current =
+            cluster.ledgers[0].head().lineage >> 32 == u64::from(cluster.map.last_recovery);
         if is_whole && self.double.is_none() && is_head_current {
             self.is_one_lineage = true;
             cluster.is_redundant = cluster.placement.iter().all(|servers| servers.len() > 1);
@@ -294,12 +292,19 @@ impl Trial {
 
     fn admit(&mut self) {
         let Some(server) = self.servers().find(|it| !self.cluster.map.lists(*it)) else { return };
-        self.edit_map(|map, rng| {
-            map.servers.push(ServerId(server as u32));
+        let id = ServerId(server as u32);
+        self.edit_map(|map, _| {
+            map.servers.push(id);
             map.servers.sort_unstable();
-            replan(map, rng);
+            map.off_duty.push(id);
         });
         self.start(server);
+        let joining_ms = self.cluster.rng.random_range(0..50);
+        self.cluster.run(joining_ms);
+        self.edit_map(|map, rng| {
+            map.off_duty.retain(|it| *it != id);
+            replan(map, rng);
+        });
     }
 
     /// Gives the servers of a world that began on one rack their own domains.
@@ -330,37 +335,65 @@ impl Trial {
         }
     }
 
+    /// A server that offers to restart the first region from its copy, and what it says is at risk.
+    fn offer(&mut self) -> Option<(usize, Risk)> {
+        let offer = |server| Some((server, self.cluster.status(server, 0)?.risk?));
+        let is_awake = |it: &usize| self.cluster.servers[*it].paused_until_ms < self.cluster.now_ms;
+        let listed = self.servers().filter(|it| self.cluster.map.lists(*it));
+        let offers: Vec<_> = listed.filter(is_awake).filter_map(offer).collect();
+        offers.choose(&mut self.cluster.rng).copied()
+    }
+
     /// Has an operator look at the first region, and force its recovery if some server offers that.
     fn force(&mut self) {
         let head = self.cluster.ledgers[0].head();
         self.cluster.network.mishaps = 0.0;
         self.cluster.run(1_500);
-        let offer = |server| Some((server, self.cluster.status(server, 0)?.risk?));
-        let is_awake = |it: &usize| self.cluster.servers[*it].paused_until_ms < self.cluster.now_ms;
-        let offers: Vec<_> = self.servers().filter(is_awake).filter_map(offer).collect();
-        let Some(&(server, risk)) = offers.choose(&mut self.cluster.rng) else { return };
-        if self.liar.is_some() || !self.cluster.map.lists(server) {
-            return;
-        }
-        let log = self.cluster.states_in_log(server);
-        if risk == Risk::MinorityAbsent
-            && self.is_one_lineage
-            && self.cluster.ledgers[0].head() == head
-        {
+        let Some((server, risk)) = self.offer().filter(|_| self.liar.is_none()) else { return };
+        let last_recovery = self.cluster.map.last_recovery;
+        let is_informed = self.cluster.status(server, 0).unwrap().last_recovery == last_recovery;
+        let is_head = head == self.cluster.ledgers[0].head()
+            && head.lineage >> 32 == u64::from(last_recovery);
+        if risk == Risk::MinorityAbsent && is_informed && is_head {
+            let log = self.cluster.states_in_log(server);
             assert!(log.contains(&head), "a recovery that would lose an entry was called safe");
             self.note("recoveries called safe");
         }
-        self.cluster.ledgers[0].revive(log);
         self.cluster.is_redundant &= self.cluster.has_partner(server);
-        (self.orders, self.is_one_lineage) = (self.orders + 1, false);
-        let (order, genesis) = (self.orders, Chain::default().encode());
-        self.cluster.replicas(server).force_recovery(RegionId(0), order, genesis.clone()).unwrap();
+        self.order(server);
         let span_ms = self.cluster.rng.random_range(0..20);
         self.cluster.run(span_ms);
         match self.cluster.rng.random_range(0..4) {
             0 => self.cluster.kill(server),
-            1 => _ = self.cluster.replicas(server).force_recovery(RegionId(0), order, genesis),
+            1 => assert_eq!(self.obey(server), Err(ForceError::Overtaken)),
             _ => {}
+        }
+    }
+
+    /// Records a recovery in the map, and forces it.
+    fn order(&mut self, server: usize) {
+        let log = self.cluster.states_in_log(server);
+        self.cluster.ledgers[0].revive(log);
+        self.is_one_lineage = false;
+        self.cluster.map.last_recovery += 1;
+        self.obey(server).unwrap();
+        self.edit_map(|_, _| {});
+    }
+
+    fn obey(&mut self, server: usize) -> Result<(), ForceError> {
+        let (order, genesis) = (self.cluster.map.last_recovery, Chain::default().encode());
+        self.cluster.replicas(server).force_recovery(RegionId(0), order, genesis)
+    }
+
+    /// An order that is recorded and then cut short leaves every copy passed over.
+    fn finish_last_recovery(&mut self) {
+        let order = u64::from(self.cluster.map.last_recovery);
+        let is_saved =
+            |cluster: &Cluster| order == 0 || cluster.lineages().any(|it| it >> 32 == order);
+        if !self.cluster.run_until(10_000, is_saved) {
+            self.note("recoveries ordered again");
+            let (server, _) = self.offer().expect("some server offers its copy");
+            self.order(server);
         }
     }
 
@@ -423,15 +456,6 @@ impl Cluster {
     fn lineages(&self) -> impl Iterator<Item = u64> {
         let copies = self.servers.iter().filter_map(|it| it.disk.0.regions.get(&RegionId(0)));
         copies.map(|(header, _)| header.lineage)
-    }
-
-    fn has_one_lineage(&self) -> bool {
-        let has_copy = |it: &&Server| {
-            it.process.as_ref().is_some_and(|it| it.states.contains_key(&RegionId(0)))
-        };
-        let headers =
-            self.servers.iter().filter(has_copy).map(|it| it.disk.0.regions.get(&RegionId(0)));
-        headers.map(|it| it.map(|(header, _)| header.lineage)).min() == Some(self.lineages().max())
     }
 
     /// Whether `server` has just heard from one that its own map would have keep a second copy.
