@@ -108,9 +108,10 @@ impl Grant {
             return Err(Refusal::Forbidden);
         }
         let is_within_caps = if let Some(control) = control {
-            // The region knows whether it has control. A holder moves an object, but can't hide it.
+            // The region knows whether it has control. A holder moves an object, but can't hide
+            // or delete it.
             let is_own = control.tenure().is_some_and(|it| Some(it.avatar) == avatar);
-            if !is_own || size_mm.is_some() || layer.is_some() {
+            if !is_own || size_mm.is_some() || layer.is_some() || change.edit.is_deletion() {
                 return Err(Refusal::Forbidden);
             }
             true

@@ -4,7 +4,7 @@ use meridian_access::{Authenticator, Caps, Claims, Grant, Identity, Role, TokenK
 use meridian_world::{
     Change, Data, Edit, Moment, ObjectId, Patch, Pose,
     Refusal::{self, Forbidden, OverLimit},
-    Stamp,
+    Stamp, Tenure, Version,
 };
 
 const AVATAR: u64 = 7;
@@ -96,4 +96,11 @@ fn a_ticket_fits_a_new_token_only_if_it_grants_the_same() {
 fn the_windows_are_those_of_the_protocols_page() {
     let windows = [Role::Player, Role::Service].map(|role| identity(grant(role), 60).window());
     assert_eq!(windows, [1024, 32_768]);
+}
+
+#[test]
+fn a_holder_may_not_delete_what_it_holds() {
+    let tenure = Some(Tenure { avatar: ObjectId(AVATAR), term: Version(2) });
+    let delete = |role| permit(role, Some(AVATAR), 1, Edit::deletion(false, tenure));
+    assert_eq!([Role::Player, Role::Service].map(delete), [Err(Forbidden), Ok(())]);
 }

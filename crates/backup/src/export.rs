@@ -1,100 +1,66 @@
 //! Reading every object of a world that doesn't hold still.
 //!
 //! Regions are scanned one after another, so an object may cross from one not yet scanned into one
-//! that was, and be seen by neither. But its id's home always knows that it exists.
+//! that was, and be seen by neither. But its id's home always knows that it exists, and a read by
+//! id finds it wherever it has got to.
 
-use std::collections::BTreeSet;
-
-use futures_util::{StreamExt, stream};
-use meridian_client::{Client, Error, Scan};
-use meridian_world::{HashSet, Land, ObjectId, Refusal, RegionId};
+use futures_util::{StreamExt, future::try_join, stream};
+use meridian_client::{Client, Error};
+use meridian_world::{HashSet, ObjectId, Refusal};
 
 use crate::{Backup, Item, patiently};
 
 const SCANS_AT_ONCE: usize = 16;
-const READS_AT_ONCE: usize = 64;
-/// An object that slips away from this many scans in a row is taken not to be an avatar.
-const PURSUITS: usize = 8;
+const IDS_AT_ONCE: usize = 64;
 
-/// Every object that exists from start to end, once, and no older than it was at the start.
+/// Every object that exists from start to end, once, and no older than it was at the start. The
+/// same goes for revocations.
 ///
 /// `on_progress` is told how many regions have been scanned.
 pub async fn export(client: &Client, on_progress: impl Fn(u64)) -> Result<Backup, Error> {
+    let mut backup = Backup::default();
+    let missed = scan_regions(client, &mut backup, on_progress).await?;
+    read_by_id(client, &mut backup, missed).await?;
+    backup.detach_secrets();
+    Ok(backup)
+}
+
+/// Returns the ids that their homes know of, and that no scan has shown with an owner.
+async fn scan_regions(
+    client: &Client,
+    backup: &mut Backup,
+    on_progress: impl Fn(u64),
+) -> Result<Vec<ObjectId>, Error> {
+    let (land, mut away, mut owned) = (client.world().land, Vec::new(), HashSet::default());
+    let scans = stream::iter(land.regions()).map(|region| patiently(move || client.scan(region)));
+    let mut scans = scans.buffer_unordered(SCANS_AT_ONCE).zip(stream::iter(1..));
+    while let Some((scan, done)) = scans.next().await {
+        // Only an owner's copy is known to be current: one in an outbox may since have been deleted.
+        let scan = *scan?;
+        owned.extend(scan.owned.iter().map(|object| object.id));
+        backup.add_groups(&scan.owned, &land);
+        backup.revoked.extend(scan.revoked);
+        away.extend(scan.away);
+        on_progress(done);
+    }
+    away.retain(|id| !owned.contains(id));
+    Ok(away)
+}
+
+async fn read_by_id(client: &Client, backup: &mut Backup, ids: Vec<ObjectId>) -> Result<(), Error> {
+    let read = async |id| {
+        let chain = patiently(async move || match client.read_with_ancestors(id).await {
+            Err(Error::Refused(Refusal::UnknownId)) => Ok(Vec::new()),
+            chain => chain,
+        });
+        (id, try_join(chain, patiently(move || client.revocations(id))).await)
+    };
     let land = client.world().land;
-    let mut census = Census::default();
-    census.scan(client, land.regions(), on_progress).await?;
-    let mut missed = std::mem::take(&mut census.known_to_homes);
-    for _ in 0..PURSUITS {
-        missed.retain(|id| !census.scanned.contains(id));
-        // A read gives a missed object's state, but only a scan gives its revocations.
-        let regions = census.read(client, &missed).await?;
-        census.scan(client, regions, |_| ()).await?;
-        // One that was deleted is settled once its home, which has its revocations, no longer misses it.
-        let away: HashSet<_> = std::mem::take(&mut census.known_to_homes).into_iter().collect();
-        missed.retain(|id| !census.deleted.remove(id) || away.contains(id));
+    let mut reads = stream::iter(ids).map(read).buffer_unordered(IDS_AT_ONCE);
+    while let Some((id, read)) = reads.next().await {
+        let (chain, revoked) = read?;
+        Item::of_groups(&chain, &land).take(1).for_each(|item| backup.keep_newest(item));
+        backup.revoked.extend((!revoked.is_empty()).then_some((id, revoked)));
     }
-    census.backup.detach_secrets();
-    Ok(census.backup)
-}
-
-#[derive(Default)]
-struct Census {
-    backup: Backup,
-    /// The objects that a scan has shown with their owners.
-    scanned: HashSet<ObjectId>,
-    known_to_homes: Vec<ObjectId>,
-    /// Those that the last reads did not find.
-    deleted: HashSet<ObjectId>,
-}
-
-impl Census {
-    async fn scan(
-        &mut self,
-        client: &Client,
-        regions: impl IntoIterator<Item = RegionId>,
-        on_progress: impl Fn(u64),
-    ) -> Result<(), Error> {
-        let scans = stream::iter(regions).map(|region| patiently(move || client.scan(region)));
-        let mut scans = scans.buffer_unordered(SCANS_AT_ONCE).zip(stream::iter(1..));
-        while let Some((scan, done)) = scans.next().await {
-            self.count(*scan?, &client.world().land);
-            on_progress(done);
-        }
-        Ok(())
-    }
-
-    /// Only an owner's copy is known to be current: one in an outbox may since have been deleted.
-    fn count(&mut self, scan: Scan, land: &Land) {
-        self.scanned.extend(scan.owned.iter().map(|object| object.id));
-        self.backup.add_groups(&scan.owned, land);
-        self.known_to_homes.extend(scan.away);
-        self.backup.revoked.extend(scan.revoked);
-    }
-
-    /// Returns the regions that have their records.
-    async fn read(
-        &mut self,
-        client: &Client,
-        ids: &[ObjectId],
-    ) -> Result<BTreeSet<RegionId>, Error> {
-        let mut reads = stream::iter(ids)
-            .map(async |&id| (id, patiently(move || client.read_with_ancestors(id)).await))
-            .buffer_unordered(READS_AT_ONCE);
-        let (land, mut regions) = (client.world().land, BTreeSet::new());
-        while let Some((id, read)) = reads.next().await {
-            match read {
-                Ok(chain) => {
-                    regions.extend(chain.last().map(|root| land.region_at(root.pose.place)));
-                    let own = Item::of_groups(&chain, &land).take(1);
-                    own.for_each(|item| self.backup.keep_newest(item));
-                }
-                Err(Error::Refused(Refusal::UnknownId)) => {
-                    regions.insert(land.home_of(id));
-                    self.deleted.insert(id);
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(regions)
-    }
+    Ok(())
 }

@@ -40,6 +40,9 @@ pub enum Event {
         request: u64,
         /// The object.
         result: Result<Object, Refusal>,
+        /// For a service or an operator: the layers that are revoked for the id, even if it has no
+        /// object now.
+        revoked: Option<Layers>,
     },
     /// A scan has its answer.
     Scanned {
@@ -100,7 +103,8 @@ impl From<wire::Reading> for Event {
             Some(refusal) => Err(refusal),
             None => reading.object.map(Into::into).ok_or(Refusal::UnknownId),
         };
-        Self::Read { request: reading.request, result }
+        let revoked = reading.revoked.map(|it| <(ObjectId, Layers)>::from(it).1);
+        Self::Read { request: reading.request, result, revoked }
     }
 }
 

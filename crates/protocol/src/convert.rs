@@ -153,8 +153,10 @@ impl wire::Change {
             Edit::Create(pose, _) => (Verb::Create, Some(pose.rotation)),
             Edit::Login(pose, _) => (Verb::Login, Some(pose.rotation)),
             Edit::Update(patch) => (Verb::Update, patch.rotation),
-            Edit::Delete => (Verb::Delete, None),
-            Edit::DeleteWithChildren => (Verb::DeleteWithChildren, None),
+            Edit::Delete | Edit::DeleteInTerm { with_children: false, .. } => (Verb::Delete, None),
+            Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => {
+                (Verb::DeleteWithChildren, None)
+            }
             Edit::Emit(_) => (Verb::Emit, None),
         };
         let Attachment { parent, offset } = change.edit.attachment();
@@ -219,8 +221,8 @@ impl TryFrom<wire::Change> for Change {
             Verb::Update => Edit::Update(patch),
             Verb::Create => whole(patch, Edit::Create)?,
             Verb::Login => whole(patch, Edit::Login)?,
-            Verb::Delete => Edit::Delete,
-            Verb::DeleteWithChildren => Edit::DeleteWithChildren,
+            Verb::Delete => Edit::deletion(false, change.tenure()?),
+            Verb::DeleteWithChildren => Edit::deletion(true, change.tenure()?),
             Verb::Emit => {
                 let payload = patch.data.unwrap_or_default();
                 Edit::Emit(

@@ -167,7 +167,8 @@ fn properties_and_events_are_encoded_as_the_vectors_say() {
         extras.is_avatar = true;
         extras.properties = [(0, &[1][..]), (63, &[2, 3])].into_iter().collect();
     });
-    let reading = wire::Reading { request: 1, refusal: 0, object: Some((&avatar).into()) };
+    let reading =
+        wire::Reading { request: 1, refusal: 0, object: Some((&avatar).into()), revoked: None };
     let mut message = Vec::new();
     join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
     check("reading_with_properties", &message);
@@ -180,7 +181,8 @@ fn areas_are_encoded_as_the_vectors_say() {
 
     let data = Data::from(&[5][..]).with_extras(Extras { area: Some(area), ..Extras::NONE });
     let camera = Object { id: ObjectId(7), version: Version(2), pose: POSE, data };
-    let reading = wire::Reading { request: 1, refusal: 0, object: Some((&camera).into()) };
+    let reading =
+        wire::Reading { request: 1, refusal: 0, object: Some((&camera).into()), revoked: None };
     let mut message = Vec::new();
     join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
     check("reading_with_area", &message);
@@ -207,8 +209,8 @@ fn notices_are_encoded_as_the_vectors_say() {
         redirect: Some(wire::Redirect { urls: urls.clone(), transfer: vec![9, 8], leaving: false }),
         close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),
         readings: vec![
-            wire::Reading { request: 1, refusal: 0, object: Some(object.clone()) },
-            wire::Reading { request: 2, refusal: forbidden, object: None },
+            wire::Reading { request: 1, refusal: 0, object: Some(object.clone()), revoked: None },
+            wire::Reading { request: 2, refusal: forbidden, object: None, revoked: None },
         ],
         scans: vec![wire::Scanned {
             request: 3,

@@ -30,6 +30,8 @@ pub enum Answer {
     Seek(ObjectId),
     /// The change has gone with the record to this region, where it may be made. Ask again there.
     Forwarded(RegionId),
+    /// The object, if there is one, and the layers that are revoked for its id in any case.
+    ReadWithRevocations(Box<(Option<Object>, Layers)>),
 }
 
 /// What a read has found.
@@ -77,7 +79,7 @@ impl Answer {
             Self::Touched(Ok(place)) => land.contains(*place),
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
-            Self::Unavailable | Self::Seek(_) => true,
+            Self::Unavailable | Self::Seek(_) | Self::ReadWithRevocations(_) => true,
         }
     }
 }

@@ -82,7 +82,7 @@ impl<'a> Permit<'a> {
             }
             Plan::Delete => {
                 let is_doomed = |id, record: &Record| {
-                    *attempt.edit() == Edit::DeleteWithChildren
+                    attempt.edit().deletes_children()
                         && attempt.player().is_none_or(|it| rights::may_delete(it, id, record))
                 };
                 forest.delete(id, &is_doomed, land)

@@ -45,7 +45,9 @@ impl Plan {
         let revocations = access.map(|access| record.revocations.after(access)).transpose()?;
         let (pose, data) = match (edit, &record.body) {
             (Edit::Emit(_), _) => return Ok(Self::Emit),
-            (Edit::Delete | Edit::DeleteWithChildren, _) => return Ok(Self::Delete),
+            (Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. }, _) => {
+                return Ok(Self::Delete);
+            }
             (Edit::Update(_), None) => {
                 return revocations.map(Self::Access).ok_or(Refusal::UnknownId);
             }

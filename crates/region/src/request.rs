@@ -60,6 +60,8 @@ pub enum Operation {
     Read(ObjectId),
     /// Read the whole region.
     Scan,
+    /// Read one object, and the layers that are revoked for its id.
+    ReadWithRevocations(ObjectId),
 }
 
 impl Operation {
@@ -67,7 +69,7 @@ impl Operation {
     pub(crate) fn object(&self) -> Option<ObjectId> {
         match self {
             Self::Change(it) => Some(it.change.id),
-            Self::Touch(id) | Self::Read(id) => Some(*id),
+            Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::Scan => None,
         }
     }

@@ -102,6 +102,12 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) => Answer::Read(forest.read(*id, land).map(Box::new)),
+            Operation::ReadWithRevocations(id) => {
+                let record = forest.get(*id);
+                let revoked = record.and_then(|it| it.revocations.layers().cloned());
+                let object = record.and_then(|it| it.object(*id));
+                Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
+            }
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::Scan => Answer::Scanned(Box::new(exchange.contents_with(forest))),

@@ -219,7 +219,19 @@ impl Requests {
     ) {
         let (refusal, object) =
             (self.end_read(result.err(), counters), result.ok().map(Into::into));
-        notice.readings.push(wire::Reading { request, refusal, object });
+        notice.readings.push(wire::Reading { request, refusal, object, revoked: None });
+    }
+
+    pub fn answer_read_with_revocations(
+        &mut self,
+        request: u64,
+        (object, revoked): (Option<Object>, wire::Revoked),
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) {
+        let refusal = self.end_read(object.is_none().then_some(Refusal::UnknownId), counters);
+        let (object, revoked) = (object.as_ref().map(Into::into), Some(revoked));
+        notice.readings.push(wire::Reading { request, refusal, object, revoked });
     }
 
     pub fn answer_scan(

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Blob, Control, ControlChange, Data, Emission, ExtrasPatch, Land, Layer, MAX_DATA_BYTES,
-    MAX_SIZE_MM, ObjectId, Place, Pose, Properties, Rotation, Threshold, Version,
+    MAX_SIZE_MM, ObjectId, Place, Pose, Properties, Rotation, Tenure, Threshold, Version,
 };
 
 /// One request to alter one object.
@@ -33,6 +33,13 @@ pub enum Edit {
     DeleteWithChildren,
     /// Sends an event to the object's viewers. It leaves the object as it is, at the same version.
     Emit(Box<Emission>),
+    /// A service's deletion on a player's behalf, which is made only while that player has control.
+    DeleteInTerm {
+        /// The holder, and its term.
+        tenure: Tenure,
+        /// Whether it is like [`Edit::DeleteWithChildren`], or else like [`Edit::Delete`].
+        with_children: bool,
+    },
 }
 
 /// The fields that an update sets.
@@ -92,7 +99,21 @@ impl Edit {
     /// Whether it deletes its object.
     #[inline]
     pub fn is_deletion(&self) -> bool {
-        matches!(self, Self::Delete | Self::DeleteWithChildren)
+        matches!(self, Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. })
+    }
+
+    /// A deletion, which depends on a `tenure` if it is given one.
+    pub fn deletion(with_children: bool, tenure: Option<Tenure>) -> Self {
+        match tenure {
+            Some(tenure) => Self::DeleteInTerm { tenure, with_children },
+            None if with_children => Self::DeleteWithChildren,
+            None => Self::Delete,
+        }
+    }
+
+    /// Whether it deletes what hangs from its object too.
+    pub fn deletes_children(&self) -> bool {
+        matches!(self, Self::DeleteWithChildren | Self::DeleteInTerm { with_children: true, .. })
     }
 
     /// The place in the world that this edit sets, if it sets one.
@@ -103,7 +124,9 @@ impl Edit {
                 data.parent().is_none().then_some(pose.place)
             }
             Self::Update(patch) => patch.place,
-            Self::Delete | Self::DeleteWithChildren | Self::Emit(_) => None,
+            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } | Self::Emit(_) => {
+                None
+            }
         }
     }
 
@@ -113,7 +136,9 @@ impl Edit {
         match self {
             Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.size_mm),
             Self::Update(patch) => patch.size_mm,
-            Self::Delete | Self::DeleteWithChildren | Self::Emit(_) => None,
+            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } | Self::Emit(_) => {
+                None
+            }
         }
     }
 
@@ -124,7 +149,7 @@ impl Edit {
             Self::Create(_, data) | Self::Login(_, data) => Some(data.bytes()),
             Self::Update(patch) => patch.data.as_ref(),
             Self::Emit(emission) => Some(&emission.payload),
-            Self::Delete | Self::DeleteWithChildren => None,
+            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } => None,
         }
     }
 
@@ -175,6 +200,7 @@ impl Edit {
                 (control != Control::NONE).then_some(ControlChange::Set { holder, is_claimable })
             }
             Self::Emit(emission) => emission.tenure.map(ControlChange::Use),
+            Self::DeleteInTerm { tenure, .. } => Some(ControlChange::Use(*tenure)),
             _ => self.extras_patch()?.control,
         }
     }
@@ -192,7 +218,9 @@ impl Edit {
         let properties = match self {
             Self::Create(_, data) | Self::Login(_, data) => &data.extras().properties,
             Self::Update(patch) => &patch.extras.as_ref()?.properties,
-            Self::Delete | Self::DeleteWithChildren | Self::Emit(_) => return None,
+            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } | Self::Emit(_) => {
+                return None;
+            }
         };
         Some(properties).filter(|properties| !properties.is_empty())
     }
@@ -209,7 +237,9 @@ impl Edit {
             Self::Create(_, data) => data.extras().validate_kind(false),
             Self::Login(_, data) => data.extras().validate_kind(true),
             Self::Update(Patch { extras: Some(patch), .. }) => patch.validate(),
-            Self::Emit(_) => self.control().map_or(Ok(()), ControlChange::validate),
+            Self::Emit(_) | Self::DeleteInTerm { .. } => {
+                self.control().map_or(Ok(()), ControlChange::validate)
+            }
             Self::Update(_) | Self::Delete | Self::DeleteWithChildren => Ok(()),
         }
     }

@@ -185,7 +185,7 @@ impl ChangeLog {
             Edit::Create(pose, _) => ("create", Some(pose.rotation)),
             Edit::Login(pose, _) => ("login", Some(pose.rotation)),
             Edit::Update(patch) => ("update", patch.rotation),
-            Edit::Delete | Edit::DeleteWithChildren => ("delete", None),
+            Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => ("delete", None),
             Edit::Emit(_) => ("emit", None),
         };
         let data = change.edit.data();
@@ -381,7 +381,7 @@ impl Text {
         if let Some(Offset { x, y, z }) = offset {
             self.word(&format!(" offset {x} {y} {z}"));
         }
-        if *edit == Edit::DeleteWithChildren {
+        if edit.deletes_children() {
             self.word(" with-children");
         }
     }

@@ -95,3 +95,30 @@ fn layers_offers_and_revocations_survive_an_export_and_an_import() {
         [ada, bob].map(|id| (id, [Layer(7)].into_iter().collect())).into()
     );
 }
+
+#[test]
+fn an_export_has_the_revocations_of_avatars_that_never_stop_crossing_borders() {
+    let mut stage = Stage::new(3);
+    let (service, avatars) = (stage.connect(), (1..=16).map(ObjectId));
+    for avatar in avatars.clone() {
+        let log_in = Client::log_in(stage.config(), avatar, Traffic::pose(avatar, Version(0)), b"");
+        let client = stage.runtime.block_on(log_in).unwrap();
+        stage.runtime.block_on(service.set_access(avatar, Access::Revoke(Layer(7)))).unwrap();
+        stage.runtime.spawn(async move {
+            for turn in (1..).map(Version) {
+                _ = client.move_to(avatar, Traffic::pose(avatar, turn).place).await;
+            }
+        });
+    }
+    for _ in 0..10 {
+        stage.run("export world.jsonl").unwrap();
+        let file = fs::read(stage.folder.path().join("world.jsonl")).unwrap();
+        let backup = Backup::read(&file[..], &service.world().land).unwrap();
+        assert_eq!(Vec::from_iter(backup.revoked.into_keys()), Vec::from_iter(avatars.clone()));
+    }
+
+    let logged_out = ObjectId(99);
+    stage.runtime.block_on(service.set_access(logged_out, Access::Revoke(Layer(8)))).unwrap();
+    let revoked = stage.runtime.block_on(service.revocations(logged_out));
+    assert_eq!(revoked, Ok([Layer(8)].into_iter().collect()));
+}

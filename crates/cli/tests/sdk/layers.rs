@@ -1,7 +1,8 @@
 //! Layers, cameras, a viewer's own threshold and control, across servers and their failures.
 
 use meridian_client::{
-    Access, Client, Layer, News, ObjectId, Patch, Place, Pose, Refusal, Threshold,
+    Access, Change, Client, Edit, Layer, News, ObjectId, Patch, Place, Pose, Refusal, Tenure,
+    Threshold,
 };
 
 use crate::town::*;
@@ -82,4 +83,23 @@ async fn control_crosses_borders_and_ends_with_its_holders_grace() {
     until_version(&mut listener, BUSH, version.next().0).await;
     assert_eq!(service.read(ADA).await, Err(Refusal::UnknownId.into()));
     bob.claim(BUSH).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_deletion_that_names_a_term_is_made_only_in_that_term() {
+    let town = Town::start(1);
+    let (service, _ada) = (town.connect().await, town.log_in(ADA, HERE).await);
+    service.create(BUSH, person(HERE), b"").await.unwrap();
+    service.create_child(SECRET, BUSH, person(Place::default()), b"").await.unwrap();
+    let ended = service.set_control(BUSH, Some(ADA), false).await.unwrap();
+    let current = service.set_control(BUSH, Some(ADA), true).await.unwrap();
+    let delete = |term, with_children| {
+        let edit = Edit::deletion(with_children, Some(Tenure { avatar: ADA, term }));
+        service.write(Change { id: BUSH, edit, expected: None })
+    };
+    for with_children in [false, true] {
+        assert_eq!(delete(ended, with_children).await, Err(Refusal::NotInControl.into()));
+    }
+    assert_eq!(delete(current, true).await, Ok(current.next()));
+    assert_eq!(service.read(SECRET).await, Err(Refusal::UnknownId.into()));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridian_protocol::frame::Set;
 use meridian_world::{
-    Access, Area, Change, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
+    Access, Area, Change, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer, Layers,
     MAX_DATA_BYTES, MAX_GROUP_DEPTH, Object, ObjectId, Patch, Place, Pose, Properties, Refusal,
     RegionId, Rotation, Tenure, Threshold, Version, World,
 };
@@ -292,7 +292,25 @@ impl Client {
     /// Reads one object, no older than any change that was acknowledged before this call.
     pub fn read(&self, id: ObjectId) -> impl Future<Output = Result<Object, Error>> + use<> {
         let asked = self.ask(|state| state.session.read(id), |state| &mut state.reads);
-        answer(Arc::clone(&self.shared), asked)
+        let answer = answer(Arc::clone(&self.shared), asked);
+        async move { Ok(answer.await?.0?) }
+    }
+
+    /// For a service or an operator: the layers that are revoked for an avatar, logged in or not.
+    pub fn revocations(
+        &self,
+        avatar: ObjectId,
+    ) -> impl Future<Output = Result<Layers, Error>> + use<> {
+        let asked = self.ask(|state| state.session.read(avatar), |state| &mut state.reads);
+        let answer = answer(Arc::clone(&self.shared), asked);
+        async move {
+            match answer.await? {
+                (_, Some(revoked)) => Ok(revoked),
+                // It is a player who asks, or the server is of a release that can't say.
+                (Ok(_) | Err(Refusal::UnknownId), None) => Err(Refusal::Forbidden.into()),
+                (Err(refusal), None) => Err(refusal.into()),
+            }
+        }
     }
 
     /// Reads all that one region stores.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use meridian_world::{HashMap, Moment, Object, Refusal, Version};
+use meridian_world::{HashMap, Layers, Moment, Object, Refusal, Version};
 use tokio::{
     sync::{Notify, mpsc, oneshot},
     task::JoinHandle,
@@ -33,7 +33,7 @@ pub(super) struct State {
     pub audience: Audience,
     pub writes: Waiting<Version>,
     pub moves: Moves,
-    pub reads: Waiting<Object>,
+    pub reads: Waiting<(Result<Object, Refusal>, Option<Layers>)>,
     pub scans: Waiting<Box<Scan>>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
 }
@@ -132,7 +132,9 @@ impl State {
                     self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
-                Event::Read { request, result } => resolve(&mut self.reads, request, result),
+                Event::Read { request, result, revoked } => {
+                    resolve(&mut self.reads, request, Ok((result, revoked)))
+                }
                 Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
                 Event::Status(status) => {
                     let is_welcome = matches!(status, Status::Connected { .. });

@@ -142,9 +142,12 @@ fn unanswered_reads_and_scans_are_asked_again_of_the_next_server() {
     stage.session.read(ObjectId(2)).unwrap();
     stage.session.scan(RegionId(3)).unwrap();
     let refusal = wire::Refusal::UnknownId.into();
-    let readings = vec![wire::Reading { request, refusal, object: None }];
+    let readings = vec![wire::Reading { request, refusal, object: None, revoked: None }];
     stage.say("a", Notice { readings, ..Notice::default() });
-    assert_eq!(stage.events(), [Event::Read { request, result: Err(Refusal::UnknownId) }]);
+    assert_eq!(
+        stage.events(),
+        [Event::Read { request, result: Err(Refusal::UnknownId), revoked: None }]
+    );
 
     stage.hang_up("a");
     stage.welcome("b");

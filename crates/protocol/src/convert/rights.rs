@@ -54,12 +54,15 @@ impl wire::Change {
         })
     }
 
-    /// The control under which it is made, if it is an event.
+    /// The control under which it is made, if it is an event or a deletion.
     pub(crate) fn tenure(&self) -> Result<Option<Tenure>, Malformed> {
+        if self.access.is_some() && self.verb() != Verb::Emit {
+            return Err("only an update grants or revokes a layer".into());
+        }
         match self.control.map(ControlChange::try_from).transpose()? {
             None => Ok(None),
             Some(ControlChange::Use(tenure)) => Ok(Some(tenure)),
-            Some(_) => Err("an event may use control, but not change it".into()),
+            Some(_) => Err("an event or a deletion may use control, but not change it".into()),
         }
     }
 

@@ -171,7 +171,9 @@ fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<
             patch.apply_to_data(&mut object.data).ok()?;
         }
         Edit::Emit(_) => {}
-        Edit::Delete | Edit::DeleteWithChildren => drop(truth.remove(&id)),
+        Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => {
+            drop(truth.remove(&id))
+        }
     }
     truth.get(&id)
 }

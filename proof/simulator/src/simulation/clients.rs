@@ -375,7 +375,7 @@ impl Simulation<'_> {
             News::Answered { sequence, id, outcome } => {
                 self.take_answer(index, sequence, id, outcome)
             }
-            News::Read { request, result } => self.take_reading(index, request, result),
+            News::Read { request, result, .. } => self.take_reading(index, request, result),
             News::Scanned { .. } if self.clients.all[index].role.is_some() => {}
             News::Scanned { request, result } => {
                 let region = self.clients.scans.remove(&request).expect("only the auditor scans");

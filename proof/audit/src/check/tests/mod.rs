@@ -91,7 +91,12 @@ impl Story {
             entries.push((*at_ms, submit(LAMP, *verb, *x)));
             entries.extend(outcomes.iter().map(|&outcome| (at_ms + 10, answer(sequence, outcome))));
         }
-        let reading = Reading { request: 1, refusal: 0, object: Some(object(LAMP, self.read)) };
+        let reading = Reading {
+            request: 1,
+            refusal: 0,
+            object: Some(object(LAMP, self.read)),
+            revoked: None,
+        };
         let lamps = self.stored.iter().map(|&at| object(LAMP, at));
         let owned = lamps.chain([object(AVATAR, (1, 0))]).collect();
         let scans = vec![Scanned { request: 2, owned, ..Scanned::default() }];
